@@ -1,0 +1,37 @@
+package com.bilwater.winnow.core.data;
+
+import java.util.Arrays;
+
+/** The UTF-8 values of one column of a batch, concatenated in row order. */
+public final class StringColumn {
+  private final int[] offsets;
+  private byte[] bytes = new byte[256];
+
+  StringColumn(int capacity) {
+    offsets = new int[capacity + 1];
+  }
+
+  /** Sets the value of {@code row}. Rows must be set in ascending order, starting at 0. */
+  public void setValue(int row, byte[] source, int offset, int length) {
+    int start = offsets[row];
+    if (start + length > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(start + length, 2 * bytes.length));
+    }
+    System.arraycopy(source, offset, bytes, start, length);
+    offsets[row + 1] = start + length;
+  }
+
+  /** Returns the backing array, which {@link #setValue} may replace. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  /** Returns the start of {@code row}; the offset of the row count is the total length. */
+  public int getOffset(int row) {
+    return offsets[row];
+  }
+
+  public int getLength(int row) {
+    return offsets[row + 1] - offsets[row];
+  }
+}

@@ -1,0 +1,38 @@
+package com.bilwater.winnow.core.hash;
+
+/** Stateless 64-bit hashes. Results depend on them, so they never change within a version. */
+public final class Hashing {
+  private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
+
+  private Hashing() {}
+
+  /** The SplitMix64 finalizer, a bijection with full avalanche. */
+  public static long mixBits(long value) {
+    long bits = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
+    return bits ^ (bits >>> 31);
+  }
+
+  /** Hashes {@code value} under {@code key}; a bijection of {@code value} for each key. */
+  public static long hashLong(long key, long value) {
+    return mixBits(key + value * GOLDEN_GAMMA);
+  }
+
+  /** Derives an independent key for each {@code purpose}, such as a round, from a job's seed. */
+  public static long deriveKey(long seed, long purpose) {
+    return hashLong(mixBits(seed + GOLDEN_GAMMA), purpose + 1);
+  }
+
+  /** Hashes {@code length} bytes at {@code offset} under {@code key}. */
+  public static long hashBytes(long key, byte[] bytes, int offset, int length) {
+    long hash = hashLong(key, length);
+    for (int start = 0; start < length; start += Long.BYTES) {
+      long word = 0;
+      for (int index = Math.min(length, start + Long.BYTES) - 1; index >= start; index--) {
+        word = (word << 8) | (bytes[offset + index] & 0xff);
+      }
+      hash = hashLong(hash, word);
+    }
+    return hash;
+  }
+}

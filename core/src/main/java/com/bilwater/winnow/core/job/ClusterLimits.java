@@ -1,0 +1,27 @@
+package com.bilwater.winnow.core.job;
+
+/**
+ * The resources that a plan may use.
+ *
+ * @param slotCount the number of tasks that the cluster runs at once, one per core
+ * @param taskMemoryBytes the largest reservation of one task, reader buffers included
+ * @param slotMemoryBytes the largest reservation that still lets every core run a task
+ */
+public record ClusterLimits(
+    int workerCount, int machineCount, int slotCount, long taskMemoryBytes, long slotMemoryBytes, double maxInputFraction) {
+  /** Returns the input-fraction cap of an input of {@code recordCount} records. */
+  public RecordCap getRecordCap(long recordCount) {
+    return RecordCap.create(maxInputFraction, recordCount, machineCount);
+  }
+
+  /** Returns these limits with another task memory budget. */
+  public ClusterLimits withTaskMemory(long bytes) {
+    long slotBytes = slotMemoryBytes == taskMemoryBytes ? bytes : Math.min(bytes, slotMemoryBytes);
+    return new ClusterLimits(workerCount, machineCount, slotCount, bytes, slotBytes, maxInputFraction);
+  }
+
+  /** Returns these limits with another input fraction. */
+  public ClusterLimits withInputFraction(double fraction) {
+    return new ClusterLimits(workerCount, machineCount, slotCount, taskMemoryBytes, slotMemoryBytes, fraction);
+  }
+}

@@ -1,0 +1,22 @@
+package com.bilwater.winnow.core.job;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read an input. A null component is detected from the input.
+ *
+ * @param columns names or 1-based indexes
+ * @param idType {@code integer} or {@code string}
+ * @param metric {@code euclidean} or {@code geographic}
+ */
+public record InputOptions(
+    @Nullable String format,
+    @Nullable String delimiter,
+    @Nullable Boolean header,
+    @Nullable List<String> columns,
+    @Nullable String weightColumn,
+    @Nullable String idType,
+    @Nullable String metric) {
+  public static final InputOptions DEFAULTS = new InputOptions(null, null, null, null, null, null, null);
+}

@@ -1,0 +1,24 @@
+package com.bilwater.winnow.core.job;
+
+import java.util.List;
+
+/**
+ * What loading learns about an input. It is independent of how the input was split.
+ *
+ * @param byteCount the size of the source files
+ * @param minId the smallest value of the INT64 columns, or 0 if there is none
+ * @param maxId the largest value of the INT64 columns, or 0 if there is none
+ * @param maxVertexCount an upper bound on the distinct values of the INT64 and STRING columns,
+ *     which fails with probability below 1e-9
+ * @param minValues the minimum of each FLOAT64 column, in column order; 0 for an empty input
+ * @param maxValues the maximum of each FLOAT64 column
+ */
+public record InputStatistics(
+    InputSchema schema,
+    long recordCount,
+    long byteCount,
+    long minId,
+    long maxId,
+    long maxVertexCount,
+    List<Double> minValues,
+    List<Double> maxValues) {}

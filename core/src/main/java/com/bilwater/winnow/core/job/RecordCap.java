@@ -1,0 +1,39 @@
+package com.bilwater.winnow.core.job;
+
+/**
+ * The records of one job that one machine may hold: max(fraction x input records, 4,096).
+ *
+ * <p>The cap has a fixed share for tasks and a fixed share for blocks, so stored blocks can never
+ * prevent the task that would retire them from starting.
+ *
+ * @param bufferedRecords the limit for the running tasks of a machine, and so for one task
+ * @param storedRecords the limit for the blocks of a machine
+ * @param blockRecords the limit for one block
+ * @param clusterStoredRecords the limit for all replicas on all machines, less a reserve for
+ *     fragmentation and failed machines
+ */
+public record RecordCap(long bufferedRecords, long storedRecords, long blockRecords, long clusterStoredRecords) {
+  /** The cap is never lower than this. */
+  public static final long FLOOR_RECORDS = 4096;
+
+  /** Larger than any input, and small enough to be multiplied by a record size. */
+  private static final long NO_LIMIT = 1L << 48;
+
+  public static final RecordCap UNLIMITED = new RecordCap(NO_LIMIT, NO_LIMIT, NO_LIMIT, NO_LIMIT);
+
+  /** Copies of the input that blocks get before the share of tasks grows past its minimum. */
+  private static final double STORED_COPIES = 8.5;
+
+  /** Returns the cap for an input of {@code recordCount} records. */
+  public static RecordCap create(double fraction, long recordCount, int machineCount) {
+    if (fraction >= 1) {
+      return UNLIMITED;
+    }
+    long capRecords = Math.max(FLOOR_RECORDS, (long) (fraction * recordCount));
+    double copies = fraction * machineCount;
+    long buffered = (long) (capRecords * Math.clamp(1 - STORED_COPIES / copies, 0.125, 0.5));
+    long stored = capRecords - buffered;
+    long block = stored / (copies < 10 ? 16 : 6);
+    return new RecordCap(buffered, stored, block, (stored - block) * (machineCount - machineCount / 32));
+  }
+}

@@ -1,0 +1,50 @@
+package com.bilwater.winnow.core.round;
+
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import java.util.List;
+
+/** A job type. Implementations are stateless and use no socket, file, clock or thread. */
+public interface Algorithm {
+  /** Returns the name that users give as the job type. */
+  String getType();
+
+  /** Returns a number that changes whenever a plan, task argument or task output would change. */
+  int getVersion();
+
+  InputShape getInputShape();
+
+  /**
+   * Checks what can be known before loading, including that no parameter is unknown.
+   *
+   * @throws com.bilwater.winnow.core.error.WinnowException to refuse the job
+   */
+  void validateSpec(JobSpec spec);
+
+  /**
+   * Returns the bounds of the fastest plan that respects {@code limits} and the job's round limit.
+   * {@link Admission} adds the remedies to a refusal by calling this with other limits.
+   *
+   * @throws com.bilwater.winnow.core.error.WinnowException to refuse the job
+   */
+  JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits);
+
+  /**
+   * Returns the program that executes the plan of {@link #planJob} for the same arguments.
+   *
+   * @param input the loaded input in row order; empty if it has no record
+   * @param sideInput the loaded side input as ROUND_STATE runs, which a round may broadcast. It has
+   *     the input's columns without the weight.
+   */
+  JobProgram createProgram(JobSpec spec, InputStatistics statistics, ClusterLimits limits, List<Run> input, List<Run> sideInput);
+
+  /**
+   * Runs one task. Every attempt must write the same records and return the same summary.
+   *
+   * @return at most about 1 KiB of counts and totals for the program; never records
+   */
+  byte[] runTask(byte[] arguments, TaskContext context);
+}

@@ -1,0 +1,26 @@
+package com.bilwater.winnow.core.round;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The job types that a node supports. */
+public final class AlgorithmRegistry {
+  private final Map<String, Algorithm> algorithms = new LinkedHashMap<>();
+
+  public AlgorithmRegistry(List<Algorithm> algorithms) {
+    algorithms.forEach(algorithm -> this.algorithms.put(algorithm.getType(), algorithm));
+  }
+
+  /** Returns the algorithm for {@code type}, or refuses an unknown type. */
+  public Algorithm getAlgorithm(String type) {
+    Algorithm algorithm = algorithms.get(type);
+    if (algorithm == null) {
+      throw new WinnowException(ErrorCode.INVALID_PARAMETER,
+          "Job type is '%s' but must be one of: %s".formatted(type, String.join(", ", algorithms.keySet())));
+    }
+    return algorithm;
+  }
+}

@@ -1,0 +1,23 @@
+package com.bilwater.winnow.core.round;
+
+import java.util.List;
+
+/**
+ * The driver's side of an algorithm: it plans each stage from the metadata of the previous ones.
+ *
+ * <p>The engine calls {@link #planFirstStep}, and for each round {@link #planReduceTasks} and then
+ * {@link #planNextStep}. A program may keep state, but must be deterministic and fast: a successor
+ * driver creates a new one and replays the committed outputs. It never sees a record.
+ */
+public interface JobProgram {
+  Step planFirstStep();
+
+  /**
+   * Returns the reduce tasks of the current round, or none. They read this round's shuffle, and may
+   * read earlier rounds' output. They write only round output.
+   */
+  List<TaskPlan> planReduceTasks(StageOutput mapOutput);
+
+  /** Returns what follows the round that produced these outputs. */
+  Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput);
+}

@@ -1,0 +1,18 @@
+package com.bilwater.winnow.core.round;
+
+import java.util.Objects;
+
+/**
+ * A range of records in one output stream of one task. It is the same for every attempt.
+ *
+ * @param stage 0 for the loaded input, whose offsets are row numbers; then one per stage
+ * @param partition the label that the task gave the run
+ * @param localityGroup equal for runs that were written on the same worker
+ */
+public record Run(int stage, int task, OutputKind kind, long offset, long recordCount, int partition, int localityGroup) {
+  /** Returns the {@code count} records that start {@code start} records into this run. */
+  public Run slice(long start, long count) {
+    Objects.checkFromIndexSize(start, count, recordCount);
+    return new Run(stage, task, kind, offset + start, count, partition, localityGroup);
+  }
+}

@@ -1,0 +1,19 @@
+package com.bilwater.winnow.core.round;
+
+import java.util.List;
+
+/** What a job does next. */
+public sealed interface Step {
+  /**
+   * The map stage of a round.
+   *
+   * @param mapTasks at least one task; they read the input or earlier rounds' output
+   * @param broadcast ROUND_STATE runs of earlier rounds that every task of the round may read
+   * @param retained earlier rounds' output that later rounds or the result need; all other earlier
+   *     output is retired when this round commits. The job's input is always retained.
+   */
+  record Round(String name, List<TaskPlan> mapTasks, List<Run> broadcast, List<Run> retained) implements Step {}
+
+  /** The end of the job. */
+  record Finish(List<ResultTable> tables, ResultMetrics metrics) implements Step {}
+}
