@@ -8,7 +8,12 @@ package com.bilwater.winnow.core.job;
  * @param slotMemoryBytes the largest reservation that still lets every core run a task
  */
 public record ClusterLimits(
-    int workerCount, int machineCount, int slotCount, long taskMemoryBytes, long slotMemoryBytes, double maxInputFraction) {
+    int workerCount,
+    int machineCount,
+    int slotCount,
+    long taskMemoryBytes,
+    long slotMemoryBytes,
+    double maxInputFraction) {
   /** Returns the input-fraction cap of an input of {@code recordCount} records. */
   public RecordCap getRecordCap(long recordCount) {
     return RecordCap.create(maxInputFraction, recordCount, machineCount);
@@ -17,11 +22,13 @@ public record ClusterLimits(
   /** Returns these limits with another task memory budget. */
   public ClusterLimits withTaskMemory(long bytes) {
     long slotBytes = slotMemoryBytes == taskMemoryBytes ? bytes : Math.min(bytes, slotMemoryBytes);
-    return new ClusterLimits(workerCount, machineCount, slotCount, bytes, slotBytes, maxInputFraction);
+    return new ClusterLimits(
+        workerCount, machineCount, slotCount, bytes, slotBytes, maxInputFraction);
   }
 
   /** Returns these limits with another input fraction. */
   public ClusterLimits withInputFraction(double fraction) {
-    return new ClusterLimits(workerCount, machineCount, slotCount, taskMemoryBytes, slotMemoryBytes, fraction);
+    return new ClusterLimits(
+        workerCount, machineCount, slotCount, taskMemoryBytes, slotMemoryBytes, fraction);
   }
 }

@@ -18,5 +18,6 @@ public record InputOptions(
     @Nullable String weightColumn,
     @Nullable String idType,
     @Nullable String metric) {
-  public static final InputOptions DEFAULTS = new InputOptions(null, null, null, null, null, null, null);
+  public static final InputOptions DEFAULTS =
+      new InputOptions(null, null, null, null, null, null, null);
 }

@@ -13,7 +13,8 @@ import java.util.List;
  * @param geographic whether the coordinates are a range-checked latitude and longitude, in degrees
  * @param declaredVertexCount the vertex count that the file's header declares, or 0
  */
-public record InputSchema(List<Column> columns, boolean weighted, boolean geographic, long declaredVertexCount) {
+public record InputSchema(
+    List<Column> columns, boolean weighted, boolean geographic, long declaredVertexCount) {
   public List<ColumnType> getTypes() {
     return Column.getTypes(columns);
   }

@@ -30,6 +30,19 @@ public record JobSpec(
 
   /** Returns this job with another round limit. */
   public JobSpec withMaxRounds(int roundCount) {
-    return new JobSpec(name, type, input, inputOptions, sideInput, seed, roundCount, taskMemoryBytes, maxInputFraction, minRecords, priority, timeoutSeconds, parameters);
+    return new JobSpec(
+        name,
+        type,
+        input,
+        inputOptions,
+        sideInput,
+        seed,
+        roundCount,
+        taskMemoryBytes,
+        maxInputFraction,
+        minRecords,
+        priority,
+        timeoutSeconds,
+        parameters);
   }
 }

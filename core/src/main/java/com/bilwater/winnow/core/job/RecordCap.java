@@ -12,7 +12,8 @@ package com.bilwater.winnow.core.job;
  * @param clusterStoredRecords the limit for all replicas on all machines, less a reserve for
  *     fragmentation and failed machines
  */
-public record RecordCap(long bufferedRecords, long storedRecords, long blockRecords, long clusterStoredRecords) {
+public record RecordCap(
+    long bufferedRecords, long storedRecords, long blockRecords, long clusterStoredRecords) {
   /** The cap is never lower than this. */
   public static final long FLOOR_RECORDS = 4096;
 
@@ -34,6 +35,7 @@ public record RecordCap(long bufferedRecords, long storedRecords, long blockReco
     long buffered = (long) (capRecords * Math.clamp(1 - STORED_COPIES / copies, 0.125, 0.5));
     long stored = capRecords - buffered;
     long block = stored / (copies < 10 ? 16 : 6);
-    return new RecordCap(buffered, stored, block, (stored - block) * (machineCount - machineCount / 32));
+    return new RecordCap(
+        buffered, stored, block, (stored - block) * (machineCount - machineCount / 32));
   }
 }

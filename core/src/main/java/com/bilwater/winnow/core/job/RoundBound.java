@@ -7,4 +7,5 @@ package com.bilwater.winnow.core.job;
  * @param shuffleRecords the records that all map tasks write to the shuffle
  * @param outputRecords the records that the round commits
  */
-public record RoundBound(String name, long taskMemoryBytes, long taskRecords, long shuffleRecords, long outputRecords) {}
+public record RoundBound(
+    String name, long taskMemoryBytes, long taskRecords, long shuffleRecords, long outputRecords) {}

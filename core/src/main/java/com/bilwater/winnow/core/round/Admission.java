@@ -9,7 +9,6 @@ import com.bilwater.winnow.core.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-
 import java.util.function.LongPredicate;
 
 /** Plans a job, or refuses it with remedies that the planner has confirmed. */
@@ -33,7 +32,8 @@ public final class Admission {
    * @throws WinnowException if the job is refused; the message names each single change of round
    *     limit, task memory or input fraction that would have it accepted
    */
-  public static JobPlan admitJob(Algorithm algorithm, JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+  public static JobPlan admitJob(
+      Algorithm algorithm, JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     algorithm.validateSpec(spec);
     Admission admission = new Admission(algorithm, statistics);
     try {
@@ -41,7 +41,10 @@ public final class Admission {
     } catch (WinnowException refusal) {
       throw switch (refusal.getCode()) {
         case ROUND_LIMIT_EXCEEDED, MEMORY_LIMIT_EXCEEDED, INPUT_FRACTION_EXCEEDED ->
-            new WinnowException(refusal.getCode(), refusal.getMessage() + ". " + admission.describeRemedies(spec, limits), refusal);
+            new WinnowException(
+                refusal.getCode(),
+                refusal.getMessage() + ". " + admission.describeRemedies(spec, limits),
+                refusal);
         default -> refusal;
       };
     }
@@ -51,9 +54,14 @@ public final class Admission {
     JobPlan plan = algorithm.planJob(spec, statistics, limits);
     long capacity = limits.getRecordCap(statistics.recordCount()).clusterStoredRecords();
     if (plan.storedRecords() > capacity) {
-      throw new WinnowException(ErrorCode.INPUT_FRACTION_EXCEEDED,
+      throw new WinnowException(
+          ErrorCode.INPUT_FRACTION_EXCEEDED,
           "Job stores up to %d records with replicas, but %d machines hold %d at input fraction %s"
-              .formatted(plan.storedRecords(), limits.machineCount(), capacity, limits.maxInputFraction()));
+              .formatted(
+                  plan.storedRecords(),
+                  limits.machineCount(),
+                  capacity,
+                  limits.maxInputFraction()));
     }
     return plan;
   }
@@ -68,18 +76,26 @@ public final class Admission {
 
   private String describeRemedies(JobSpec spec, ClusterLimits limits) {
     List<String> remedies = new ArrayList<>();
-    long roundCount = findSmallest(spec.maxRounds(), MAX_REMEDY_ROUNDS, rounds -> isAccepted(spec.withMaxRounds((int) rounds), limits));
+    long roundCount =
+        findSmallest(
+            spec.maxRounds(),
+            MAX_REMEDY_ROUNDS,
+            rounds -> isAccepted(spec.withMaxRounds((int) rounds), limits));
     if (roundCount > 0) {
       remedies.add("--max-rounds " + roundCount);
     }
     findMemoryRemedy(spec, limits).ifPresent(remedies::add);
-    long fractionSteps = findSmallest((long) (limits.maxInputFraction() * FRACTION_STEPS), FRACTION_STEPS,
+    long fractionSteps =
+        findSmallest(
+            (long) (limits.maxInputFraction() * FRACTION_STEPS),
+            FRACTION_STEPS,
             steps -> isAccepted(spec, limits.withInputFraction((double) steps / FRACTION_STEPS)));
     if (fractionSteps > 0) {
       remedies.add(describeFraction((double) fractionSteps / FRACTION_STEPS));
     }
     if (remedies.isEmpty()) {
-      findMemoryRemedy(spec, limits.withInputFraction(1)).ifPresent(memory -> remedies.add(memory + " and " + describeFraction(1)));
+      findMemoryRemedy(spec, limits.withInputFraction(1))
+          .ifPresent(memory -> remedies.add(memory + " and " + describeFraction(1)));
     }
     return remedies.isEmpty()
         ? "No task memory up to 1 TiB fits within --max-rounds " + spec.maxRounds()

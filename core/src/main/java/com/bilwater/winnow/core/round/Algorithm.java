@@ -39,7 +39,12 @@ public interface Algorithm {
    * @param sideInput the loaded side input as ROUND_STATE runs, which a round may broadcast. It has
    *     the input's columns without the weight.
    */
-  JobProgram createProgram(JobSpec spec, InputStatistics statistics, ClusterLimits limits, List<Run> input, List<Run> sideInput);
+  JobProgram createProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput);
 
   /**
    * Runs one task. Every attempt must write the same records and return the same summary.

@@ -18,8 +18,10 @@ public final class AlgorithmRegistry {
   public Algorithm getAlgorithm(String type) {
     Algorithm algorithm = algorithms.get(type);
     if (algorithm == null) {
-      throw new WinnowException(ErrorCode.INVALID_PARAMETER,
-          "Job type is '%s' but must be one of: %s".formatted(type, String.join(", ", algorithms.keySet())));
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "Job type is '%s' but must be one of: %s"
+              .formatted(type, String.join(", ", algorithms.keySet())));
     }
     return algorithm;
   }

@@ -9,7 +9,14 @@ import java.util.Objects;
  * @param partition the label that the task gave the run
  * @param localityGroup equal for runs that were written on the same worker
  */
-public record Run(int stage, int task, OutputKind kind, long offset, long recordCount, int partition, int localityGroup) {
+public record Run(
+    int stage,
+    int task,
+    OutputKind kind,
+    long offset,
+    long recordCount,
+    int partition,
+    int localityGroup) {
   /** Returns the {@code count} records that start {@code start} records into this run. */
   public Run slice(long start, long count) {
     Objects.checkFromIndexSize(start, count, recordCount);

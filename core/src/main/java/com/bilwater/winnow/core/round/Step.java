@@ -12,7 +12,8 @@ public sealed interface Step {
    * @param retained earlier rounds' output that later rounds or the result need; all other earlier
    *     output is retired when this round commits. The job's input is always retained.
    */
-  record Round(String name, List<TaskPlan> mapTasks, List<Run> broadcast, List<Run> retained) implements Step {}
+  record Round(String name, List<TaskPlan> mapTasks, List<Run> broadcast, List<Run> retained)
+      implements Step {}
 
   /** The end of the job. */
   record Finish(List<ResultTable> tables, ResultMetrics metrics) implements Step {}

@@ -19,6 +19,8 @@ public interface TaskMemory {
   /** Returns the top of the stack, for {@link #releaseTo}. */
   long getAllocatedBytes();
 
-  /** Frees everything allocated since {@link #getAllocatedBytes} returned {@code allocatedBytes}. */
+  /**
+   * Frees everything allocated since {@link #getAllocatedBytes} returned {@code allocatedBytes}.
+   */
   void releaseTo(long allocatedBytes);
 }

@@ -12,4 +12,9 @@ import java.util.List;
  * @param maxThreadCount how many cores {@link TaskContext#runInParallel} can use; usually 1
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record TaskPlan(byte[] arguments, List<Run> inputs, long memoryBytes, long bufferedRecords, int maxThreadCount) {}
+public record TaskPlan(
+    byte[] arguments,
+    List<Run> inputs,
+    long memoryBytes,
+    long bufferedRecords,
+    int maxThreadCount) {}

@@ -1,0 +1,30 @@
+package com.bilwater.winnow.protocol.api;
+
+import java.util.List;
+
+/** The nodes of a cluster. */
+public record ClusterStatus(
+    List<Node> nodes, double maxInputFraction, long underReplicatedBlockCount) {
+  /**
+   * A coordinator or a worker.
+   *
+   * @param role {@code coordinator} or {@code worker}
+   * @param state UP, DRAINING, DRAINED or DOWN
+   */
+  public record Node(
+      String id,
+      String role,
+      String state,
+      boolean leader,
+      long pid,
+      String dataDirectory,
+      String address,
+      String machineId,
+      String rack,
+      String version,
+      long memoryBytes,
+      long peakResidentBytes,
+      long storedBytes,
+      long freeDiskBytes,
+      double heartbeatAgeSeconds) {}
+}

@@ -1,0 +1,26 @@
+package com.bilwater.winnow.protocol.api;
+
+import com.bilwater.winnow.core.job.JobSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/jobs}, which returns the {@link JobStatus} of the new job.
+ *
+ * <p>The API uses JSON with snake-case names and a bearer token. An error is a {@code Reason}. Any
+ * coordinator that cannot answer gives 503, or 307 to the leader. Its other requests are:
+ *
+ * <ul>
+ *   <li>{@code GET /v1/jobs}: {@code {"jobs": [...]}}
+ *   <li>{@code GET /v1/jobs/ID?until=accepted|finished&wait_millis=N}: the status, as soon as the
+ *       condition holds or an upload is required, or after N ms
+ *   <li>{@code GET /v1/jobs/ID/uploads}: {@code {"chunks": [...]}}, see {@link UploadChunk}
+ *   <li>{@code GET /v1/jobs/ID/result?table=NAME&format=csv|parquet}: 307 to the same path on a
+ *       responsive worker that holds part of the result
+ *   <li>{@code POST /v1/jobs/ID/cancel}, {@code DELETE /v1/jobs/ID}, {@code GET /v1/jobs/ID/events}
+ *   <li>{@code GET /v1/cluster}: the {@link ClusterStatus}
+ * </ul>
+ *
+ * @param requestId makes retries return the same job
+ * @param job absent components take their defaults
+ */
+public record SubmitRequest(String requestId, JobSpec job, @Nullable UploadOffer upload) {}

@@ -1,0 +1,23 @@
+package com.bilwater.winnow.protocol.message;
+
+/**
+ * One execution of a task.
+ *
+ * @param attemptId unique within the job
+ * @param label names the round and task in logs
+ * @param jobPriority the job's priority; a worker starts attempts with a higher one first
+ * @param urgency orders attempts of equal job priority, highest first
+ * @param memoryBytes the reservation of a compute task; the worker sizes other work itself
+ * @param workBytes an estimate of the input size; attempts under about 1 MiB are short
+ * @param bufferedRecords the most capped records that the attempt may hold at once
+ */
+public record Attempt(
+    long attemptId,
+    String label,
+    int jobPriority,
+    long urgency,
+    long memoryBytes,
+    long workBytes,
+    long bufferedRecords,
+    int maxThreadCount,
+    TaskWork work) {}

@@ -1,0 +1,30 @@
+package com.bilwater.winnow.protocol.message;
+
+import com.bilwater.winnow.core.error.Reason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of an attempt on a worker.
+ *
+ * @param runMillis the time since the attempt left the queue, until it ended; -1 if it never did
+ * @param progress a counter that grows whenever the attempt reads, writes or checks cancellation
+ * @param replicaFailures replicas that it could not read, even if another one served it
+ */
+public record AttemptStatus(
+    long attemptId,
+    State state,
+    long runMillis,
+    long progress,
+    @Nullable TaskOutput output,
+    @Nullable Reason failure,
+    List<ReplicaFailure> replicaFailures) {
+  /** A cancelled attempt is RUNNING until it has stopped writing, and then FAILED. */
+  public enum State {
+    UNKNOWN,
+    QUEUED,
+    RUNNING,
+    SUCCEEDED,
+    FAILED
+  }
+}

@@ -1,0 +1,44 @@
+package com.bilwater.winnow.protocol.message;
+
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.protocol.api.InputReport;
+import com.bilwater.winnow.protocol.api.RoundReport;
+
+/**
+ * Requests about jobs to the leading coordinator. Each change is one log entry that checks the
+ * lease, and is acknowledged after it commits. Repeating an applied request is acknowledged too.
+ */
+public sealed interface CatalogMessage extends Message {
+  /** Moves a job from LOADING to ACCEPTED. */
+  record AcceptJob(
+      JobLease lease,
+      ManifestPointer manifest,
+      InputReport input,
+      JobPlan plan,
+      long taskMemoryBytes,
+      JobCounters counters)
+      implements CatalogMessage {}
+
+  /** Commits the round with the 0-based {@code roundIndex}. Rounds commit in order. */
+  record CommitRound(
+      JobLease lease,
+      int roundIndex,
+      ManifestPointer manifest,
+      RoundReport report,
+      JobCounters counters)
+      implements CatalogMessage {}
+
+  /** Moves a job to SUCCEEDED, or records the replicas after a repair, and ends the lease. */
+  record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters)
+      implements CatalogMessage {}
+
+  /** Ends the lease with a reason: REFUSED if the job is LOADING, otherwise FAILED. */
+  record FailJob(JobLease lease, Reason reason, JobCounters counters) implements CatalogMessage {}
+
+  /** Asks for a published result, in order to serve a download. */
+  record GetResult(long jobId) implements CatalogMessage {}
+
+  /** The reply to {@link GetResult}. */
+  record PublishedResult(ResultManifest manifest) implements CatalogMessage {}
+}

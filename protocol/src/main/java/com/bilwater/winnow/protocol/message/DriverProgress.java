@@ -1,0 +1,21 @@
+package com.bilwater.winnow.protocol.message;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A driver's soft state, which heartbeats carry and the log does not.
+ *
+ * @param phase such as "loading", "round 2: merge (reduce)" or "publishing"
+ * @param waitingFor what the job waits for, if it cannot proceed
+ * @param uploading whether the client must upload chunks
+ * @param underReplicatedBlockCount blocks with too few replicas on workers that are up
+ */
+public record DriverProgress(
+    JobLease lease,
+    String phase,
+    int finishedTaskCount,
+    int stageTaskCount,
+    @Nullable String waitingFor,
+    boolean uploading,
+    int underReplicatedBlockCount,
+    JobCounters counters) {}

@@ -1,0 +1,27 @@
+package com.bilwater.winnow.protocol.message;
+
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a driver needs to start or resume a job.
+ *
+ * @param algorithmVersion the version that the job was pinned to at submission
+ * @param maxInputFraction the job's own fraction, or else the cluster's
+ * @param upload the files that the client sees and offers to upload, if any
+ * @param manifests none before acceptance; then the input's, and one for each committed round
+ * @param result if set, the job has succeeded and the driver only restores the result's replicas.
+ *     Coordinators assign this when a worker that holds one restarts, drains, goes down or reports
+ *     damage.
+ */
+public record JobAssignment(
+    JobLease lease,
+    JobSpec spec,
+    int algorithmVersion,
+    double maxInputFraction,
+    @Nullable UploadOffer upload,
+    List<ManifestPointer> manifests,
+    @Nullable ResultManifest result,
+    JobCounters counters) {}

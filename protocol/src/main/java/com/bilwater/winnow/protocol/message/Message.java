@@ -1,0 +1,27 @@
+package com.bilwater.winnow.protocol.message;
+
+import com.bilwater.winnow.core.error.Reason;
+
+/** A request or reply between nodes. Every request is idempotent, and any may get a failure. */
+public sealed interface Message
+    permits Message.Ack,
+        Message.Failure,
+        Message.Unreachable,
+        MembershipMessage,
+        CatalogMessage,
+        TaskMessage,
+        BlockMessage,
+        DriverMessage {
+  /** The reply to a request that returns nothing. */
+  record Ack() implements Message {}
+
+  /** The receiver rejected the request. A stale lease gives {@code STALE_EPOCH}. */
+  record Failure(Reason reason) implements Message {}
+
+  /**
+   * Stands for a reply that did not arrive; the request may or may not have taken effect.
+   *
+   * @param timedOut false if the connection was refused or reset
+   */
+  record Unreachable(boolean timedOut) implements Message {}
+}

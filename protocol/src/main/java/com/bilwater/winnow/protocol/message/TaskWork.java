@@ -1,0 +1,88 @@
+package com.bilwater.winnow.protocol.message;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an attempt does. Summaries are encoded with {@code RecordCodec}. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface TaskWork {
+  /** Lists the files at a path or object URI. The summary is a {@link Listing}. */
+  record ListInput(String location) implements TaskWork {}
+
+  /** The files of an input, in name order. */
+  record Listing(List<InputFile> files) {}
+
+  /** A file, read from {@code chunks} if it was uploaded, and otherwise from its location. */
+  record SourceFile(InputFile file, @Nullable List<StoredChunk> chunks) {}
+
+  /** A raw block that holds a byte range of an uploaded file. */
+  record StoredChunk(long offset, long length, long blockId, String address) {}
+
+  /**
+   * Detects the format and columns from an input's first files. The summary is an {@link
+   * Inspection}.
+   *
+   * @param mainSchema set for a side input, whose columns must match it
+   */
+  record InspectInput(
+      List<SourceFile> files,
+      InputShape shape,
+      InputOptions options,
+      @Nullable InputSchema mainSchema)
+      implements TaskWork {}
+
+  /** How to read an input; {@code layout} is opaque to the driver. */
+  record Inspection(InputSchema schema, byte[] layout) {}
+
+  /** The records that start in a byte range. All records of a compressed file start at byte 0. */
+  record SourceSplit(SourceFile source, long start, long end) {}
+
+  /**
+   * Parses {@code splits} without storing them, and stops after about {@code maxRecords}. The
+   * driver uses the count as a lower bound for the cap. The summary is a {@link RecordCount}.
+   */
+  record CountRecords(Inspection inspection, List<SourceSplit> splits, long maxRecords)
+      implements TaskWork {}
+
+  /** The summary of {@link CountRecords}. */
+  record RecordCount(long recordCount) {}
+
+  /**
+   * Parses {@code splits} in order into one run of {@code kind}. The summary is the state of an
+   * {@code InputStatisticsCollector}. The output needs no digest.
+   */
+  record LoadInput(Inspection inspection, List<SourceSplit> splits, OutputKind kind)
+      implements TaskWork {}
+
+  /** A run and the block ranges that hold it. */
+  record LocatedRun(Run run, List<BlockSlice> slices) {}
+
+  /**
+   * Runs an algorithm's task.
+   *
+   * @param broadcastRelays the worker's ancestors in the broadcast tree, parent first. The worker
+   *     caches each broadcast block, asking its parent, which does the same with the rest of the
+   *     list; without a responsive relay it reads a replica.
+   */
+  record Compute(
+      String type,
+      int algorithmVersion,
+      byte[] arguments,
+      List<LocatedRun> inputs,
+      List<LocatedRun> broadcast,
+      List<String> broadcastRelays)
+      implements TaskWork {}
+
+  /** Formats a table as CSV without storing it. The summary is a {@link TableDigest}. */
+  record DigestTable(List<Column> columns, List<LocatedRun> runs) implements TaskWork {}
+
+  /** The SHA-256, in hexadecimal, and the size of a table's CSV form. */
+  record TableDigest(String digest, long csvBytes) {}
+}

@@ -1,0 +1,31 @@
+package com.bilwater.winnow.protocol.message;
+
+/**
+ * A registered worker.
+ *
+ * @param id stable across restarts
+ * @param incarnation different for each process start
+ * @param address the host and port of the node transport
+ * @param httpUrl the base URL for uploads and downloads
+ * @param rack empty if not configured
+ * @param taskMemoryBytes the largest reservation that a task can get
+ * @param diskBytes the space for blocks at registration, used or free
+ */
+public record WorkerInfo(
+    String id,
+    long incarnation,
+    String address,
+    String httpUrl,
+    String machineId,
+    String rack,
+    int slotCount,
+    long taskMemoryBytes,
+    long diskBytes,
+    State state) {
+  /** A draining worker serves its blocks but gets no new task, block or driver. */
+  public enum State {
+    UP,
+    DRAINING,
+    DOWN
+  }
+}

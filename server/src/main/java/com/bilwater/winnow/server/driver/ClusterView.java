@@ -1,0 +1,16 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An immutable snapshot of a worker's knowledge of the cluster.
+ *
+ * @param workers every registered worker by id, in id order; the same instance until one changes
+ * @param suspectWorkerIds workers that are slow or late with a heartbeat
+ * @param idleWorkerIds a recent sample of idle workers
+ */
+public record ClusterView(
+    Map<String, WorkerInfo> workers, Set<String> suspectWorkerIds, List<String> idleWorkerIds) {}
