@@ -1,0 +1,301 @@
+package com.bilwater.winnow.algorithms.testing;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.Admission;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs any {@link Algorithm} in memory and fails with an {@link AssertionError} if it violates a
+ * contract of the round engine.
+ *
+ * <p>{@code layoutSeed} selects what an algorithm must not depend on: the input's run layout,
+ * locality groups, batch boundaries, thread counts and the initial contents of memory. A third of
+ * the tasks, including the first of each stage, run twice and must write equal output. A second
+ * program replays the job and must plan equal stages.
+ */
+public final class InProcessEngine {
+  private static final StoredStream.Key INPUT =
+      new StoredStream.Key(0, 0, OutputKind.ROUND_RECORDS);
+  private static final StoredStream.Key SIDE_INPUT =
+      new StoredStream.Key(0, 0, OutputKind.ROUND_STATE);
+  private static final int MAX_ARGUMENT_BYTES = 16 * 1024;
+  private static final int MAX_SUMMARY_BYTES = 2 * 1024;
+  private static final int MAX_STAGE_RUNS = 100_000;
+
+  private final Algorithm algorithm;
+  private final ClusterLimits limits;
+  private final RecordCap cap;
+  private final SplittableRandom random;
+  private final Map<StoredStream.Key, StoredStream> streams = new HashMap<>();
+  private final List<RoundBound> measuredRounds = new ArrayList<>();
+  private List<Run> committedRuns = List.of();
+  private int stage;
+  private int taskCount;
+
+  private InProcessEngine(
+      Algorithm algorithm, ClusterLimits limits, long recordCount, long layoutSeed) {
+    this.algorithm = algorithm;
+    this.limits = limits;
+    cap = limits.getRecordCap(recordCount);
+    random = new SplittableRandom(layoutSeed);
+  }
+
+  /** Admits and runs a job; a refusal is a {@code WinnowException}. */
+  public static JobOutcome runJob(
+      Algorithm algorithm, JobSpec spec, JobInput input, ClusterLimits limits, long layoutSeed) {
+    return runJob(algorithm, spec, input, null, input.computeStatistics(), limits, layoutSeed);
+  }
+
+  /** Admits and runs a job with a side input or with precomputed {@code statistics}. */
+  public static JobOutcome runJob(
+      Algorithm algorithm,
+      JobSpec spec,
+      JobInput input,
+      @Nullable RecordTable sideInput,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      long layoutSeed) {
+    JobPlan plan = Admission.admitJob(algorithm, spec, statistics, limits);
+    checkBound("planned rounds", plan.rounds().size(), spec.maxRounds());
+    for (RoundBound bound : plan.rounds()) {
+      checkBound(
+          bound.name() + ": planned task memory",
+          bound.taskMemoryBytes(),
+          limits.taskMemoryBytes());
+    }
+    InProcessEngine engine =
+        new InProcessEngine(algorithm, limits, statistics.recordCount(), layoutSeed);
+    List<Run> inputRuns = engine.loadTable(INPUT, input.records());
+    List<Run> sideRuns = sideInput == null ? List.of() : engine.loadTable(SIDE_INPUT, sideInput);
+    JobProgram program =
+        new ReplayedProgram(
+            algorithm.createProgram(spec, statistics, limits, inputRuns, sideRuns),
+            algorithm.createProgram(spec, statistics, limits, inputRuns, sideRuns));
+    return engine.runProgram(program, plan, statistics.recordCount());
+  }
+
+  static void checkBound(String quantity, long actual, long bound) {
+    assertTrue(
+        actual <= bound, () -> "%s: %d exceeds the bound %d".formatted(quantity, actual, bound));
+  }
+
+  private List<Run> loadTable(StoredStream.Key key, RecordTable table) {
+    StoredStream stream = new StoredStream(key.kind(), cap);
+    stream.loadTable(table);
+    streams.put(key, stream);
+    long maxRunRecords =
+        Math.min(
+            cap.blockRecords(),
+            1 + 2L * table.getRowCount() / (1 + random.nextInt(3 * limits.workerCount())));
+    List<Run> runs = new ArrayList<>();
+    long offset = 0;
+    while (offset < table.getRowCount()) {
+      long recordCount = Math.min(table.getRowCount() - offset, 1 + random.nextLong(maxRunRecords));
+      runs.add(
+          new Run(0, 0, key.kind(), offset, recordCount, 0, random.nextInt(limits.workerCount())));
+      offset += recordCount;
+    }
+    return List.copyOf(runs);
+  }
+
+  private JobOutcome runProgram(JobProgram program, JobPlan plan, long inputRecords) {
+    long outputBound = plan.storedRecords() - 2 * inputRecords;
+    Step step = program.planFirstStep();
+    while (step instanceof Step.Round round) {
+      checkBound("executed rounds", measuredRounds.size() + 1L, plan.rounds().size());
+      step = runRound(program, round, plan.rounds().get(measuredRounds.size()), outputBound);
+    }
+    Step.Finish finish = (Step.Finish) step;
+    assertEquals(ResultTable.PRIMARY_NAME, finish.tables().getFirst().name());
+    Map<String, RecordTable> tables = new LinkedHashMap<>();
+    Map<String, List<Column>> columns = new LinkedHashMap<>();
+    long resultRecords = 0;
+    for (ResultTable table : finish.tables()) {
+      assertTrue(
+          table.runs().stream().allMatch(run -> run.stage() > 0),
+          "a result run is not round output");
+      checkReadable(table.runs(), committedRuns);
+      tables.put(table.name(), readTable(table));
+      columns.put(table.name(), table.columns());
+      resultRecords += countCappedRecords(table.runs());
+    }
+    checkBound("stored records at the end, less 2 x input", 3 * resultRecords, outputBound);
+    return new JobOutcome(plan, measuredRounds, taskCount, tables, columns, finish.metrics());
+  }
+
+  private Step runRound(JobProgram program, Step.Round round, RoundBound bound, long outputBound) {
+    String label = "round %d (%s): ".formatted(measuredRounds.size() + 1, round.name());
+    assertFalse(round.mapTasks().isEmpty(), label + "no map task");
+    assertTrue(
+        round.broadcast().stream().allMatch(run -> run.kind() == OutputKind.ROUND_STATE),
+        label + "a broadcast run is not ROUND_STATE");
+    checkReadable(round.broadcast(), committedRuns);
+    checkReadable(round.retained(), committedRuns);
+
+    StageOutput mapOutput = runStage(round.mapTasks(), round.broadcast(), committedRuns);
+    List<Run> shuffle = mapOutput.runs().stream().filter(run -> run.kind().isShuffle()).toList();
+    List<TaskPlan> reduceTasks = program.planReduceTasks(mapOutput);
+    StageOutput reduceOutput =
+        runStage(reduceTasks, round.broadcast(), concatenateLists(committedRuns, shuffle));
+    assertTrue(
+        reduceOutput.runs().stream().noneMatch(run -> run.kind().isShuffle()),
+        label + "a reduce task wrote shuffle output");
+
+    List<TaskPlan> tasks = concatenateLists(round.mapTasks(), reduceTasks);
+    List<Run> output =
+        concatenateLists(mapOutput.runs(), reduceOutput.runs()).stream()
+            .filter(run -> !run.kind().isShuffle())
+            .toList();
+    RoundBound measured =
+        new RoundBound(
+            round.name(),
+            tasks.stream().mapToLong(TaskPlan::memoryBytes).max().orElse(0),
+            reduceTasks.stream().mapToLong(InProcessEngine::countShuffleRecords).max().orElse(0),
+            Runs.countRecords(shuffle),
+            Runs.countRecords(output));
+    checkBound(label + "taskMemoryBytes", measured.taskMemoryBytes(), bound.taskMemoryBytes());
+    checkBound(label + "taskRecords", measured.taskRecords(), bound.taskRecords());
+    checkBound(label + "shuffleRecords", measured.shuffleRecords(), bound.shuffleRecords());
+    checkBound(label + "outputRecords", measured.outputRecords(), bound.outputRecords());
+    checkBound(
+        label + "storedRecords, less 2 x input",
+        2 * (countCappedRecords(committedRuns) + countCappedRecords(output))
+            + countCappedRecords(shuffle),
+        outputBound);
+    measuredRounds.add(measured);
+    committedRuns =
+        concatenateLists(
+            round.retained().stream().filter(run -> run.stage() > 0).distinct().toList(), output);
+    return program.planNextStep(mapOutput, reduceOutput);
+  }
+
+  private StageOutput runStage(List<TaskPlan> tasks, List<Run> broadcast, List<Run> readable) {
+    stage++;
+    taskCount += tasks.size();
+    checkReadable(tasks.stream().flatMap(task -> task.inputs().stream()).toList(), readable);
+    List<Run> runs = new ArrayList<>();
+    List<byte[]> summaries = new ArrayList<>();
+    for (int index = 0; index < tasks.size(); index++) {
+      TaskPlan task = tasks.get(index);
+      checkBound("TaskPlan.bufferedRecords", task.bufferedRecords(), cap.bufferedRecords());
+      checkBound("task argument bytes", task.arguments().length, MAX_ARGUMENT_BYTES);
+      Attempt attempt = runAttempt(task, broadcast);
+      if (index == 0 || random.nextInt(3) == 0) {
+        Attempt rerun = runAttempt(task, broadcast);
+        assertEquals(attempt.summary(), rerun.summary(), "summary of a rerun in stage " + stage);
+        for (OutputKind kind : OutputKind.values()) {
+          assertEquals(
+              attempt.context().getOutput(kind).getRuns(),
+              rerun.context().getOutput(kind).getRuns(),
+              kind + " of a rerun in stage " + stage);
+        }
+      }
+      summaries.add(attempt.summary().array());
+      int localityGroup = random.nextInt(limits.workerCount());
+      for (OutputKind kind : OutputKind.values()) {
+        StoredStream stream = attempt.context().getOutput(kind);
+        streams.put(new StoredStream.Key(stage, index, kind), stream);
+        for (StoredStream.WrittenRun run : stream.getRuns()) {
+          runs.add(
+              new Run(
+                  stage,
+                  index,
+                  kind,
+                  run.offset(),
+                  run.records().getRowCount(),
+                  run.partition(),
+                  localityGroup));
+        }
+      }
+    }
+    checkBound("runs of one stage", runs.size(), MAX_STAGE_RUNS);
+    return new StageOutput(List.copyOf(runs), List.copyOf(summaries));
+  }
+
+  private record Attempt(CheckedTaskContext context, ByteBuffer summary) {}
+
+  private Attempt runAttempt(TaskPlan task, List<Run> broadcast) {
+    try (CheckedTaskContext context =
+        new CheckedTaskContext(task, broadcast, streams, cap, random.split())) {
+      byte[] summary = algorithm.runTask(task.arguments().clone(), context);
+      context.checkReadersClosed();
+      checkBound("task summary bytes", summary.length, MAX_SUMMARY_BYTES);
+      return new Attempt(context, ByteBuffer.wrap(summary));
+    }
+  }
+
+  /** Checks that each of {@code runs} is loaded input or is covered by {@code readable}. */
+  private static void checkReadable(List<Run> runs, List<Run> readable) {
+    Map<StoredStream.Key, BitSet> offsets = new HashMap<>();
+    for (Run run : readable) {
+      offsets
+          .computeIfAbsent(StoredStream.Key.fromRun(run), _ -> new BitSet())
+          .set((int) run.offset(), (int) (run.offset() + run.recordCount()));
+    }
+    for (Run run : runs) {
+      BitSet covered = offsets.getOrDefault(StoredStream.Key.fromRun(run), new BitSet());
+      assertTrue(
+          run.stage() == 0
+              || covered.nextClearBit((int) run.offset()) >= run.offset() + run.recordCount(),
+          () -> run + " is retired or not committed");
+    }
+  }
+
+  private RecordTable readTable(ResultTable result) {
+    RecordTable table = new RecordTable(Column.getTypes(result.columns()));
+    RecordBatch batch = new RecordBatch(table.getTypes());
+    int bufferBytes = TaskContext.MIN_READ_BUFFER_BYTES;
+    TaskPlan task = new TaskPlan(new byte[0], result.runs(), bufferBytes, 0, 1);
+    try (CheckedTaskContext context =
+            new CheckedTaskContext(task, List.of(), streams, RecordCap.UNLIMITED, random.split());
+        RecordReader reader = context.openInputs(0, result.runs().size(), bufferBytes, 0)) {
+      while (reader.readBatch(batch)) {
+        table.appendBatch(batch);
+      }
+    }
+    return table;
+  }
+
+  private static long countShuffleRecords(TaskPlan task) {
+    return Runs.countRecords(task.inputs().stream().filter(run -> run.kind().isShuffle()).toList());
+  }
+
+  private static long countCappedRecords(List<Run> runs) {
+    return Runs.countRecords(runs.stream().filter(run -> run.kind().isCapped()).toList());
+  }
+
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,39 @@
+package com.bilwater.winnow.algorithms.testing;
+
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.JobSpec;
+import java.util.Map;
+
+/** Factories of job specifications and cluster limits. */
+public final class JobFixtures {
+  /** The task memory of a 256 MiB worker. */
+  public static final long WORKER_TASK_BYTES = 112L << 20;
+
+  private JobFixtures() {}
+
+  /** Returns a job with the default round limit. */
+  public static JobSpec createSpec(String type, long seed, Map<String, String> parameters) {
+    return new JobSpec(
+        "test",
+        type,
+        "/input",
+        InputOptions.DEFAULTS,
+        null,
+        seed,
+        JobSpec.DEFAULT_MAX_ROUNDS,
+        null,
+        null,
+        0,
+        0,
+        null,
+        parameters);
+  }
+
+  /** Returns the limits of one-core workers, each on its own machine. */
+  public static ClusterLimits createLimits(
+      int workerCount, long taskMemoryBytes, double maxInputFraction) {
+    return new ClusterLimits(
+        workerCount, workerCount, workerCount, taskMemoryBytes, taskMemoryBytes, maxInputFraction);
+  }
+}
