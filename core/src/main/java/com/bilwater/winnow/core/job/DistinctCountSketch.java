@@ -1,0 +1,110 @@
+package com.bilwater.winnow.core.job;
+
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.hash.Hashing;
+import java.nio.ByteBuffer;
+
+/**
+ * A HyperLogLog sketch of 2^14 registers with Ertl's improved estimator, which needs no bias table.
+ *
+ * <p>The state depends only on the set of values. The relative standard error is at most 0.82%, so
+ * the 6% margin of {@link #getUpperBound} is 6.9 standard errors: under the normal approximation,
+ * for values that are independent of the hash, the bound fails with probability below 1e-11. The
+ * additive margin covers register collisions in small sets.
+ */
+final class DistinctCountSketch {
+  private static final int INDEX_BITS = 14;
+  private static final int REGISTER_COUNT = 1 << INDEX_BITS;
+  private static final int SPARSE_ENTRY_BYTES = Short.BYTES + 1;
+  private static final long HASH_KEY = 0x5be0cd19137e2179L;
+  private static final double RELATIVE_MARGIN = 1.06;
+  private static final int ADDITIVE_MARGIN = 16;
+
+  private final byte[] registers = new byte[REGISTER_COUNT];
+
+  void addLongs(long[] values, int count) {
+    for (int row = 0; row < count; row++) {
+      addHash(Hashing.hashLong(HASH_KEY, values[row]));
+    }
+  }
+
+  void addStrings(StringColumn values, int count) {
+    for (int row = 0; row < count; row++) {
+      addHash(
+          Hashing.hashBytes(
+              HASH_KEY, values.getBytes(), values.getOffset(row), values.getLength(row)));
+    }
+  }
+
+  private void addHash(long hash) {
+    int index = (int) hash & (registers.length - 1);
+    int rank = Long.numberOfLeadingZeros(hash | (REGISTER_COUNT - 1)) + 1;
+    if (rank > registers[index]) {
+      registers[index] = (byte) rank;
+    }
+  }
+
+  /** Encodes the count of nonzero registers, then those registers or, if shorter, all registers. */
+  byte[] encodeState() {
+    int usedCount = 0;
+    for (byte rank : registers) {
+      usedCount += Integer.signum(rank);
+    }
+    ByteBuffer state =
+        ByteBuffer.allocate(Short.BYTES + Math.min(REGISTER_COUNT, usedCount * SPARSE_ENTRY_BYTES));
+    state.putShort((short) usedCount);
+    if (isDense(usedCount)) {
+      return state.put(registers).array();
+    }
+    for (int index = 0; state.hasRemaining(); index++) {
+      if (registers[index] != 0) {
+        state.putShort((short) index).put(registers[index]);
+      }
+    }
+    return state.array();
+  }
+
+  void mergeState(ByteBuffer state) {
+    int usedCount = state.getShort();
+    boolean dense = isDense(usedCount);
+    int entryCount = dense ? REGISTER_COUNT : usedCount;
+    for (int entry = 0; entry < entryCount; entry++) {
+      int index = dense ? entry : state.getShort();
+      registers[index] = (byte) Math.max(registers[index], state.get());
+    }
+  }
+
+  private static boolean isDense(int usedCount) {
+    return usedCount * SPARSE_ENTRY_BYTES >= REGISTER_COUNT;
+  }
+
+  long getUpperBound() {
+    int emptyCount = 0;
+    double harmonicSum = 0;
+    for (byte rank : registers) {
+      if (rank == 0) {
+        emptyCount++;
+      } else {
+        harmonicSum += 1.0 / (double) (1L << rank);
+      }
+    }
+    if (emptyCount == REGISTER_COUNT) {
+      return 0;
+    }
+    harmonicSum += REGISTER_COUNT * computeSigma((double) emptyCount / REGISTER_COUNT);
+    double estimate =
+        (double) REGISTER_COUNT * REGISTER_COUNT / (2 * StrictMath.log(2) * harmonicSum);
+    return (long) (estimate * RELATIVE_MARGIN + ADDITIVE_MARGIN);
+  }
+
+  /** Returns x + the sum over k >= 1 of x^(2^k) 2^(k-1), the correction for empty registers. */
+  private static double computeSigma(double emptyFraction) {
+    double sum = emptyFraction;
+    double factor = 1;
+    for (double power = emptyFraction * emptyFraction; power > 0; power *= power) {
+      sum += power * factor;
+      factor *= 2;
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,125 @@
+package com.bilwater.winnow.core.job;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.PatternSyntaxException;
+
+/**
+ * Selects the part files of a directory or glob, on a file system or in an object store.
+ *
+ * <p>A path is selected if it or one of its ancestors matches the glob, and no name below the base
+ * directory starts with {@code _} or {@code .}.
+ */
+public final class InputPattern {
+  public static final int MAX_FILE_COUNT = 100_000;
+
+  private final String location;
+  private final String baseDirectory;
+  private final List<PathMatcher> matchers = new ArrayList<>();
+  private final List<InputFile> files = new ArrayList<>();
+
+  private InputPattern(String location, String baseDirectory) {
+    this.location = location;
+    this.baseDirectory = baseDirectory;
+  }
+
+  /** Selects everything under {@code directory}, whose name may contain glob characters. */
+  public static InputPattern forDirectory(String directory) {
+    return new InputPattern(directory, directory.endsWith("/") ? directory : directory + "/");
+  }
+
+  /** Parses a glob. A location without glob characters is a directory. */
+  public static InputPattern parseGlob(String location) {
+    int literalLength = location.split("[*?\\[{]", 2)[0].length();
+    if (literalLength == location.length()) {
+      return forDirectory(location);
+    }
+    return parseGlob(location, location.lastIndexOf('/', literalLength) + 1);
+  }
+
+  /** Parses a glob whose first {@code baseLength} characters are a literal directory. */
+  static InputPattern parseGlob(String location, int baseLength) {
+    InputPattern pattern = new InputPattern(location, location.substring(0, baseLength));
+    String glob = "glob:" + location.substring(baseLength).replaceAll("/+$", "");
+    try {
+      pattern.matchers.add(FileSystems.getDefault().getPathMatcher(glob));
+      // As in a shell, "**/" also matches zero directories.
+      pattern.matchers.add(FileSystems.getDefault().getPathMatcher(glob.replace("**/", "")));
+    } catch (PatternSyntaxException e) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "Input %s is not a valid glob: %s".formatted(location, e.getDescription()),
+          e);
+    }
+    return pattern;
+  }
+
+  /** Returns the directory to list; it is empty or ends with a slash. */
+  public String getBaseDirectory() {
+    return baseDirectory;
+  }
+
+  static boolean isSkipped(Path path) {
+    String name = String.valueOf(path.getFileName());
+    return name.startsWith("_") || name.startsWith(".");
+  }
+
+  /** Returns whether {@code relativePath}, relative to the base directory, is a part. */
+  public boolean isSelected(Path relativePath) {
+    boolean matched = matchers.isEmpty();
+    for (Path path = relativePath; path != null; path = path.getParent()) {
+      if (isSkipped(path)) {
+        return false;
+      }
+      for (PathMatcher matcher : matchers) {
+        matched = matched || matcher.matches(path);
+      }
+    }
+    return matched;
+  }
+
+  /** Returns false if no file under {@code relativeDirectory} can be selected. */
+  boolean mayContainParts(Path relativeDirectory) {
+    if (isSkipped(relativeDirectory)) {
+      return false;
+    }
+    String glob = matchers.isEmpty() ? "**" : location.substring(baseDirectory.length());
+    List<String> segments = List.of(glob.split("/", 0));
+    int depth = relativeDirectory.getNameCount();
+    return glob.contains("**")
+        || glob.contains("{")
+        || depth > segments.size()
+        || FileSystems.getDefault()
+            .getPathMatcher("glob:" + segments.get(depth - 1))
+            .matches(relativeDirectory.getName(depth - 1));
+  }
+
+  /** Records a selected file, and refuses the input beyond {@link #MAX_FILE_COUNT} files. */
+  public void addFile(InputFile file) {
+    if (files.size() == MAX_FILE_COUNT) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "Input %s has more than %d files; combine them into larger parts"
+              .formatted(location, MAX_FILE_COUNT));
+    }
+    files.add(file);
+  }
+
+  /** Returns the recorded files in name order, and refuses an input that has none. */
+  public List<InputFile> getFiles() {
+    if (files.isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_NOT_FOUND,
+          "Input %s does not exist or has no files (names that start with _ or . are skipped)"
+              .formatted(location));
+    }
+    files.sort(Comparator.comparing(InputFile::location));
+    return List.copyOf(files);
+  }
+}

@@ -1,0 +1,127 @@
+package com.bilwater.winnow.formats.result;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.StringColumn;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes comma-separated UTF-8 with LF line ends. Numbers round-trip. A string keeps its bytes, and
+ * is quoted if a reader could otherwise split it, trim it or take it for a comment.
+ */
+public final class CsvWriter implements ResultWriter {
+  private static final int BUFFER_BYTES = 64 * 1024;
+
+  private final List<Column> columns;
+  private final ColumnType[] types;
+  private final NumberFormatter[] formatters;
+  private final OutputStream output;
+  private byte[] buffer = new byte[BUFFER_BYTES];
+  private int position;
+
+  /** Creates a writer that has not yet written a header. */
+  public CsvWriter(List<Column> columns, OutputStream output) {
+    this.columns = List.copyOf(columns);
+    this.output = output;
+    types = Column.getTypes(columns).toArray(ColumnType[]::new);
+    formatters = new NumberFormatter[types.length];
+    Arrays.setAll(formatters, _ -> new NumberFormatter());
+  }
+
+  public void writeHeader() {
+    for (Column column : columns) {
+      byte[] name = column.name().getBytes(StandardCharsets.UTF_8);
+      writeString(name, 0, name.length);
+      buffer[position++] = ',';
+    }
+    buffer[position - 1] = '\n';
+  }
+
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      writeRow(batch, row);
+    }
+  }
+
+  private void writeRow(RecordBatch batch, int row) {
+    for (int column = 0; column < types.length; column++) {
+      reserveBytes(NumberFormatter.MAX_BYTES);
+      if (types[column] == ColumnType.INT64) {
+        position = NumberFormatter.writeLong(buffer, position, batch.getLongs(column)[row]);
+      } else if (types[column] == ColumnType.FLOAT64) {
+        position = formatters[column].writeDouble(buffer, position, batch.getDoubles(column)[row]);
+      } else {
+        StringColumn strings = batch.getStrings(column);
+        writeString(strings.getBytes(), strings.getOffset(row), strings.getLength(row));
+      }
+      buffer[position++] = ',';
+    }
+    buffer[position - 1] = '\n';
+  }
+
+  private void writeString(byte[] bytes, int offset, int length) {
+    reserveBytes(2 * length + 3);
+    if (!needsQuotes(bytes, offset, offset + length)) {
+      System.arraycopy(bytes, offset, buffer, position, length);
+      position += length;
+      return;
+    }
+    buffer[position++] = '"';
+    for (int index = offset; index < offset + length; index++) {
+      if (bytes[index] == '"') {
+        buffer[position++] = '"';
+      }
+      buffer[position++] = bytes[index];
+    }
+    buffer[position++] = '"';
+  }
+
+  private static boolean needsQuotes(byte[] bytes, int start, int end) {
+    if (start == end || " #%`".indexOf(bytes[start]) >= 0 || bytes[end - 1] == ' ') {
+      return true;
+    }
+    for (int index = start; index < end; index++) {
+      int value = bytes[index] & 0xff;
+      if (value == ',' || value == '"' || value < ' ') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (position + byteCount > buffer.length) {
+      drainBuffer();
+      if (byteCount > buffer.length) {
+        buffer = new byte[byteCount];
+      }
+    }
+  }
+
+  private void drainBuffer() {
+    try {
+      output.write(buffer, 0, position);
+      position = 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Flushes the rows written so far. More batches may follow. */
+  @Override
+  public void finish() {
+    drainBuffer();
+    try {
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package com.bilwater.winnow.formats.source;
+
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.LocalInputFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Local files whose paths, with symbolic links resolved, are under one of the input roots. */
+public final class LocalInputStore implements InputStore {
+  private final List<Path> roots;
+
+  public LocalInputStore(List<Path> roots) {
+    this.roots = List.copyOf(roots);
+  }
+
+  /** Returns a store of all local files, for commands that run with the user's own permissions. */
+  public static LocalInputStore createUnrestricted() {
+    return new LocalInputStore(List.of(Path.of("/")));
+  }
+
+  @Override
+  public List<InputFile> listFiles(String location) {
+    return LocalInputFiles.listFiles(location, this::resolveAllowedPath);
+  }
+
+  @Override
+  public ByteSource openFile(InputFile file) throws IOException {
+    Path path = resolveAllowedPath(Path.of(file.location()));
+    try {
+      return new FileSource(
+          file, FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS));
+    } catch (NoSuchFileException _) {
+      throw InputErrors.createChanged(file);
+    }
+  }
+
+  private Path resolveAllowedPath(Path path) {
+    Path realPath = resolveLinks(path);
+    for (Path root : roots) {
+      if (realPath.startsWith(resolveLinks(root))) {
+        return realPath;
+      }
+    }
+    throw InputErrors.createNotAllowed(path.toString(), roots);
+  }
+
+  /** Resolves the links of the longest prefix of {@code path} that is accessible. */
+  private static Path resolveLinks(Path path) {
+    try {
+      return path.toRealPath();
+    } catch (IOException _) {
+      Path parent = path.toAbsolutePath().getParent();
+      return parent == null
+          ? path
+          : resolveLinks(parent).resolve(path.getName(path.getNameCount() - 1));
+    }
+  }
+
+  private record FileSource(InputFile file, FileChannel channel) implements ByteSource {
+    @Override
+    public int readBytes(long position, ByteBuffer target) throws IOException {
+      return channel.read(target, position);
+    }
+
+    @Override
+    public void checkUnchanged() throws IOException {
+      try {
+        InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
+        if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {
+          throw InputErrors.createChanged(file);
+        }
+      } catch (NoSuchFileException _) {
+        throw InputErrors.createChanged(file);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}
