@@ -195,7 +195,7 @@
         <configuration>
           <compilerArgs>
             <arg>--add-modules=jdk.incubator.vector</arg>
-            <arg>-Xlint:all,-incubating,-processing,-serial,-try,-classfile</arg>
+            <arg>-Xlint:all,-incubating,-processing,-serial,-try,-classfile,-path</arg>
           </compilerArgs>
         </configuration>
       </plugin>

@@ -46,11 +46,14 @@
   </dependencies>
 
   <build>
+    <finalName>${project.artifactId}</finalName>
     <plugins>
       <!-- target/lib holds the whole runtime class path, this module's jar included. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
+          <!-- bin/winnow compares the modification time of this jar with the sources. -->
+          <forceCreation>true</forceCreation>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
         </configuration>
       </plugin>
