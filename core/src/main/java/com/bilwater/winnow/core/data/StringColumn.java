@@ -1,5 +1,7 @@
 package com.bilwater.winnow.core.data;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** The UTF-8 values of one column of a batch, concatenated in row order. */
@@ -19,6 +21,17 @@ public final class StringColumn {
     }
     System.arraycopy(source, offset, bytes, start, length);
     offsets[row + 1] = start + length;
+  }
+
+  /** Replaces all values with {@code rowCount} that are concatenated at {@code offset}. */
+  public void setValues(long[] lengths, int rowCount, MemorySegment source, long offset) {
+    for (int row = 0; row < rowCount; row++) {
+      offsets[row + 1] = offsets[row] + (int) lengths[row];
+    }
+    if (offsets[rowCount] > bytes.length) {
+      bytes = new byte[Math.max(offsets[rowCount], 2 * bytes.length)];
+    }
+    MemorySegment.copy(source, ValueLayout.JAVA_BYTE, offset, bytes, 0, offsets[rowCount]);
   }
 
   /** Returns the backing array, which {@link #setValue} may replace. */
