@@ -1,0 +1,18 @@
+package com.bilwater.winnow.protocol.transport;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Reads the {@link Body} that follows a received message. */
+public interface BodyReader {
+  /** Returns the number of unread body bytes. */
+  long getRemainingBytes();
+
+  /**
+   * Fills {@code destination} up to its limit; without TLS, a direct buffer is filled by the
+   * kernel.
+   *
+   * @throws IOException if the body is shorter than that, or the connection fails or times out
+   */
+  void readFully(ByteBuffer destination) throws IOException;
+}

@@ -1,0 +1,62 @@
+package com.bilwater.winnow.protocol.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** A client's idle connections. Beyond its limits it closes the least recently used. */
+final class ConnectionPool {
+  private static final int MAX_CONNECTIONS_PER_ADDRESS = 8;
+
+  private final Map<String, Deque<Connection>> connectionsByAddress = new HashMap<>();
+  private final SequencedMap<Connection, String> addressesByAge = new LinkedHashMap<>();
+  private int maxConnectionCount;
+
+  ConnectionPool(int maxConnectionCount) {
+    this.maxConnectionCount = maxConnectionCount;
+  }
+
+  /** Takes the most recently used connection, on which a server thread may still be waiting. */
+  synchronized @Nullable Connection takeConnection(String address) {
+    Deque<Connection> connections = connectionsByAddress.get(address);
+    return connections == null ? null : removeConnection(connections.getLast());
+  }
+
+  synchronized void returnConnection(String address, Connection connection) {
+    Deque<Connection> connections =
+        connectionsByAddress.computeIfAbsent(address, _ -> new ArrayDeque<>(2));
+    connections.addLast(connection);
+    addressesByAge.put(connection, address);
+    if (connections.size() > MAX_CONNECTIONS_PER_ADDRESS) {
+      removeConnection(connections.getFirst()).getSocket().close();
+    }
+    closeExcessConnections();
+  }
+
+  synchronized void close() {
+    maxConnectionCount = 0;
+    closeExcessConnections();
+  }
+
+  private void closeExcessConnections() {
+    while (addressesByAge.size() > maxConnectionCount) {
+      removeConnection(addressesByAge.sequencedKeySet().getFirst()).getSocket().close();
+    }
+  }
+
+  private Connection removeConnection(Connection connection) {
+    String address = requireNonNull(addressesByAge.remove(connection));
+    Deque<Connection> connections = requireNonNull(connectionsByAddress.get(address));
+    connections.removeLastOccurrence(connection);
+    if (connections.isEmpty()) {
+      connectionsByAddress.remove(address);
+    }
+    return connection;
+  }
+}

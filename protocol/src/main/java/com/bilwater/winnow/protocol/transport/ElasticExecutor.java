@@ -1,0 +1,48 @@
+package com.bilwater.winnow.protocol.transport;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A bounded pool of platform threads whose users fall back to virtual threads. The kernel wakes a
+ * platform thread directly, and it may block on the disk; a virtual thread costs only a few KiB.
+ */
+final class ElasticExecutor {
+  private final AtomicInteger activeThreadCount = new AtomicInteger();
+  private final Executor platformThreads;
+
+  ElasticExecutor(String threadName) {
+    platformThreads =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            10,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().name(threadName).factory());
+  }
+
+  /** Runs {@code action} on a platform thread unless {@code maxThreadCount} are already active. */
+  boolean tryExecute(Runnable action, int maxThreadCount) {
+    if (activeThreadCount.incrementAndGet() > maxThreadCount) {
+      activeThreadCount.decrementAndGet();
+      return false;
+    }
+    platformThreads.execute(
+        () -> {
+          try {
+            action.run();
+          } finally {
+            activeThreadCount.decrementAndGet();
+          }
+        });
+    return true;
+  }
+
+  int getActiveThreadCount() {
+    return activeThreadCount.get();
+  }
+}

@@ -1,0 +1,16 @@
+package com.bilwater.winnow.protocol.transport;
+
+/**
+ * Serves the requests of an {@link RpcServer}.
+ *
+ * @param <M> the message type
+ */
+@FunctionalInterface
+public interface RequestHandler<M> {
+  /**
+   * Handles one request on a thread of its own, so it may block for a bounded time without delaying
+   * other requests. An exception reaches the caller as {@link
+   * TransportException.Kind#REMOTE_ERROR}. Unread bytes of {@code body} are discarded.
+   */
+  Reply<M> handleRequest(M request, BodyReader body) throws Exception;
+}

@@ -1,0 +1,244 @@
+package com.bilwater.winnow.protocol.transport;
+
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.UnresolvedAddressException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts authenticated connections and passes their requests to a {@link RequestHandler}.
+ *
+ * <p>An idle connection is parked on a virtual thread and holds no buffer. An active one moves to a
+ * platform thread, if one is free, and stays there briefly after each reply, so the next request
+ * costs one kernel wake-up. Bulk requests may use more platform threads than others, because disk
+ * access on a virtual thread blocks its carrier.
+ *
+ * @param <M> the type of requests and replies, encoded with {@code RecordCodec}
+ */
+public final class RpcServer<M> implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
+  private static final int MAX_LINGERING_THREADS = 32;
+  private static final int MAX_PLATFORM_THREADS = 64;
+  private static final int LINGER_MILLIS = 500;
+  private static final int IDLE_TIMEOUT_MILLIS = 600_000;
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final long ACCEPT_RETRY_NANOS = 5_000_000;
+  private static final long MIN_WARNING_INTERVAL_NANOS = 10_000_000_000L;
+  private static final long NOT_EVICTABLE = Long.MAX_VALUE;
+
+  /** How long a connection may take to authenticate before a newer one may replace it. */
+  private static final long HANDSHAKE_GRACE_NANOS = 5_000_000_000L;
+
+  private final ServerSocketChannel listener;
+  private final int port;
+  private final TransportOptions options;
+  private final Class<M> messageType;
+  private final Handshake handshake;
+  private final ElasticExecutor executor = new ElasticExecutor("rpc-server");
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+  private volatile long nextWarningNanos;
+  private volatile @Nullable Thread acceptorThread;
+
+  private RpcServer(
+      ServerSocketChannel listener,
+      Class<M> messageType,
+      Handshake handshake,
+      TransportOptions options) {
+    this.listener = listener;
+    this.port = listener.socket().getLocalPort();
+    this.messageType = messageType;
+    this.handshake = handshake;
+    this.options = options;
+  }
+
+  /** Listens on "host:port", where port 0 selects a free one. Requests wait for {@link #start}. */
+  public static <M> RpcServer<M> bind(
+      String address,
+      Class<M> messageType,
+      ClusterCredentials credentials,
+      TransportOptions options)
+      throws IOException {
+    Handshake handshake = new Handshake(credentials, options.tlsEnabled());
+    InetSocketAddress socketAddress = Addresses.parseAddress(address);
+    ServerSocketChannel listener = ServerSocketChannel.open();
+    try {
+      listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      listener.bind(socketAddress, ACCEPT_BACKLOG);
+    } catch (IOException | UnresolvedAddressException e) {
+      listener.close();
+      throw new IOException("Cannot listen on " + address + ": " + e, e);
+    }
+    return new RpcServer<>(listener, messageType, handshake, options);
+  }
+
+  /** Starts serving requests with {@code handler}. */
+  public void start(RequestHandler<M> handler) {
+    RequestProcessor<M> processor = new RequestProcessor<>(messageType, handler, options);
+    acceptorThread =
+        Thread.ofPlatform().daemon().name("rpc-acceptor").start(() -> acceptConnections(processor));
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /** Returns the number of open connections. */
+  public int getConnectionCount() {
+    return sessions.size();
+  }
+
+  /** Frees the port and closes all connections. Running handlers are not interrupted. */
+  @Override
+  public void close() {
+    try {
+      listener.close();
+      Thread thread = acceptorThread;
+      if (thread != null) {
+        // The kernel frees the port only when the blocked accept call has returned.
+        thread.join(options.stallTimeout());
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close port {}", port, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    sessions.forEach(Session::close);
+  }
+
+  private void acceptConnections(RequestProcessor<M> processor) {
+    while (listener.isOpen()) {
+      try {
+        SocketChannel channel = listener.accept();
+        while (sessions.size() >= options.maxServerConnections() && listener.isOpen()) {
+          evictIdleSession();
+        }
+        Session session = new Session(channel, processor);
+        sessions.add(session);
+        if (!listener.isOpen()) {
+          session.close();
+        } else if (!executor.tryExecute(session, MAX_LINGERING_THREADS)) {
+          Thread.startVirtualThread(session);
+        }
+      } catch (IOException e) {
+        if (listener.isOpen()) {
+          logWarning("Cannot accept a connection on port " + port + ": " + e);
+          LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+        }
+      }
+    }
+  }
+
+  /** Closes the longest-idle connection or, if all are active, waits briefly. */
+  private void evictIdleSession() {
+    Session oldestSession = null;
+    long oldestNanos = DeadlineWatchdog.getTimeNanos();
+    for (Session session : sessions) {
+      long evictableSinceNanos = session.evictableSinceNanos;
+      if (evictableSinceNanos < oldestNanos) {
+        oldestNanos = evictableSinceNanos;
+        oldestSession = session;
+      }
+    }
+    if (oldestSession == null) {
+      LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+    } else {
+      oldestSession.close();
+    }
+  }
+
+  /** Logs at a limited rate, because unauthenticated peers can cause these warnings. */
+  private void logWarning(String message) {
+    long nowNanos = DeadlineWatchdog.getTimeNanos();
+    if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + MIN_WARNING_INTERVAL_NANOS;
+      LOGGER.warn("{}", message);
+    }
+  }
+
+  /** One accepted connection. It runs on one thread at a time, and moves between threads. */
+  private final class Session implements Runnable {
+    private final SocketChannel channel;
+    private final SocketStream socket;
+    private final RequestProcessor<M> processor;
+    private @Nullable Connection connection;
+    private boolean headerRead;
+    private volatile long evictableSinceNanos =
+        DeadlineWatchdog.getTimeNanos() + HANDSHAKE_GRACE_NANOS;
+
+    Session(SocketChannel channel, RequestProcessor<M> processor) {
+      this.channel = channel;
+      this.socket = new SocketStream(channel);
+      this.processor = processor;
+    }
+
+    @Override
+    public void run() {
+      boolean movedToOtherThread = false;
+      try {
+        if (connection == null) {
+          socket.disableNagleAlgorithm();
+          socket.setDeadline(DeadlineWatchdog.getTimeNanos() + options.stallTimeout().toNanos());
+          connection = handshake.authenticateClient(socket);
+          connection.setStallTimeout(options.stallTimeout().toNanos());
+        }
+        serveRequests(connection);
+        movedToOtherThread = true;
+      } catch (TransportException e) {
+        logWarning(
+            "Rejected a connection from %s: %s"
+                .formatted(channel.socket().getRemoteSocketAddress(), e.getMessage()));
+      } catch (IOException e) {
+        LOGGER.debug("Connection on port {} ended", port, e);
+      } finally {
+        if (!movedToOtherThread) {
+          close();
+        }
+      }
+    }
+
+    /** Returns normally only after another thread has taken over the session. */
+    private void serveRequests(Connection connection) throws IOException {
+      boolean virtualThread = Thread.currentThread().isVirtual();
+      while (true) {
+        if (!headerRead) {
+          socket.clearDeadline();
+          if (virtualThread) {
+            if (!connection.awaitFrame(IDLE_TIMEOUT_MILLIS)) {
+              throw new IOException("Idle for " + IDLE_TIMEOUT_MILLIS + " ms");
+            }
+          } else if (executor.getActiveThreadCount() > MAX_LINGERING_THREADS
+              || !connection.awaitFrame(LINGER_MILLIS)) {
+            Thread.startVirtualThread(this);
+            return;
+          }
+          evictableSinceNanos = NOT_EVICTABLE;
+          connection.readHeader(options.maxMessageBytes());
+          headerRead = true;
+          boolean bulk = connection.getFrameType() == Connection.BULK_FRAME;
+          if (virtualThread
+              && executor.tryExecute(this, bulk ? MAX_PLATFORM_THREADS : MAX_LINGERING_THREADS)) {
+            return;
+          }
+        }
+        headerRead = false;
+        processor.processRequest(connection);
+        evictableSinceNanos = DeadlineWatchdog.getTimeNanos();
+      }
+    }
+
+    void close() {
+      sessions.remove(this);
+      socket.abort(Kind.CANCELLED);
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package com.bilwater.winnow.protocol.transport;
+
+import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking socket with a deadline, usable from platform and virtual threads. */
+final class SocketStream implements ByteStream {
+  /** Large enough that a small message takes one system call. */
+  private static final int LOOKAHEAD_BYTES = 256;
+
+  /** The JDK copies heap buffers through a per-thread direct buffer of the size of one call. */
+  private static final int MAX_HEAP_TRANSFER_BYTES = 64 << 10;
+
+  private final SocketChannel channel;
+  private final ByteBuffer lookahead = ByteBuffer.allocate(LOOKAHEAD_BYTES).limit(0);
+  private volatile long deadlineNanos = DeadlineWatchdog.NO_DEADLINE;
+  private volatile @Nullable Kind abortReason;
+  private boolean transferringFile;
+
+  SocketStream(SocketChannel channel) {
+    this.channel = channel;
+  }
+
+  void disableNagleAlgorithm() throws IOException {
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+  }
+
+  void connect(InetSocketAddress address) throws IOException {
+    if (address.isUnresolved()) {
+      throw new UnknownHostException("Unknown host " + address.getHostString());
+    }
+    disableNagleAlgorithm();
+    channel.connect(address);
+  }
+
+  /** Aborts the socket at {@code deadlineNanos}, on the clock of {@link DeadlineWatchdog}. */
+  void setDeadline(long deadlineNanos) {
+    this.deadlineNanos = deadlineNanos;
+    DeadlineWatchdog.INSTANCE.watchStream(this, deadlineNanos);
+  }
+
+  void clearDeadline() {
+    deadlineNanos = DeadlineWatchdog.NO_DEADLINE;
+    DeadlineWatchdog.INSTANCE.unwatchStream(this);
+  }
+
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  @Nullable Kind getAbortReason() {
+    return abortReason;
+  }
+
+  /** Waits for input, without a limit if {@code timeoutMillis} is 0; returns whether any came. */
+  boolean awaitInput(int timeoutMillis) throws IOException {
+    if (lookahead.hasRemaining()) {
+      return true;
+    }
+    if (timeoutMillis == 0) {
+      requireNotEnded(channel.read(lookahead.clear()));
+      lookahead.flip();
+      return true;
+    }
+    try {
+      channel.socket().setSoTimeout(timeoutMillis);
+      int byteCount = channel.socket().getInputStream().read(lookahead.array());
+      requireNotEnded(byteCount);
+      lookahead.clear().limit(byteCount);
+      return true;
+    } catch (SocketTimeoutException e) {
+      return false;
+    }
+  }
+
+  /** Reads at least 1 byte. */
+  void readAvailable(ByteBuffer destination) throws IOException {
+    if (!lookahead.hasRemaining() && destination.remaining() >= LOOKAHEAD_BYTES) {
+      int limit = limitTransferSize(destination);
+      int byteCount = channel.read(destination);
+      destination.limit(limit);
+      requireNotEnded(byteCount);
+    } else {
+      awaitInput(0);
+      copyAvailable(lookahead, destination);
+    }
+  }
+
+  @Override
+  public void readFully(ByteBuffer destination) throws IOException {
+    while (destination.hasRemaining()) {
+      readAvailable(destination);
+    }
+  }
+
+  @Override
+  public void write(ByteBuffer source) throws IOException {
+    while (source.hasRemaining()) {
+      int limit = limitTransferSize(source);
+      channel.write(source);
+      source.limit(limit);
+    }
+  }
+
+  @Override
+  public void transferFrom(FileChannel file, long position, long byteCount) throws IOException {
+    long offset = position;
+    long endOffset = position + byteCount;
+    while (offset < endOffset) {
+      long sentBytes;
+      setTransferringFile(true);
+      try {
+        sentBytes = file.transferTo(offset, endOffset - offset, channel);
+      } finally {
+        setTransferringFile(false);
+      }
+      if (sentBytes == 0) {
+        // The JDK makes the descriptor non-blocking for virtual threads and timed reads, and
+        // transferTo does not wait for buffer space. An ordinary write does.
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(endOffset - offset, 512));
+        readFileRange(file, offset, buffer);
+        write(buffer.flip());
+        sentBytes = buffer.limit();
+      }
+      offset += sentBytes;
+    }
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public boolean releaseBuffers() {
+    return lookahead.hasRemaining();
+  }
+
+  /** Fails the current and all later operations; callable from any thread. */
+  synchronized void abort(Kind reason) {
+    if (abortReason == null) {
+      abortReason = reason;
+    }
+    clearDeadline();
+    try {
+      if (transferringFile) {
+        // Closing would not wake sendfile, and would free the descriptor while it is in use.
+        channel.shutdownOutput();
+      } else {
+        channel.close();
+      }
+    } catch (IOException _) {
+      // The socket has already failed, which its owner finds on the next operation.
+    }
+  }
+
+  void close() {
+    abort(Kind.CONNECTION_RESET);
+  }
+
+  static void copyAvailable(ByteBuffer source, ByteBuffer destination) {
+    int limit = source.limit();
+    source.limit(source.position() + Math.min(source.remaining(), destination.remaining()));
+    destination.put(source);
+    source.limit(limit);
+  }
+
+  static void readFileRange(FileChannel file, long position, ByteBuffer destination)
+      throws IOException {
+    long offset = position;
+    while (destination.hasRemaining()) {
+      int byteCount = file.read(destination, offset);
+      if (byteCount < 0) {
+        throw new EOFException("The file of a body ends before offset " + offset);
+      }
+      offset += byteCount;
+    }
+  }
+
+  private synchronized void setTransferringFile(boolean transferringFile) {
+    this.transferringFile = transferringFile;
+    if (!transferringFile && abortReason != null) {
+      close();
+    }
+  }
+
+  private static int limitTransferSize(ByteBuffer buffer) {
+    int limit = buffer.limit();
+    if (!buffer.isDirect() && buffer.remaining() > MAX_HEAP_TRANSFER_BYTES) {
+      buffer.limit(buffer.position() + MAX_HEAP_TRANSFER_BYTES);
+    }
+    return limit;
+  }
+
+  private static void requireNotEnded(int byteCount) throws EOFException {
+    if (byteCount < 0) {
+      throw new EOFException("Connection closed by the peer");
+    }
+  }
+}
