@@ -1,0 +1,90 @@
+package com.bilwater.winnow.core.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * Anonymous mappings in the global scope, whose accesses need no liveness check. On Linux they are
+ * lazily resident and use transparent huge pages, which cuts the TLB misses of random access;
+ * {@link Arena#allocate} would touch every page before {@code madvise} could ask for that.
+ */
+final class NativeMemory {
+  private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+  private static final long PAGE_BYTES = 4 << 10;
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final int PROT_READ_WRITE = 0x3;
+  private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+
+  private NativeMemory() {}
+
+  @SuppressWarnings("restricted")
+  static MemorySegment allocatePages(long byteCount) {
+    if (!LINUX) {
+      return Arena.global().allocate(byteCount, PAGE_BYTES);
+    }
+    MethodHandle mmap =
+        findFunction(
+            "mmap",
+            FunctionDescriptor.of(
+                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    long address;
+    try {
+      long length = byteCount + HUGE_PAGE_BYTES;
+      address =
+          (long)
+              mmap.invokeExact(
+                  0L, length, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call mmap", e);
+    }
+    if (address == -1) {
+      throw new IllegalStateException(
+          "Cannot map " + byteCount + " bytes of task memory; lower the memory budget");
+    }
+    return MemorySegment.ofAddress((address + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES)
+        .reinterpret(byteCount);
+  }
+
+  static void touchPages(MemorySegment segment) {
+    for (long offset = 0; offset < segment.byteSize(); offset += PAGE_BYTES) {
+      segment.set(JAVA_BYTE, offset, (byte) 0);
+    }
+  }
+
+  static void requestHugePages(MemorySegment segment) {
+    adviseKernel(segment, MADV_HUGEPAGE);
+  }
+
+  static void discardPages(MemorySegment segment) {
+    adviseKernel(segment, MADV_DONTNEED);
+  }
+
+  private static void adviseKernel(MemorySegment segment, int advice) {
+    if (!LINUX) {
+      return;
+    }
+    MethodHandle madvise =
+        findFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    try {
+      // A kernel without huge pages returns an error, and the mapping works without them.
+      int _ = (int) madvise.invokeExact(segment.address(), segment.byteSize(), advice);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call madvise", e);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

@@ -1,0 +1,65 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.util.List;
+
+/**
+ * The division of a worker's memory budget. What the components leave is the reserve for the JVM's
+ * code, classes, compiler and stacks, for storage buffers, and for socket buffers.
+ *
+ * @param heapBytes the Java heap: drivers, messages, connections and the batches of tasks
+ * @param taskMemoryBytes the off-heap memory that tasks share, and so the largest reservation
+ * @param shortLaneBytes off-heap memory that only short tasks may use
+ */
+public record MemoryBudget(
+    int coreCount, long heapBytes, long taskMemoryBytes, long shortLaneBytes) {
+  private static final long MEBIBYTE = 1 << 20;
+  private static final long BASE_MEBIBYTES = 256;
+  private static final long MIN_TASK_MEBIBYTES = 16;
+
+  /**
+   * Divides {@code memoryBytes} for a worker with {@code coreCount} cores.
+   *
+   * @throws WinnowException if too little would remain for tasks
+   */
+  public static MemoryBudget create(long memoryBytes, int coreCount) {
+    long total = memoryBytes / MEBIBYTE;
+    long surplus = Math.max(0, total - BASE_MEBIBYTES);
+    long heap = 36 + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
+    long reserve = 96 + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
+    long shortLane = 8 + surplus / 128;
+    long taskMemory = total - heap - reserve - shortLane;
+    if (coreCount < 1 || taskMemory < MIN_TASK_MEBIBYTES) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          ("--memory %dm with --cores %d leaves less than %d MiB for tasks; use at least 1 core,"
+                  + " and 160m plus 12m per core")
+              .formatted(total, coreCount, MIN_TASK_MEBIBYTES));
+    }
+    return new MemoryBudget(
+        coreCount, heap * MEBIBYTE, taskMemory * MEBIBYTE, shortLane * MEBIBYTE);
+  }
+
+  /** Returns how many of {@code availableCoreCount} cores {@code memoryBytes} can keep busy. */
+  public static int getDefaultCoreCount(long memoryBytes, int availableCoreCount) {
+    return Math.clamp(memoryBytes / (128 * MEBIBYTE) - 1, 1, Math.max(1, availableCoreCount));
+  }
+
+  /** Returns the options without which a worker's JVM would not stay within the budget. */
+  public List<String> getJvmOptions() {
+    return List.of(
+        "-Xms" + Math.min(heapBytes / MEBIBYTE, 256) + "m",
+        "-Xmx" + heapBytes / MEBIBYTE + "m",
+        "-Xss512k",
+        coreCount > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=" + coreCount,
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:ReservedCodeCacheSize=48m",
+        "-XX:TrimNativeHeapInterval=1000",
+        "-XX:-UsePerfData",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-Djdk.nio.maxCachedBufferSize=131072",
+        "-Djdk.virtualThreadScheduler.parallelism=" + (coreCount + 3));
+  }
+}

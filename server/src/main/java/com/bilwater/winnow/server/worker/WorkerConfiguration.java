@@ -1,0 +1,47 @@
+package com.bilwater.winnow.server.worker;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The settings of one worker process.
+ *
+ * @param id stable across restarts and unique in the cluster
+ * @param coordinatorAddresses the "host:port" of each coordinator's node transport
+ * @param advertisedHost the host at which other nodes and clients reach this worker
+ * @param port the port of the node transport; 0 selects a free one
+ * @param httpPort the port for uploads, downloads and metrics; 0 selects a free one
+ * @param rack empty if not configured
+ * @param memoryBytes the limit on the process's peak resident memory; see {@link MemoryBudget}
+ * @param coreCount the number of tasks that compute at once
+ * @param maxDiskBytes the limit on stored blocks; {@link Long#MAX_VALUE} allows the whole disk
+ * @param inputRoots the directories and {@code s3://} prefixes under which jobs may read
+ * @param environment the variables that configure object store access, such as {@code AWS_REGION}
+ * @param warmUpEnabled whether to compile the hot paths on generated data before registering
+ */
+public record WorkerConfiguration(
+    String id,
+    Path dataDirectory,
+    Path credentialsDirectory,
+    List<String> coordinatorAddresses,
+    String bindHost,
+    String advertisedHost,
+    int port,
+    int httpPort,
+    boolean tlsEnabled,
+    String machineId,
+    String rack,
+    long memoryBytes,
+    int coreCount,
+    long maxDiskBytes,
+    List<String> inputRoots,
+    Map<String, String> environment,
+    boolean warmUpEnabled) {
+
+  /** Omits {@code environment}, which holds secrets. */
+  @Override
+  public String toString() {
+    return "WorkerConfiguration[id=" + id + ", dataDirectory=" + dataDirectory + "]";
+  }
+}
