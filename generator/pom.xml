@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>com.bilwater.winnow</groupId>
-      <artifactId>winnow-formats</artifactId>
+      <artifactId>winnow-core</artifactId>
     </dependency>
   </dependencies>
 </project>
