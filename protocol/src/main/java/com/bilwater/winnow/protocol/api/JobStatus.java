@@ -31,7 +31,8 @@ public record JobStatus(
     @Nullable InputReport input,
     @Nullable Progress progress,
     List<RoundReport> rounds,
-    @Nullable Result result) {
+    @Nullable Result result,
+    long submittedAtMillis) {
   /** What the job's driver is doing. */
   public record Progress(
       String phase,

@@ -1,0 +1,28 @@
+package com.bilwater.winnow.protocol.api;
+
+import com.bilwater.winnow.core.job.JobSpec;
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.Strictness;
+
+/** The JSON form of the API records: snake-case names, explicit nulls and strict syntax. */
+public final class ApiJson {
+  private static final Gson PLAIN_GSON =
+      new GsonBuilder()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .serializeNulls()
+          .disableHtmlEscaping()
+          .setStrictness(Strictness.STRICT)
+          .create();
+
+  /** Converts every API record. */
+  public static final Gson GSON =
+      PLAIN_GSON
+          .newBuilder()
+          .registerTypeAdapter(JobSpec.class, new JobSpecDeserializer(PLAIN_GSON))
+          .registerTypeAdapter(JobStatus.Result.class, new ResultJsonAdapter(PLAIN_GSON))
+          .create();
+
+  private ApiJson() {}
+}
