@@ -1,0 +1,141 @@
+package com.bilwater.winnow.algorithms.graph;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import com.bilwater.winnow.core.round.TaskMemory;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A fixed-capacity list of edges, off the heap.
+ *
+ * <p>An edge is a sequence of 64-bit words whose signed lexicographic order is the edge order: the
+ * key, then either both ids packed in one word or one word for each.
+ */
+public final class EdgeBuffer {
+  private final MemorySegment words;
+  private final long capacity;
+  private final boolean packed;
+  private final long edgeBytes;
+  private final long minId;
+  private long size;
+
+  /** Allocates {@code capacity} times {@link #getEdgeBytes} from {@code memory}. */
+  public EdgeBuffer(TaskMemory memory, VertexDomain domain, long capacity) {
+    this.capacity = capacity;
+    packed = domain.hasNarrowIds();
+    edgeBytes = getEdgeBytes(domain);
+    minId = domain.minId();
+    words = memory.allocateBytes("edge buffer", capacity * edgeBytes);
+  }
+
+  /** Returns 16 if the ids span at most 2^32 values, and otherwise 24. */
+  public static int getEdgeBytes(VertexDomain domain) {
+    return Long.BYTES * (domain.hasNarrowIds() ? 2 : 3);
+  }
+
+  public long getSize() {
+    return size;
+  }
+
+  public long getRemainingCapacity() {
+    return capacity - size;
+  }
+
+  /** Keeps the first {@code newSize} edges. */
+  public void truncate(long newSize) {
+    size = newSize;
+  }
+
+  /** Appends the edges from {@code start} on that fit, and returns the index of the first other. */
+  public int appendEdges(EdgeBatch edges, int start) {
+    int count = (int) Math.min(edges.getSize() - start, capacity - size);
+    writeEdges(size, edges, start, count);
+    size += count;
+    return start + count;
+  }
+
+  /** Replaces the contents of {@code edges} with {@code count} edges from {@code position}. */
+  public void readEdges(long position, int count, EdgeBatch edges) {
+    for (int index = 0; index < count; index++) {
+      readEdge(position + index, edges, index);
+    }
+    edges.setSize(count);
+  }
+
+  /** Copies the edge at {@code position} to {@code index} of {@code edges}. */
+  public void readEdge(long position, EdgeBatch edges, int index) {
+    edges.getKeys()[index] = getWord(position, 0);
+    long ids = getWord(position, 1);
+    if (packed) {
+      edges.getLowerIds()[index] = minId + ((ids ^ Long.MIN_VALUE) >>> 32);
+      edges.getHigherIds()[index] = minId + (ids & 0xffffffffL);
+    } else {
+      edges.getLowerIds()[index] = ids;
+      edges.getHigherIds()[index] = getWord(position, 2);
+    }
+  }
+
+  void writeEdges(long position, EdgeBatch edges, int start, int count) {
+    long[] keys = edges.getKeys();
+    long[] lowerIds = edges.getLowerIds();
+    long[] higherIds = edges.getHigherIds();
+    for (int index = start; index < start + count; index++) {
+      long target = position + index - start;
+      setWord(target, 0, keys[index]);
+      setWord(target, 1, getSecondWord(lowerIds[index], higherIds[index]));
+      if (!packed) {
+        setWord(target, 2, higherIds[index]);
+      }
+    }
+  }
+
+  private long getSecondWord(long lowerId, long higherId) {
+    return packed ? (((lowerId - minId) << 32) | (higherId - minId)) ^ Long.MIN_VALUE : lowerId;
+  }
+
+  /** Moves the edges that follow {@code limit} in the edge order to the front, and counts them. */
+  long moveLargerEdgesToFront(Edge limit) {
+    long limitKey = limit.key();
+    long limitWord = getSecondWord(limit.lowerId(), limit.higherId());
+    long largerCount = 0;
+    for (long position = 0; position < size; position++) {
+      long key = getWord(position, 0);
+      if (key > limitKey
+          || (key == limitKey && hasLargerIds(position, limitWord, limit.higherId()))) {
+        swapEdges(position, largerCount++);
+      }
+    }
+    return largerCount;
+  }
+
+  private boolean hasLargerIds(long position, long secondWord, long higherId) {
+    long word = getWord(position, 1);
+    return word > secondWord || (word == secondWord && !packed && getWord(position, 2) > higherId);
+  }
+
+  int getWordCount() {
+    return packed ? 2 : 3;
+  }
+
+  long getWord(long position, int word) {
+    return words.get(JAVA_LONG_UNALIGNED, position * edgeBytes + (long) word * Long.BYTES);
+  }
+
+  private void setWord(long position, int word, long value) {
+    words.set(JAVA_LONG_UNALIGNED, position * edgeBytes + (long) word * Long.BYTES, value);
+  }
+
+  void swapEdges(long first, long second) {
+    swapWords(first, second, 0);
+    swapWords(first, second, 1);
+    if (!packed) {
+      swapWords(first, second, 2);
+    }
+  }
+
+  private void swapWords(long first, long second, int word) {
+    long value = getWord(first, word);
+    setWord(first, word, getWord(second, word));
+    setWord(second, word, value);
+  }
+}

@@ -1,0 +1,34 @@
+package com.bilwater.winnow.algorithms.graph;
+
+import com.bilwater.winnow.core.job.InputStatistics;
+
+/** The vertices that a task can see: at most {@code maxVertexCount} ids in an inclusive range. */
+public record VertexDomain(long minId, long maxId, long maxVertexCount) {
+  /** Returns the domain of a whole input, with the tightest vertex bound that is known. */
+  public static VertexDomain create(InputStatistics statistics) {
+    long vertexCount = Math.min(statistics.maxVertexCount(), 2 * statistics.recordCount());
+    long idCount = countIds(statistics.minId(), statistics.maxId());
+    return new VertexDomain(
+        statistics.minId(), statistics.maxId(), Math.clamp(vertexCount, 1, idCount));
+  }
+
+  private static long countIds(long minId, long maxId) {
+    long idCount = maxId - minId + 1;
+    return idCount > 0 ? idCount : Long.MAX_VALUE;
+  }
+
+  /** Returns the size of the id range, or {@link Long#MAX_VALUE} if it is larger. */
+  public long getIdCount() {
+    return countIds(minId, maxId);
+  }
+
+  /** Returns whether an array of 4 bytes per id is no larger than a hash table of the vertices. */
+  public boolean isDense() {
+    return getIdCount() <= Math.min(4 * maxVertexCount, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether every id's offset from {@code minId} fits in 32 bits. */
+  public boolean hasNarrowIds() {
+    return getIdCount() <= 1L << Integer.SIZE;
+  }
+}

@@ -1,0 +1,70 @@
+package com.bilwater.winnow.algorithms.graph;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+
+/** The inclusive range of weights that a graph job keeps, as {@link WeightKeys}. */
+public record WeightRange(long minKey, long maxKey) {
+  public static final String MIN_WEIGHT = "min_weight";
+  public static final String MAX_WEIGHT = "max_weight";
+  public static final List<String> PARAMETER_NAMES = List.of(MIN_WEIGHT, MAX_WEIGHT);
+
+  /**
+   * Reads the range from a job's parameters. Without them it contains every finite weight.
+   *
+   * @throws WinnowException if a limit is not a finite number or the range is empty
+   */
+  public static WeightRange parseParameters(Map<String, String> parameters) {
+    double min = parseLimit(parameters, MIN_WEIGHT, -Double.MAX_VALUE);
+    double max = parseLimit(parameters, MAX_WEIGHT, Double.MAX_VALUE);
+    if (min > max) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "%s is %s but must not exceed %s, which is %s"
+              .formatted(MIN_WEIGHT, min, MAX_WEIGHT, max));
+    }
+    return new WeightRange(WeightKeys.encodeWeight(min), WeightKeys.encodeWeight(max));
+  }
+
+  private static double parseLimit(
+      Map<String, String> parameters, String name, double defaultValue) {
+    String text = parameters.get(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    String message = "%s is '%s' but must be a finite decimal number".formatted(name, text);
+    double value;
+    try {
+      value = new BigDecimal(text.strip()).doubleValue();
+    } catch (NumberFormatException exception) {
+      throw new WinnowException(ErrorCode.INVALID_PARAMETER, message, exception);
+    }
+    if (Double.isInfinite(value)) {
+      throw new WinnowException(ErrorCode.INVALID_PARAMETER, message);
+    }
+    // Adding 0.0 turns -0.0 into 0.0, as loading does.
+    return value + 0.0;
+  }
+
+  /** Returns whether an edge is part of the graph: in the range, and not a self-loop. */
+  public boolean includesEdge(EdgeBatch edges, int index) {
+    long key = edges.getKeys()[index];
+    return key >= minKey
+        && key <= maxKey
+        && edges.getLowerIds()[index] != edges.getHigherIds()[index];
+  }
+
+  /** Removes self-loops and edges outside the range, keeping the order of the others. */
+  public void removeExcludedEdges(EdgeBatch edges) {
+    int keptCount = 0;
+    for (int index = 0; index < edges.getSize(); index++) {
+      if (includesEdge(edges, index)) {
+        edges.copyEdge(keptCount++, edges, index);
+      }
+    }
+    edges.setSize(keptCount);
+  }
+}
