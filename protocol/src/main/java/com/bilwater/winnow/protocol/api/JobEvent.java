@@ -1,6 +1,5 @@
 package com.bilwater.winnow.protocol.api;
 
-
 /**
  * One committed change of a job.
  *

@@ -1,0 +1,203 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/**
+ * Carries Ratis's messages over a {@link PeerChannel} and applies the {@link VoteGate} in both
+ * directions. Ratis has no other way to communicate, so the gate holds from the first instruction
+ * of the process, whatever the timing.
+ */
+final class GatedRpc implements RaftServerRpc {
+  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(5);
+
+  private final PeerChannel channel;
+  private final VoteGate gate;
+  private final IncarnationTracker incarnations;
+
+  GatedRpc(PeerChannel channel, VoteGate gate, IncarnationTracker incarnations) {
+    this.channel = channel;
+    this.gate = gate;
+    this.incarnations = incarnations;
+  }
+
+  static RaftPeerId getPeerId(int memberIndex) {
+    return RaftPeerId.valueOf(Integer.toString(memberIndex));
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!allowsCandidate(request)) {
+      return rejectCandidate(request);
+    }
+    RaftRpcRequestProto header = request.getServerRequest();
+    RaftEnvelope.Kind kind = RaftEnvelope.Kind.REQUEST_VOTE;
+    return RequestVoteReplyProto.parseFrom(
+        request.getPreVote()
+            ? channel.callMember(getTargetIndex(header), kind, request.toByteArray(), VOTE_TIMEOUT)
+            : callForQuorum(
+                header, kind, request.getCandidateTerm(), request.toByteArray(), VOTE_TIMEOUT));
+  }
+
+  RequestVoteReplyProto handleVote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    return allowsCandidate(request) ? server.requestVote(request) : rejectCandidate(request);
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    long term = request.getLeaderTerm();
+    if (incarnations.isAbandoned(term)) {
+      return rejectLeader(request, term + 1);
+    }
+    return AppendEntriesReplyProto.parseFrom(
+        callForQuorum(
+            request.getServerRequest(),
+            RaftEnvelope.Kind.APPEND_ENTRIES,
+            term,
+            request.toByteArray(),
+            REPLICATION_TIMEOUT));
+  }
+
+  AppendEntriesReplyProto handleAppend(RaftServer server, AppendEntriesRequestProto request)
+      throws IOException {
+    if (request.getLeaderTerm() < gate.getTermFloor()) {
+      return rejectLeader(request, gate.getTermFloor());
+    }
+    requireAllowedLeader(request.getLeaderTerm());
+    return server.appendEntries(request);
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callForQuorum(
+            request.getServerRequest(),
+            RaftEnvelope.Kind.INSTALL_SNAPSHOT,
+            request.getLeaderTerm(),
+            request.toByteArray(),
+            REPLICATION_TIMEOUT));
+  }
+
+  InstallSnapshotReplyProto handleSnapshot(RaftServer server, InstallSnapshotRequestProto request)
+      throws IOException {
+    requireAllowedLeader(request.getLeaderTerm());
+    return server.installSnapshot(request);
+  }
+
+  private byte[] callForQuorum(
+      RaftRpcRequestProto header,
+      RaftEnvelope.Kind kind,
+      long term,
+      byte[] payload,
+      Duration timeout)
+      throws IOException {
+    int memberIndex = getTargetIndex(header);
+    int incarnationCount = incarnations.getIncarnationCount(memberIndex);
+    byte[] reply = channel.callMember(memberIndex, kind, payload, timeout);
+    if (!incarnations.countReply(memberIndex, incarnationCount, term)) {
+      throw new IOException(
+          "Discarded a reply of member %d in term %d because a member restarted"
+              .formatted(memberIndex, term));
+    }
+    return reply;
+  }
+
+  private static int getTargetIndex(RaftRpcRequestProto header) {
+    return Integer.parseInt(header.getReplyId().toStringUtf8());
+  }
+
+  private void requireAllowedLeader(long leaderTerm) throws IOException {
+    if (!gate.allowsLeader(leaderTerm)) {
+      throw new IOException("The vote gate does not admit the leader of term " + leaderTerm);
+    }
+  }
+
+  private boolean allowsCandidate(RequestVoteRequestProto request) {
+    // A pre-vote carries the candidate's current term, and the election uses the next one.
+    long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+    return gate.allowsCandidate(
+        electionTerm, LogPosition.fromEntry(TermIndex.valueOf(request.getCandidateLastEntry())));
+  }
+
+  /** Returns a refusal that also raises the candidate's term to the term floor. */
+  private RequestVoteReplyProto rejectCandidate(RequestVoteRequestProto request) {
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(createFailureHeader(request.getServerRequest()))
+        .setTerm(gate.getTermFloor())
+        .build();
+  }
+
+  /** Returns a refusal that makes the leader step down to {@code term}. */
+  private static AppendEntriesReplyProto rejectLeader(
+      AppendEntriesRequestProto request, long term) {
+    return AppendEntriesReplyProto.newBuilder()
+        .setServerReply(createFailureHeader(request.getServerRequest()))
+        .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+        .setFollowerCommit(RaftLog.INVALID_LOG_INDEX)
+        .setTerm(term)
+        .build();
+  }
+
+  private static RaftRpcReplyProto createFailureHeader(RaftRpcRequestProto request) {
+    return RaftRpcReplyProto.newBuilder()
+        .setRequestorId(request.getRequestorId())
+        .setReplyId(request.getReplyId())
+        .setRaftGroupId(request.getRaftGroupId())
+        .setCallId(request.getCallId())
+        .setSuccess(false)
+        .build();
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("Leadership transfer is not supported: all members have equal priority");
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new GatedRpcType();
+  }
+
+  /** Returns a placeholder: only the {@link RaftNetwork} knows addresses and owns connections. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+}

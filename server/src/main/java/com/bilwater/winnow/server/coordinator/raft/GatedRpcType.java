@@ -1,0 +1,73 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/**
+ * The extension point through which Ratis, which instantiates it by name, finds {@link GatedRpc}.
+ */
+public final class GatedRpcType implements RpcType {
+  private static final String FACTORY_KEY = "winnow.rpc.factory";
+
+  @Override
+  public String name() {
+    return GatedRpcType.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    return parameters.getNonNull(FACTORY_KEY, Factory.class);
+  }
+
+  /** Supplies one member's {@link GatedRpc} and tracks its log appenders. */
+  static final class Factory implements ServerFactory {
+    private final GatedRpc rpc;
+    private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+
+    Factory(GatedRpc rpc) {
+      this.rpc = rpc;
+    }
+
+    Parameters toParameters() {
+      Parameters parameters = new Parameters();
+      parameters.put(FACTORY_KEY, this, Factory.class);
+      return parameters;
+    }
+
+    /**
+     * Wakes the appenders. Ratis checks for entries and then waits without holding a lock, so a
+     * lost signal would otherwise delay an entry until the next heartbeat.
+     */
+    void signalAppenders() {
+      appenders.values().forEach(LogAppender::notifyLogAppender);
+    }
+
+    @Override
+    public LogAppender newLogAppender(
+        RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+      LogAppender appender = LogAppender.newLogAppenderDefault(division, state, follower);
+      appenders.put(follower.getId(), appender);
+      return appender;
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+      return rpc;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+      return rpc.getRpcType();
+    }
+  }
+}

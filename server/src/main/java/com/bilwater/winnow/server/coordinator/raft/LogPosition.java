@@ -1,0 +1,21 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/** The term and index of a log's last entry, in Raft's "at least as up to date" order. */
+record LogPosition(long term, long index) implements Comparable<LogPosition> {
+  static final LogPosition EMPTY = new LogPosition(0, -1);
+
+  /** Converts {@code entry}. Ratis represents an empty log as null or as term 0. */
+  static LogPosition fromEntry(@Nullable TermIndex entry) {
+    return entry == null || entry.getTerm() == 0
+        ? EMPTY
+        : new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  @Override
+  public int compareTo(LogPosition other) {
+    return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+  }
+}

@@ -1,0 +1,11 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+
+/** Authenticated delivery of requests to {@link RatisLog#handleMessage} of another member. */
+@FunctionalInterface
+public interface RaftNetwork {
+  /** Returns the reply of the member with index {@code memberIndex}. */
+  byte[] callMember(int memberIndex, byte[] request, Duration timeout) throws IOException;
+}

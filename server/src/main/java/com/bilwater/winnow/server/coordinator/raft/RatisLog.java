@@ -1,0 +1,284 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link ReplicatedLog} on Apache Ratis that tolerates members returning with an old or empty
+ * disk.
+ *
+ * <p>Ratis replicates, stores and elects. This package adds the transport ({@link GatedRpc}), the
+ * recovery rules ({@link VoteGate}, {@link IncarnationTracker}), a failure detector that is
+ * independent of the disk ({@link PeerMonitor}, {@link ElectionTrigger}) and the read check.
+ * Ratis's own linearizable read skips the quorum check when the commit index has not changed since
+ * the previous read, so a deposed leader could answer with stale state.
+ */
+public final class RatisLog implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(15);
+
+  private final RaftConfiguration configuration;
+  private final Consumer<Throwable> failureHandler;
+  private final VoteGate gate;
+  private final PeerChannel channel;
+  private final PeerMonitor monitor;
+  private final GatedRpc rpc;
+  private final GatedRpcType.Factory rpcFactory;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final Thread supervisor;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private final AtomicBoolean stopped = new AtomicBoolean();
+
+  /**
+   * Recovers a member from its directory and starts it.
+   *
+   * @param failureHandler called at most once, if the member stops working, as on a full disk
+   */
+  public RatisLog(
+      RaftConfiguration configuration,
+      RaftNetwork network,
+      LogStateMachine stateMachine,
+      Consumer<Throwable> failureHandler)
+      throws IOException {
+    this.configuration = configuration;
+    this.failureHandler = failureHandler;
+    var incarnations =
+        new IncarnationTracker(
+            configuration.memberCount(),
+            new IncarnationTracker.Incarnation(
+                configuration.memberIndex(), new SecureRandom().nextLong()));
+    gate = new VoteGate(configuration);
+    channel = new PeerChannel(configuration, network, incarnations);
+    monitor = new PeerMonitor(configuration, channel);
+    rpc = new GatedRpc(channel, gate, incarnations);
+    rpcFactory = new GatedRpcType.Factory(rpc);
+    List<RaftPeer> peers =
+        IntStream.range(0, configuration.memberCount())
+            .mapToObj(index -> RaftPeer.newBuilder().setId(GatedRpc.getPeerId(index)).build())
+            .toList();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(GatedRpc.getPeerId(configuration.memberIndex()))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+            .setStateMachine(new RatisStateMachine(stateMachine, this::reportFailure))
+            .setProperties(RatisProperties.createProperties(configuration))
+            .setParameters(rpcFactory.toParameters())
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP_ID);
+    } catch (IOException | RuntimeException exception) {
+      server.close();
+      throw new IOException(
+          "Cannot open the Raft log in %s: %s. If it is corrupt and the other coordinators are up, delete the directory and restart this coordinator"
+              .formatted(configuration.directory(), exception.getMessage()),
+          exception);
+    }
+    monitor.start();
+    supervisor =
+        Thread.ofPlatform().daemon().name("raft-supervisor").start(this::superviseUntilStopped);
+  }
+
+  /** Returns the reply to a request that another member passed to its {@link RaftNetwork}. */
+  public byte[] handleMessage(byte[] message) throws IOException {
+    if (stopped.get()) {
+      throw new IOException("Coordinator %d has stopped".formatted(configuration.memberIndex()));
+    }
+    return channel.handleMessage(message, this::handlePayload);
+  }
+
+  private byte[] handlePayload(RaftEnvelope.Kind kind, byte[] payload) throws IOException {
+    return switch (kind) {
+      case PROBE -> RecordCodec.encode(MemberReport.class, createReport(monitor.getReports()));
+      case REQUEST_VOTE ->
+          rpc.handleVote(server, RequestVoteRequestProto.parseFrom(payload)).toByteArray();
+      case APPEND_ENTRIES ->
+          rpc.handleAppend(server, AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+      case INSTALL_SNAPSHOT ->
+          rpc.handleSnapshot(server, InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
+    };
+  }
+
+  @Override
+  public CompletableFuture<byte[]> appendCommand(byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          new WinnowException(
+              ErrorCode.INPUT_LIMIT_EXCEEDED,
+              "A log record has %d bytes but the limit is %d"
+                  .formatted(command.length, MAX_COMMAND_BYTES)));
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(GROUP_ID)
+            .setCallId(nextCallId.incrementAndGet())
+            .setMessage(Message.valueOf(ByteString.copyFrom(command)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      return server
+          .submitClientRequestAsync(request)
+          .thenApply(RatisLog::getResult)
+          .orTimeout(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  private static byte[] getResult(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw new CompletionException(reply.getException());
+    }
+    return reply.getMessage().getContent().toByteArray();
+  }
+
+  @Override
+  public boolean confirmLeadership() throws InterruptedException {
+    // Only leaders expose state, and only applied state, so no wait for the commit index is needed.
+    long term = getLeaderTerm();
+    return term != NOT_LEADER && monitor.confirmTerm(term);
+  }
+
+  @Override
+  public long getLeaderTerm() {
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    boolean leading =
+        !stopped.get()
+            && info.isLeaderReady()
+            && info.getCurrentTerm() == term
+            && monitor.getReports().size() + 1 >= configuration.getMajorityCount();
+    return leading ? term : NOT_LEADER;
+  }
+
+  @Override
+  public List<MemberState> getMemberStates() {
+    List<MemberReport> reports = new ArrayList<>(monitor.getReports());
+    if (!stopped.get()) {
+      reports.add(createReport(reports));
+    }
+    long latestTerm = reports.stream().mapToLong(MemberReport::term).max().orElse(0);
+    List<MemberState> states =
+        new ArrayList<>(Collections.nCopies(configuration.memberCount(), MemberState.UNREACHABLE));
+    for (MemberReport report : reports) {
+      boolean deposed = report.leader() && report.term() < latestTerm;
+      states.set(report.memberIndex(), deposed ? MemberState.FOLLOWER : report.getState());
+    }
+    return states;
+  }
+
+  private MemberReport createReport(List<MemberReport> peers) {
+    DivisionInfo info = division.getInfo();
+    // Read before the term, so that a report with a floor always includes that floor.
+    boolean hasFloor = gate.hasFloor();
+    long term = Math.max(info.getCurrentTerm(), gate.getTermFloor());
+    boolean candidate = info.isCandidate();
+    boolean leader = info.isLeader() && peers.size() + 1 >= configuration.getMajorityCount();
+    boolean hasLeader =
+        leader || peers.stream().anyMatch(peer -> peer.leader() && peer.term() >= term);
+    return new MemberReport(
+        configuration.memberIndex(),
+        term,
+        getLastEntry(),
+        hasFloor,
+        gate.isCaughtUp(),
+        candidate,
+        leader,
+        hasLeader);
+  }
+
+  private LogPosition getLastEntry() {
+    TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
+    if (entry == null) {
+      // Read from disk: the state machine may not have loaded an installed snapshot yet.
+      SnapshotInfo snapshot =
+          ((SimpleStateMachineStorage) division.getStateMachine().getStateMachineStorage())
+              .loadLatestSnapshot();
+      entry = snapshot == null ? null : snapshot.getTermIndex();
+    }
+    return LogPosition.fromEntry(entry);
+  }
+
+  private void superviseUntilStopped() {
+    ElectionTrigger electionTrigger = new ElectionTrigger(configuration, division);
+    long startNanos = System.nanoTime();
+    try {
+      while (!stopped.get()) {
+        if (!division.getInfo().isAlive()) {
+          throw new IllegalStateException(
+              "The Raft server closed itself; earlier log lines give the cause");
+        }
+        List<MemberReport> peers = monitor.getReports();
+        gate.updateFloors(peers, getLastEntry(), Duration.ofNanos(System.nanoTime() - startNanos));
+        electionTrigger.startElectionIfNeeded(createReport(peers), peers);
+        rpcFactory.signalAppenders();
+        Thread.sleep(PeerMonitor.PROBE_INTERVAL.dividedBy(2));
+      }
+    } catch (InterruptedException | ReflectiveOperationException | RuntimeException exception) {
+      reportFailure(exception);
+    }
+  }
+
+  private void reportFailure(Throwable cause) {
+    if (!stopped.getAndSet(true)) {
+      LOG.error("The Raft log in {} failed", configuration.directory(), cause);
+      failureHandler.accept(cause);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopped.set(true);
+    monitor.close();
+    try {
+      supervisor.join(APPEND_TIMEOUT.toMillis());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    try {
+      server.close();
+    } catch (IOException exception) {
+      LOG.warn("Cannot close the Raft log in {}", configuration.directory(), exception);
+    }
+  }
+}

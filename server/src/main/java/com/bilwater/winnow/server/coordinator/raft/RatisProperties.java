@@ -1,0 +1,59 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis settings that keep a member within a 64 MiB heap. */
+final class RatisProperties {
+  private RatisProperties() {}
+
+  static RaftProperties createProperties(RaftConfiguration configuration) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(configuration.directory().toFile()));
+
+    // ElectionTrigger performs the ordinary failover. These must exceed an fsync on a busy disk.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(2_000));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(4_000));
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, toMillis(50));
+    // By default Ratis closes a member that was paused for a minute.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3_650, TimeUnit.DAYS));
+
+    // Metadata entries cost a second fsync per command, and VoteGate subsumes their protection.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, toMebibytes(2));
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, toMebibytes(2));
+    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+    RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, toMebibytes(4));
+    RaftServerConfigKeys.Log.setWriteBufferSize(properties, toMebibytes(2));
+    RaftServerConfigKeys.Log.setQueueByteLimit(properties, toMebibytes(4));
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, toMebibytes(1));
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf(512 * 1024));
+    RaftServerConfigKeys.Write.setByteLimit(properties, toMebibytes(8));
+    RaftServerConfigKeys.Write.setElementLimit(properties, 4_096);
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toMillis(1_000));
+
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(
+        properties, configuration.snapshotIntervalEntries());
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    return properties;
+  }
+
+  private static TimeDuration toMillis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  private static SizeInBytes toMebibytes(long mebibytes) {
+    return SizeInBytes.valueOf(mebibytes << 20);
+  }
+}

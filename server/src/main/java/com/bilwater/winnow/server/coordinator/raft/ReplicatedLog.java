@@ -1,0 +1,37 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A durable, totally ordered log of opaque commands, applied to one state machine per member. */
+public interface ReplicatedLog extends AutoCloseable {
+  /** The value of {@link #getLeaderTerm} on a member that does not lead. */
+  long NOT_LEADER = -1;
+
+  /** The size limit of one command. */
+  int MAX_COMMAND_BYTES = 1_000_000;
+
+  /**
+   * Appends {@code command} and completes with the state machine's result once it is applied here.
+   * After a failure the command may or may not commit, so commands must be idempotent.
+   */
+  CompletableFuture<byte[]> appendCommand(byte[] command);
+
+  /**
+   * Returns whether a majority confirmed, after this call began, that this member leads. If so,
+   * reading the local state machine afterwards is linearizable. No clock is involved in that claim.
+   */
+  boolean confirmLeadership() throws InterruptedException;
+
+  /**
+   * Returns the term in which this member leads, has applied every earlier command and reaches a
+   * majority, or {@link #NOT_LEADER}. State that only a leader keeps is valid for one such value.
+   */
+  long getLeaderTerm();
+
+  /** Returns this member's current view of every member, by member index. */
+  List<MemberState> getMemberStates();
+
+  @Override
+  void close();
+}

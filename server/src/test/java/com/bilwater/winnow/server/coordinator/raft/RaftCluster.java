@@ -1,0 +1,237 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * Members of one replicated log in this process, with real directories and a controllable network.
+ */
+final class RaftCluster implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final int memberCount;
+  private final int snapshotIntervalEntries;
+  private final Map<Integer, RatisLog> logs = new ConcurrentHashMap<>();
+  private final Map<Integer, ValueSet> states = new ConcurrentHashMap<>();
+  private final Set<Integer> isolatedMembers = ConcurrentHashMap.newKeySet();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final ExecutorService handlerExecutor = Executors.newCachedThreadPool();
+
+  /** A set of values; adding one is idempotent. */
+  private static final class ValueSet implements LogStateMachine {
+    private final Set<Integer> values = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public byte[] applyCommand(byte[] command) {
+      values.add(ByteBuffer.wrap(command).getInt());
+      return command;
+    }
+
+    @Override
+    public void writeSnapshot(OutputStream output) throws IOException {
+      for (int value : values) {
+        output.write(encodeValue(value));
+      }
+    }
+
+    @Override
+    public void readSnapshot(InputStream input) throws IOException {
+      values.clear();
+      ByteBuffer buffer = ByteBuffer.wrap(input.readAllBytes());
+      while (buffer.hasRemaining()) {
+        values.add(buffer.getInt());
+      }
+    }
+  }
+
+  RaftCluster(Path directory, int memberCount, int snapshotIntervalEntries) throws IOException {
+    this.directory = directory;
+    this.memberCount = memberCount;
+    this.snapshotIntervalEntries = snapshotIntervalEntries;
+    startMembers(IntStream.range(0, memberCount).toArray());
+  }
+
+  static byte[] encodeValue(int value) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
+  }
+
+  void startMembers(int... indexes) throws IOException {
+    for (int index : indexes) {
+      ValueSet state = new ValueSet();
+      states.put(index, state);
+      var configuration =
+          new RaftConfiguration(index, memberCount, getDirectory(index), snapshotIntervalEntries);
+      logs.put(
+          index,
+          new RatisLog(
+              configuration,
+              (target, request, timeout) -> deliverRequest(index, target, request, timeout),
+              state,
+              failures::add));
+    }
+  }
+
+  private byte[] deliverRequest(int source, int target, byte[] request, Duration timeout)
+      throws IOException {
+    RatisLog log = logs.get(target);
+    if (log == null
+        || !logs.containsKey(source)
+        || isolatedMembers.contains(source)
+        || isolatedMembers.contains(target)) {
+      throw new ConnectException("Member " + target + " is unreachable");
+    }
+    try {
+      return handlerExecutor
+          .submit(() -> log.handleMessage(request))
+          .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException | TimeoutException exception) {
+      throw new IOException(exception);
+    }
+  }
+
+  void stopMembers(int... indexes) {
+    Arrays.stream(indexes).mapToObj(logs::remove).toList().forEach(RatisLog::close);
+  }
+
+  void isolateMember(int index) {
+    isolatedMembers.add(index);
+  }
+
+  void healNetwork() {
+    isolatedMembers.clear();
+  }
+
+  RatisLog getLog(int index) {
+    return logs.get(index);
+  }
+
+  Path getDirectory(int index) {
+    return directory.resolve("member-" + index);
+  }
+
+  /** Copies the directory of an idle or stopped member. */
+  void backUpDisk(int index) throws IOException {
+    Path backup = directory.resolve("backup-" + index);
+    FileUtils.deleteFully(backup);
+    try (Stream<Path> paths = Files.walk(getDirectory(index))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, backup.resolve(getDirectory(index).relativize(path)));
+      }
+    }
+  }
+
+  /** Replaces the directory of a stopped member with its backup, or empties it if there is none. */
+  void replaceDisk(int index) throws IOException {
+    FileUtils.deleteFully(getDirectory(index));
+    Path backup = directory.resolve("backup-" + index);
+    if (Files.exists(backup)) {
+      Files.move(backup, getDirectory(index));
+    }
+  }
+
+  Optional<Integer> findLeader() {
+    return logs.entrySet().stream()
+        .filter(
+            entry ->
+                !isolatedMembers.contains(entry.getKey())
+                    && entry.getValue().getLeaderTerm() != ReplicatedLog.NOT_LEADER)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  int waitForLeader() throws InterruptedException {
+    AtomicInteger leader = new AtomicInteger();
+    waitUntil("a leader exists", () -> leader.updateAndGet(_ -> findLeader().orElse(-1)) >= 0);
+    return leader.get();
+  }
+
+  /** Commits each value from {@code start} to {@code end - 1}, retrying across failovers. */
+  void commitValues(int start, int end) throws InterruptedException {
+    for (int value = start; value < end; value++) {
+      byte[] command = encodeValue(value);
+      waitUntil(
+          "value " + value + " commits",
+          () ->
+              findLeader()
+                  .map(logs::get)
+                  .map(
+                      log ->
+                          log.appendCommand(command).handle((_, failure) -> failure == null).join())
+                  .orElse(false));
+    }
+  }
+
+  int getValueCount(int index) {
+    return states.get(index).values.size();
+  }
+
+  /** Waits until every running member has caught up and applied {@code valueCount} values. */
+  void waitForValueCount(int valueCount) throws InterruptedException {
+    for (int index : logs.keySet()) {
+      waitUntil(
+          "member %d has %d values".formatted(index, valueCount),
+          () -> getValueCount(index) == valueCount);
+      waitUntilCaughtUp(index);
+    }
+  }
+
+  void waitUntilCaughtUp(int index) throws InterruptedException {
+    waitUntil(
+        "member " + index + " catches up",
+        () -> getLog(index).getMemberStates().get(index) != MemberState.CATCHING_UP);
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+    assertTrue(pollCondition(condition, TIMEOUT), "Timed out waiting until " + description);
+  }
+
+  static boolean pollCondition(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(10);
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    stopMembers(logs.keySet().stream().mapToInt(Integer::intValue).toArray());
+    handlerExecutor.shutdownNow();
+    assertEquals(List.of(), failures);
+  }
+}

@@ -1,0 +1,177 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RatisLogTest {
+  private static final int NO_SNAPSHOTS = 1_000_000;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void recoversFromWholeClusterRestart(int memberCount) throws Exception {
+    int[] members = IntStream.range(0, memberCount).toArray();
+    try (var cluster = new RaftCluster(directory, memberCount, 16)) {
+      cluster.commitValues(0, 40);
+      cluster.stopMembers(members);
+      cluster.startMembers(members);
+      assertEquals(40, cluster.getValueCount(cluster.waitForLeader()));
+      cluster.commitValues(40, 41);
+      cluster.waitForValueCount(41);
+    }
+  }
+
+  @ParameterizedTest(name = "oldDisk={0}")
+  @ValueSource(booleans = {true, false})
+  void keepsWritesThatOnlyAStoppedMemberStillHolds(boolean oldDisk) throws Exception {
+    try (var cluster = new RaftCluster(directory, 3, NO_SNAPSHOTS)) {
+      cluster.commitValues(0, 100);
+      cluster.waitForValueCount(100);
+      if (oldDisk) {
+        cluster.backUpDisk(1);
+      }
+      cluster.stopMembers(2);
+      cluster.commitValues(100, 200);
+      cluster.stopMembers(0, 1);
+      cluster.replaceDisk(1);
+
+      cluster.startMembers(1, 2);
+      boolean elected =
+          RaftCluster.pollCondition(
+              () -> cluster.findLeader().isPresent(), Duration.ofMillis(4_500));
+      cluster.startMembers(0);
+
+      assertEquals(200, cluster.getValueCount(cluster.waitForLeader()), "acknowledged writes");
+      assertFalse(elected, "members 1 and 2 elected a leader without member 0");
+      cluster.commitValues(200, 201);
+      cluster.waitForValueCount(201);
+    }
+  }
+
+  @ParameterizedTest(name = "oldDisk={0} snapshotIntervalEntries={1}")
+  @CsvSource({"true,1000", "false,1000", "true,16", "false,16"})
+  void catchesUpWhileTheLeaderStaysUp(boolean oldDisk, int snapshotIntervalEntries)
+      throws Exception {
+    try (var cluster = new RaftCluster(directory, 3, snapshotIntervalEntries)) {
+      cluster.commitValues(0, 10);
+      cluster.waitForValueCount(10);
+      if (oldDisk) {
+        cluster.backUpDisk(2);
+      }
+      // A new term closes the first log segment, so that a snapshot purges it.
+      cluster.stopMembers(0, 1, 2);
+      cluster.startMembers(0, 1, 2);
+      cluster.commitValues(10, 50);
+      cluster.waitForValueCount(50);
+      cluster.stopMembers(2);
+      cluster.replaceDisk(2);
+      cluster.startMembers(2);
+      cluster.waitForValueCount(50);
+
+      cluster.stopMembers(0);
+      cluster.commitValues(50, 60);
+      cluster.waitForValueCount(60);
+    }
+  }
+
+  @Test
+  void restartsOneOfFiveWhileAnotherIsDown() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, NO_SNAPSHOTS)) {
+      cluster.commitValues(0, 10);
+      cluster.waitForValueCount(10);
+      cluster.stopMembers(0, 1);
+      cluster.replaceDisk(1);
+      cluster.startMembers(1);
+      cluster.waitForValueCount(10);
+      cluster.stopMembers(2);
+      cluster.commitValues(10, 20);
+      cluster.waitForValueCount(20);
+    }
+  }
+
+  @Test
+  void isolatedLeaderConfirmsNoReadAndCommitsNoWrite() throws Exception {
+    try (var cluster = new RaftCluster(directory, 3, NO_SNAPSHOTS)) {
+      cluster.commitValues(0, 1);
+      cluster.waitForValueCount(1);
+      int leader = cluster.waitForLeader();
+      assertTrue(cluster.getLog(leader).confirmLeadership());
+      assertFalse(cluster.getLog((leader + 1) % 3).confirmLeadership());
+
+      cluster.isolateMember(leader);
+      var lostWrite = cluster.getLog(leader).appendCommand(RaftCluster.encodeValue(-1));
+      assertFalse(cluster.getLog(leader).confirmLeadership());
+      cluster.commitValues(1, 5);
+      cluster.healNetwork();
+
+      assertThrows(CompletionException.class, lostWrite::join);
+      cluster.waitForValueCount(5);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void keepsEveryAcknowledgedWriteUnderRandomFaults(int memberCount) throws Exception {
+    Random random = new Random(memberCount);
+    try (var cluster = new RaftCluster(directory, memberCount, 64);
+        var executor = Executors.newSingleThreadExecutor()) {
+      cluster.waitForValueCount(0);
+      AtomicBoolean writing = new AtomicBoolean(true);
+      Future<Integer> acknowledgedCount =
+          executor.submit(
+              () -> {
+                int count = 0;
+                while (writing.get()) {
+                  cluster.commitValues(count, ++count);
+                }
+                return count;
+              });
+      try {
+        for (int step = 0; step < Integer.getInteger("winnow.raft.faultCount", 8); step++) {
+          injectFault(
+              cluster,
+              random.nextBoolean() ? cluster.waitForLeader() : random.nextInt(memberCount),
+              random.nextInt(3));
+        }
+      } finally {
+        writing.set(false);
+      }
+      assertTrue(acknowledgedCount.get() > 0);
+      cluster.waitForValueCount(acknowledgedCount.get());
+    }
+  }
+
+  private static void injectFault(RaftCluster cluster, int member, int faultType) throws Exception {
+    if (faultType == 0) {
+      cluster.isolateMember(member);
+      cluster.waitForLeader();
+      cluster.healNetwork();
+      return;
+    }
+    cluster.stopMembers(member);
+    if (faultType == 1) {
+      cluster.backUpDisk(member);
+    } else {
+      cluster.replaceDisk(member);
+    }
+    cluster.startMembers(member);
+    cluster.waitUntilCaughtUp(member);
+  }
+}
