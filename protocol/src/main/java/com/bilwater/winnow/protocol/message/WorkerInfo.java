@@ -22,6 +22,21 @@ public record WorkerInfo(
     long taskMemoryBytes,
     long diskBytes,
     State state) {
+  /** Returns this worker in another state. */
+  public WorkerInfo withState(State newState) {
+    return new WorkerInfo(
+        id,
+        incarnation,
+        address,
+        httpUrl,
+        machineId,
+        rack,
+        slotCount,
+        taskMemoryBytes,
+        diskBytes,
+        newState);
+  }
+
   /** A draining worker serves its blocks but gets no new task, block or driver. */
   public enum State {
     UP,

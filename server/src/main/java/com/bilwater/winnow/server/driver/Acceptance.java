@@ -1,0 +1,100 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Admission;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.api.InputReport;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
+final class Acceptance implements CommitQueue.Commit {
+  private final Engine engine;
+  private final Algorithm algorithm;
+  private final Stage loadStage;
+  private final int fileCount;
+  private final InputStatistics statistics;
+  private final ClusterLimits limits;
+  private final JobPlan plan;
+
+  /**
+   * Plans the job for the {@code machineCount} that its blocks were sized for.
+   *
+   * @throws WinnowException if the job is refused
+   */
+  Acceptance(
+      Engine engine,
+      Algorithm algorithm,
+      Stage loadStage,
+      List<InputFile> files,
+      InputStatisticsCollector collector,
+      int machineCount) {
+    this.engine = engine;
+    this.algorithm = algorithm;
+    this.loadStage = loadStage;
+    fileCount = files.size();
+    statistics = collector.getStatistics(SourceSet.countBytes(files));
+    JobSpec spec = engine.context.assignment.spec();
+    if (statistics.recordCount() < spec.minRecords()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_INCOMPLETE,
+          "%s has %d records in %d files, but --min-records is %d"
+              .formatted(spec.input(), statistics.recordCount(), fileCount, spec.minRecords()));
+    }
+    ClusterLimits current = engine.workers.getClusterLimits();
+    limits =
+        new ClusterLimits(
+            current.workerCount(),
+            machineCount,
+            current.slotCount(),
+            current.taskMemoryBytes(),
+            current.slotMemoryBytes(),
+            current.maxInputFraction());
+    plan = Admission.admitJob(algorithm, spec, statistics, limits);
+  }
+
+  Phase createComputePhase() {
+    return new ComputePhase(engine, algorithm, loadStage, statistics, limits, plan);
+  }
+
+  @Override
+  public @Nullable Manifest prepareManifest() {
+    if (!engine.lineage.ensureReplicated(loadStage)) {
+      return null;
+    }
+    for (Task task : loadStage.tasks) {
+      task.rerunnable = false;
+      engine.scheduler.withdrawTask(task);
+    }
+    return new Manifest.Input(statistics, limits, loadStage.createRecords());
+  }
+
+  @Override
+  public CatalogMessage createEntry(ManifestPointer manifest) {
+    List<String> columns = statistics.schema().columns().stream().map(Column::name).toList();
+    InputReport report =
+        new InputReport(columns, fileCount, statistics.byteCount(), statistics.recordCount());
+    return new CatalogMessage.AcceptJob(
+        engine.context.lease,
+        manifest,
+        report,
+        plan,
+        limits.taskMemoryBytes(),
+        engine.context.getCounters());
+  }
+
+  @Override
+  public void finishCommit() {
+    engine.context.logEvent("accepted with " + statistics.recordCount() + " records");
+  }
+}

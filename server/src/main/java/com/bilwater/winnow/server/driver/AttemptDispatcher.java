@@ -1,0 +1,123 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends each worker one batched message with the attempts to start, cancel and report on. The same
+ * message probes workers whose health is in doubt.
+ */
+final class AttemptDispatcher {
+  private static final long UPDATE_TIMEOUT_MILLIS = 10_000;
+  private static final long MIN_POLL_MILLIS = 100;
+
+  /** Bounds the heap that the encoded starts of one pass occupy. */
+  private static final int MAX_RUNS_PER_PASS = 8192;
+
+  /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
+  private static final long NARROW_STAGE_URGENCY = 1L << 56;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final TaskScheduler scheduler;
+  private long inputBytes;
+
+  AttemptDispatcher(DriverContext context, WorkerTable workers, TaskScheduler scheduler) {
+    this.context = context;
+    this.workers = workers;
+    this.scheduler = scheduler;
+  }
+
+  /** Sets the size of the job. Larger jobs have longer critical paths and run first. */
+  void setInputBytes(long inputBytes) {
+    this.inputBytes = inputBytes;
+  }
+
+  void sendUpdates() {
+    long now = context.getTimeMillis();
+    int runCount = 0;
+    for (WorkerState worker : workers.getRing()) {
+      boolean relevant =
+          !worker.attempts.isEmpty()
+              || (worker.suspect && worker.replicaCount > 0)
+              || worker.pendingCopyCount > 0;
+      if (!relevant) {
+        worker.nextPollMillis = now + getPollMillis();
+      } else if (!worker.isDown()
+          && worker.updateSentMillis < 0
+          && now >= worker.nextPollMillis
+          && runCount < MAX_RUNS_PER_PASS) {
+        runCount += sendUpdate(worker, now);
+      }
+    }
+  }
+
+  /** Returns an interval that keeps a driver under about 1,000 polls per second. */
+  private long getPollMillis() {
+    return Math.max(MIN_POLL_MILLIS, workers.getRing().size());
+  }
+
+  private int sendUpdate(WorkerState worker, long now) {
+    List<Attempt> started = new ArrayList<>();
+    List<Long> cancelledIds = new ArrayList<>();
+    List<Long> queriedIds = new ArrayList<>();
+    int runCount = 0;
+    for (TaskAttempt attempt : worker.attempts) {
+      if (attempt.cancelled) {
+        cancelledIds.add(attempt.id);
+      } else if (attempt.state == AttemptStatus.State.UNKNOWN) {
+        started.add(createAttempt(attempt));
+        runCount +=
+            started.getLast().work() instanceof TaskWork.Compute work ? work.inputs().size() : 0;
+      } else {
+        queriedIds.add(attempt.id);
+      }
+    }
+    worker.updateSentMillis = now;
+    worker.nextPollMillis = now + getPollMillis();
+    Message request =
+        new TaskMessage.UpdateAttempts(
+            context.lease,
+            context.environment.getHost().address(),
+            started,
+            cancelledIds,
+            queriedIds);
+    context.callWorker(
+        worker,
+        request,
+        UPDATE_TIMEOUT_MILLIS,
+        reply -> {
+          worker.updateSentMillis = -1;
+          if (reply instanceof TaskMessage.AttemptStatuses statuses) {
+            if (!worker.suspect) {
+              workers.recordLatency(context.getTimeMillis() - now);
+            }
+            statuses.statuses().forEach(scheduler::applyStatus);
+          } else {
+            worker.recordReply(new Message.Unreachable(false), now);
+          }
+        });
+    return runCount;
+  }
+
+  private Attempt createAttempt(TaskAttempt attempt) {
+    Task task = attempt.task;
+    boolean narrow =
+        task.stage.tasks.size() <= Math.max(1, workers.getRing().size() / 4) || task.output != null;
+    return new Attempt(
+        attempt.id,
+        task.getLabel(),
+        context.assignment.spec().priority(),
+        inputBytes + (narrow ? NARROW_STAGE_URGENCY : 0),
+        attempt.resources.memoryBytes(),
+        task.getWorkBytes(),
+        attempt.resources.bufferedRecords(),
+        attempt.resources.maxThreadCount(),
+        task.createWork(attempt.worker));
+  }
+}

@@ -1,0 +1,108 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A block of the job, its replicas, and how many it should have. */
+final class Block {
+  final List<Replica> replicas = new ArrayList<>(2);
+
+  /** Until the block is complete, the record count is the limit of its allocation. */
+  BlockInfo info;
+
+  boolean complete;
+  boolean retired;
+  int targetReplicaCount = 1;
+  boolean durable;
+  int failedCopyCount;
+  long nextCopyMillis;
+
+  Block(BlockInfo info, boolean complete) {
+    this.info = info;
+    this.complete = complete;
+  }
+
+  /** Returns the records in the complete ones of {@code blocks}. */
+  static long countRecords(List<Block> blocks) {
+    long recordCount = 0;
+    for (Block block : blocks) {
+      recordCount += block.complete ? block.info.recordCount() : 0;
+    }
+    return recordCount;
+  }
+
+  long getId() {
+    return info.blockId();
+  }
+
+  long getCappedRecords() {
+    return info.capped() ? info.recordCount() : 0;
+  }
+
+  @Nullable Replica findReplica(WorkerState worker) {
+    for (Replica replica : replicas) {
+      if (replica.worker.equals(worker)) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a responsive worker holds the block. */
+  boolean isAvailable() {
+    for (Replica replica : replicas) {
+      if (replica.state == Replica.State.PRESENT && replica.worker.isResponsive()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the workers that hold the block and are not down, the healthy ones first. */
+  List<WorkerState> getHolders() {
+    List<WorkerState> holders = new ArrayList<>(replicas.size());
+    int healthyCount = 0;
+    for (Replica replica : replicas) {
+      WorkerState worker = replica.worker;
+      if (replica.state == Replica.State.PRESENT && !worker.isDown()) {
+        holders.add(
+            worker.isResponsive() && !worker.suspect ? healthyCount++ : holders.size(), worker);
+      }
+    }
+    return holders;
+  }
+
+  List<String> getAddresses() {
+    List<String> addresses = new ArrayList<>(replicas.size());
+    for (WorkerState holder : getHolders()) {
+      addresses.add(holder.info.address());
+    }
+    return addresses;
+  }
+
+  /**
+   * Returns whether {@code replica} is confirmed, fsynced if required, and on a worker that is up.
+   */
+  boolean isConfirmed(Replica replica) {
+    return replica.state == Replica.State.PRESENT
+        && (replica.durable || !durable)
+        && replica.worker.isRetainingReplicas();
+  }
+
+  /** Returns the number of distinct machines with a confirmed replica. */
+  int countConfirmedMachines() {
+    int machineCount = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      Replica replica = replicas.get(index);
+      boolean counted = isConfirmed(replica);
+      for (int earlier = 0; counted && earlier < index; earlier++) {
+        Replica other = replicas.get(earlier);
+        counted = !(other.worker.machine.equals(replica.worker.machine) && isConfirmed(other));
+      }
+      machineCount += counted ? 1 : 0;
+    }
+    return machineCount;
+  }
+}

@@ -1,0 +1,189 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The job's blocks and replicas. Every change to them also updates the machines' ledgers. */
+final class BlockTable {
+  private static final long DELETE_TIMEOUT_MILLIS = 10_000;
+
+  private final DriverContext context;
+  private final Map<Long, Block> blocks = new LinkedHashMap<>();
+  private final Set<Block> changedBlocks = new LinkedHashSet<>();
+  private final Map<WorkerState, List<Block>> deletions = new LinkedHashMap<>();
+
+  BlockTable(DriverContext context) {
+    this.context = context;
+  }
+
+  Collection<Block> getBlocks() {
+    return blocks.values();
+  }
+
+  /** Returns the blocks whose replication needs a check; the replicator removes them. */
+  Set<Block> getChangedBlocks() {
+    return changedBlocks;
+  }
+
+  @Nullable Block findBlock(long blockId) {
+    return blocks.get(blockId);
+  }
+
+  /** Creates a block of at most {@code cappedRecords} that is about to be written on a worker. */
+  Block allocateBlock(WorkerState worker, long cappedRecords) {
+    Block block =
+        new Block(new BlockInfo(context.createId(), cappedRecords, 0, cappedRecords > 0), false);
+    blocks.put(block.getId(), block);
+    addReplica(block, worker, Replica.State.WRITING);
+    return block;
+  }
+
+  /** Records that the first replica of {@code block} has been written. */
+  void completeBlock(Block block, BlockInfo info) {
+    if (block.complete || block.retired) {
+      return;
+    }
+    Replica replica = block.replicas.getFirst();
+    chargeMachine(block, replica, -1);
+    block.info = info;
+    block.complete = true;
+    replica.state = Replica.State.PRESENT;
+    chargeMachine(block, replica, 1);
+    changedBlocks.add(block);
+  }
+
+  /** Returns the block that a manifest or an inventory describes, adding it if it is new. */
+  Block registerBlock(BlockInfo info) {
+    return blocks.computeIfAbsent(info.blockId(), _ -> new Block(info, true));
+  }
+
+  /** Raises the replication of {@code block}. */
+  void requireReplicas(Block block, int replicaCount, boolean durable) {
+    if (replicaCount > block.targetReplicaCount || (durable && !block.durable)) {
+      block.targetReplicaCount = Math.max(block.targetReplicaCount, replicaCount);
+      block.durable |= durable;
+      changedBlocks.add(block);
+    }
+  }
+
+  Replica addReplica(Block block, WorkerState worker, Replica.State state) {
+    Replica replica = new Replica(worker, state);
+    block.replicas.add(replica);
+    worker.replicaCount++;
+    chargeMachine(block, replica, 1);
+    return replica;
+  }
+
+  private void chargeMachine(Block block, Replica replica, int sign) {
+    MachineLedger machine = replica.worker.machine;
+    if (block.complete) {
+      machine.storedRecords += sign * block.getCappedRecords();
+      context.recordHeldRecords(machine);
+    } else {
+      machine.reservedRecords += sign * block.getCappedRecords();
+    }
+  }
+
+  /** Deletes every replica of {@code block}, including those that a later inventory finds. */
+  void retireBlock(Block block) {
+    block.retired = true;
+    for (Replica replica : block.replicas) {
+      deleteReplica(block, replica);
+    }
+    if (block.replicas.isEmpty()) {
+      blocks.remove(block.getId(), block);
+    }
+  }
+
+  /** Stops using {@code replica}. Its machine stays charged until the deletion is confirmed. */
+  void deleteReplica(Block block, Replica replica) {
+    if (replica.state != Replica.State.DELETING) {
+      replica.state = Replica.State.DELETING;
+      deletions.computeIfAbsent(replica.worker, _ -> new ArrayList<>()).add(block);
+      changedBlocks.add(block);
+    }
+  }
+
+  /**
+   * Drops the replicas that readers found missing or corrupt.
+   *
+   * @return the workers that the readers could not reach
+   */
+  List<WorkerState> applyReplicaFailures(List<ReplicaFailure> failures) {
+    List<WorkerState> unreachableWorkers = new ArrayList<>();
+    for (ReplicaFailure failure : failures) {
+      Block block = blocks.get(failure.blockId());
+      if (block == null) {
+        continue;
+      }
+      for (Replica replica : block.replicas) {
+        if (replica.state == Replica.State.PRESENT
+            && replica.worker.info.address().equals(failure.address())) {
+          if (failure.missing()) {
+            deleteReplica(block, replica);
+          } else {
+            unreachableWorkers.add(replica.worker);
+          }
+        }
+      }
+    }
+    return unreachableWorkers;
+  }
+
+  /** Sends each reachable worker one request for its queued deletions. */
+  void sendDeletions() {
+    deletions.entrySet().removeIf(entry -> entry.getValue().isEmpty());
+    deletions.forEach(
+        (worker, queue) -> {
+          if (!worker.deletionPending && worker.isResponsive()) {
+            sendDeletions(worker, queue);
+          }
+        });
+  }
+
+  private void sendDeletions(WorkerState worker, List<Block> queue) {
+    // A deletion could overtake an unanswered copy request and leave an uncharged replica.
+    Set<Block> batch = new LinkedHashSet<>(queue);
+    batch.removeIf(block -> Objects.requireNonNull(block.findReplica(worker)).requestPending);
+    if (batch.isEmpty()) {
+      return;
+    }
+    worker.deletionPending = true;
+    Message request =
+        new BlockMessage.DeleteBlocks(context.lease, batch.stream().map(Block::getId).toList());
+    context.callWorker(
+        worker,
+        request,
+        DELETE_TIMEOUT_MILLIS,
+        reply -> {
+          if (reply instanceof Message.Ack) {
+            worker.deletionPending = false;
+            queue.removeAll(batch);
+            batch.forEach(block -> removeReplica(block, worker));
+          } else {
+            context.scheduleAction(JobDriver.TICK_MILLIS, () -> worker.deletionPending = false);
+          }
+        });
+  }
+
+  private void removeReplica(Block block, WorkerState worker) {
+    Replica replica = Objects.requireNonNull(block.findReplica(worker));
+    block.replicas.remove(replica);
+    worker.replicaCount--;
+    chargeMachine(block, replica, -1);
+    if (block.retired && block.replicas.isEmpty()) {
+      blocks.remove(block.getId(), block);
+    }
+  }
+}

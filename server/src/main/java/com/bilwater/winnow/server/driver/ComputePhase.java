@@ -1,0 +1,134 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the job's program round by round. */
+final class ComputePhase implements Phase {
+  private final Engine engine;
+  private final Stage loadStage;
+  private final JobProgram program;
+  private final long startMillis;
+
+  /** Whether the cap has room for all rounds at once, so that none waits for an earlier commit. */
+  private final boolean pipelined;
+
+  private boolean thirdReplicaPending;
+  private int roundCount;
+  private Step step;
+  private @Nullable RoundExecution round;
+
+  /** Creates the program for the finished {@code loadStage}. */
+  ComputePhase(
+      Engine engine,
+      Algorithm algorithm,
+      Stage loadStage,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      JobPlan plan) {
+    this.engine = engine;
+    this.loadStage = loadStage;
+    startMillis = engine.context.getTimeMillis();
+    RecordCap cap = limits.getRecordCap(statistics.recordCount());
+    engine.placement.setCap(cap);
+    engine.dispatcher.setInputBytes(statistics.byteCount());
+    assignRowNumbers(OutputKind.ROUND_RECORDS);
+    assignRowNumbers(OutputKind.ROUND_STATE);
+    StageOutput input = engine.lineage.addStage(loadStage);
+    program =
+        algorithm.createProgram(
+            engine.context.assignment.spec(),
+            statistics,
+            limits,
+            input.getRuns(OutputKind.ROUND_RECORDS),
+            input.getRuns(OutputKind.ROUND_STATE));
+    step = program.planFirstStep();
+
+    long unretiredRecords = Replicator.MIN_DURABLE_REPLICAS * statistics.recordCount();
+    for (RoundBound bound : plan.rounds()) {
+      unretiredRecords += bound.shuffleRecords() + Replicator.FULL_REPLICAS * bound.outputRecords();
+    }
+    pipelined = unretiredRecords <= cap.clusterStoredRecords();
+    long peakRecords = pipelined ? unretiredRecords : plan.storedRecords();
+    thirdReplicaPending = peakRecords + 2 * statistics.recordCount() <= cap.clusterStoredRecords();
+  }
+
+  private void assignRowNumbers(OutputKind kind) {
+    long rowCount = 0;
+    for (Task task : loadStage.tasks) {
+      if (task.streams.containsKey(kind)) {
+        task.baseOffset = rowCount;
+        rowCount += Block.countRecords(task.getBlocks(kind));
+      }
+    }
+  }
+
+  /** Replays a round that an earlier driver committed, and returns the blocks that outlive it. */
+  Set<Block> replayRound(Manifest.Round manifest) {
+    RoundExecution replayed = new RoundExecution(engine, roundCount++, (Step.Round) step);
+    replayed.getCurrentStage().restoreOutputs(manifest.mapTasks(), engine.blocks);
+    replayed.finishMapStage(program);
+    replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), engine.blocks);
+    step = replayed.finishReduceStage(program);
+    return replayed.getLiveBlocks();
+  }
+
+  @Override
+  public Phase advancePhase() {
+    if (thirdReplicaPending
+        && engine.commits.isEmpty()
+        && engine.context.getTimeMillis() - startMillis
+            > engine.context.settings.thirdReplicaDelayMillis()) {
+      thirdReplicaPending = false;
+      loadStage
+          .getBlocks(_ -> true)
+          .forEach(block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
+    }
+    while (round == null
+        ? pipelined || engine.commits.isEmpty()
+        : round.getCurrentStage().checkFinished()) {
+      if (round == null) {
+        if (step instanceof Step.Finish finish) {
+          return new PublishPhase(engine, finish);
+        }
+        startRound((Step.Round) step);
+      } else if (round.isMapping()) {
+        round.finishMapStage(program);
+        engine.scheduler.submitStage(round.getCurrentStage());
+      } else {
+        step = round.finishReduceStage(program);
+        engine.commits.addCommit(round);
+        round = null;
+      }
+    }
+    return this;
+  }
+
+  private void startRound(Step.Round plan) {
+    int maxRounds = engine.context.assignment.spec().maxRounds();
+    if (roundCount == maxRounds) {
+      throw new WinnowException(
+          ErrorCode.ROUND_LIMIT_EXCEEDED,
+          "The job did not finish within --max-rounds " + maxRounds);
+    }
+    round = new RoundExecution(engine, roundCount++, plan);
+    engine.scheduler.submitStage(round.getCurrentStage());
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return round == null ? engine.lineage.getStages().getLast() : round.getCurrentStage();
+  }
+}

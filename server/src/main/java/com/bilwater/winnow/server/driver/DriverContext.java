@@ -1,0 +1,219 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all parts of a driver share: the job, the environment, the counters and the timeouts. */
+final class DriverContext {
+  private static final Logger LOG = LoggerFactory.getLogger(JobDriver.class);
+  private static final long COORDINATOR_RETRY_MILLIS = 50;
+
+  /** A driver that reaches no coordinator for this long stops; the next leader replaces it. */
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 120_000;
+
+  final JobAssignment assignment;
+  final JobLease lease;
+  final DriverEnvironment environment;
+  final DriverSettings settings;
+  final SplittableRandom random;
+  long taskCount;
+  long rerunTaskCount;
+  long speculativeTaskCount;
+
+  private final Runnable advanceAction;
+  private final long originMillis;
+  private long peakHeldRecords;
+  private long lastSequence;
+  private boolean advanceScheduled;
+  private boolean ending;
+  private @Nullable Reason waitReason;
+  private long waitReportedMillis;
+  private long waitStartMillis;
+
+  DriverContext(
+      JobAssignment assignment,
+      DriverEnvironment environment,
+      DriverSettings settings,
+      Runnable advanceAction) {
+    this.assignment = assignment;
+    this.environment = environment;
+    this.settings = settings;
+    this.advanceAction = advanceAction;
+    lease = assignment.lease();
+    originMillis = environment.getTimeMillis();
+    random = new SplittableRandom(Hashing.deriveKey(lease.jobId(), lease.epoch()));
+    taskCount = assignment.counters().taskCount();
+    rerunTaskCount = assignment.counters().rerunTaskCount();
+    speculativeTaskCount = assignment.counters().speculativeTaskCount();
+    peakHeldRecords = assignment.counters().peakHeldRecords();
+  }
+
+  /** Returns the time since the driver was created. */
+  long getTimeMillis() {
+    return environment.getTimeMillis() - originMillis;
+  }
+
+  /** Returns a block or attempt id that no other driver of the job can create. */
+  long createId() {
+    return ((long) lease.epoch() << Integer.SIZE) | ++lastSequence;
+  }
+
+  void recordHeldRecords(MachineLedger machine) {
+    peakHeldRecords = Math.max(peakHeldRecords, machine.storedRecords + machine.bufferedRecords);
+  }
+
+  JobCounters getCounters() {
+    return new JobCounters(taskCount, rerunTaskCount, speculativeTaskCount, peakHeldRecords);
+  }
+
+  void logEvent(String event) {
+    LOG.info("job={} epoch={} {}", lease.jobId(), lease.epoch(), event);
+  }
+
+  /** Schedules one pass over the driver's state, after the events that are already queued. */
+  void requestAdvance() {
+    if (!advanceScheduled) {
+      advanceScheduled = true;
+      scheduleAction(
+          0,
+          () -> {
+            advanceScheduled = false;
+            advanceAction.run();
+          });
+    }
+  }
+
+  void scheduleAction(long delayMillis, Runnable action) {
+    environment.scheduleAction(delayMillis, () -> runAction(action));
+  }
+
+  /** Runs {@code action} unless the job is ending, and fails the job if it throws. */
+  void runAction(Runnable action) {
+    if (ending) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (WinnowException exception) {
+      failJob(exception.getReason());
+    } catch (RuntimeException exception) {
+      LOG.error("job={} epoch={} driver failed", lease.jobId(), lease.epoch(), exception);
+      failJob(new Reason(ErrorCode.INTERNAL_ERROR, "The driver failed: " + exception));
+    }
+  }
+
+  private void failJob(Reason reason) {
+    logEvent("ends with " + reason.code());
+    endJob(new CatalogMessage.FailJob(lease, reason, getCounters()));
+  }
+
+  /** Commits the job's last log entry. No task starts and no block is deleted from here on. */
+  void endJob(CatalogMessage entry) {
+    ending = true;
+    commitEntry(entry, environment::stopDriver);
+  }
+
+  /** Appends {@code entry} to the log, retrying until its outcome is known. */
+  void commitEntry(CatalogMessage entry, Runnable onCommit) {
+    sendEntry(entry, onCommit, getTimeMillis() + COORDINATOR_TIMEOUT_MILLIS);
+  }
+
+  private void sendEntry(CatalogMessage entry, Runnable onCommit, long deadlineMillis) {
+    environment.callCoordinator(
+        entry,
+        reply -> {
+          if (reply instanceof Message.Ack) {
+            onCommit.run();
+          } else if (hasCode(reply, ErrorCode.STALE_EPOCH)
+              || hasCode(reply, ErrorCode.JOB_NOT_FOUND)
+              || getTimeMillis() > deadlineMillis) {
+            stopDriver(reply);
+          } else {
+            environment.scheduleAction(
+                COORDINATOR_RETRY_MILLIS, () -> sendEntry(entry, onCommit, deadlineMillis));
+          }
+        });
+  }
+
+  /** Calls {@code worker} and records whether it answered. */
+  void callWorker(
+      WorkerState worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    long incarnation = worker.info.incarnation();
+    environment.callWorker(
+        worker.info,
+        request,
+        timeoutMillis,
+        reply ->
+            runAction(
+                () -> {
+                  if (hasCode(reply, ErrorCode.STALE_EPOCH)) {
+                    stopDriver(reply);
+                    return;
+                  }
+                  // What an earlier incarnation confirmed says nothing about the worker's present
+                  // disk.
+                  Message currentReply =
+                      incarnation == worker.info.incarnation()
+                          ? reply
+                          : new Message.Unreachable(false);
+                  worker.recordReply(currentReply, getTimeMillis());
+                  onReply.accept(currentReply);
+                  requestAdvance();
+                }));
+  }
+
+  private void stopDriver(Message cause) {
+    logEvent("driver stops after " + cause);
+    ending = true;
+    environment.stopDriver();
+  }
+
+  static boolean hasCode(Message reply, ErrorCode code) {
+    return reply instanceof Message.Failure failure && failure.reason().code() == code;
+  }
+
+  /**
+   * Records that the job cannot proceed, and ends it with {@code code} once such reports have
+   * continued without progress for the wait timeout.
+   */
+  void reportWait(ErrorCode code, String subject) {
+    long now = getTimeMillis();
+    if (getWaitSubject() == null) {
+      waitStartMillis = now;
+    } else if (waitReason != null
+        && waitReason.code() == ErrorCode.INPUT_LOST
+        && code != ErrorCode.INPUT_LOST) {
+      return;
+    }
+    waitReason = new Reason(code, subject);
+    waitReportedMillis = now;
+    if (now - waitStartMillis > settings.waitTimeoutMillis()) {
+      throw new WinnowException(
+          code, "Waited %d s for %s".formatted(settings.waitTimeoutMillis() / 1000, subject));
+    }
+  }
+
+  /** Restarts the wait timeout. */
+  void recordProgress() {
+    waitStartMillis = getTimeMillis();
+  }
+
+  /** Returns what the job was waiting for within the last second. */
+  @Nullable String getWaitSubject() {
+    return waitReason == null || getTimeMillis() - waitReportedMillis > 1000
+        ? null
+        : waitReason.message();
+  }
+}

@@ -1,0 +1,57 @@
+package com.bilwater.winnow.server.driver;
+
+import java.util.Set;
+
+/** The mechanisms that every phase of a job uses: workers, blocks, replication and scheduling. */
+final class Engine {
+  final DriverContext context;
+  final WorkerTable workers;
+  final BlockTable blocks;
+  final Inventory inventory;
+  final Placement placement;
+  final Replicator replicator;
+  final TaskScheduler scheduler;
+  final BlockAllocator allocator;
+  final AttemptDispatcher dispatcher;
+  final Lineage lineage;
+  final CommitQueue commits;
+
+  Engine(DriverContext context) {
+    this.context = context;
+    workers = new WorkerTable(context);
+    blocks = new BlockTable(context);
+    inventory = new Inventory(context, workers, blocks);
+    placement = new Placement(context, workers);
+    replicator = new Replicator(context, workers, blocks, placement);
+    scheduler = new TaskScheduler(context, workers, blocks, placement);
+    allocator = new BlockAllocator(blocks, placement, scheduler);
+    dispatcher = new AttemptDispatcher(context, workers, scheduler);
+    lineage = new Lineage(context, scheduler, replicator);
+    commits = new CommitQueue(context, workers, blocks, placement, replicator);
+  }
+
+  /** Retires the output of all rounds' stages up to {@code lastStageIndex}, except live blocks. */
+  void retireOutputs(int lastStageIndex, Set<Block> liveBlocks) {
+    for (Stage stage : lineage.getStages().subList(1, lastStageIndex + 1)) {
+      for (Block block : stage.getBlocks(_ -> true)) {
+        if (!liveBlocks.contains(block)) {
+          blocks.retireBlock(block);
+        }
+      }
+    }
+  }
+
+  /** Sends every request that the present state calls for. */
+  void sendRequests() {
+    inventory.sendRequests();
+    scheduler.launchAttempts();
+    dispatcher.sendUpdates();
+    replicator.sendRequests();
+    if (allocator.pollDeferral() || replicator.isShortOfCapacity()) {
+      scheduler.releaseUnplannedCapacity();
+      replicator.deleteSurplusReplicas();
+      placement.reportShortage();
+    }
+    blocks.sendDeletions();
+  }
+}

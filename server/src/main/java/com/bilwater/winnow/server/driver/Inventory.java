@@ -1,0 +1,118 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Fences workers and reconciles the block table with their disks: every worker for a successor
+ * driver, and afterwards each worker that restarted or missed a request.
+ */
+final class Inventory {
+  private static final long TIMEOUT_MILLIS = 5000;
+  private static final long RETRY_MILLIS = 200;
+  private static final int MAX_REQUESTS_PER_PASS = 32;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private boolean referencesKnown;
+
+  Inventory(DriverContext context, WorkerTable workers, BlockTable blocks) {
+    this.context = context;
+    this.workers = workers;
+    this.blocks = blocks;
+  }
+
+  /** Deletes the blocks that earlier drivers did not commit, now and as they are found. */
+  void retainOnly(Set<Block> referencedBlocks) {
+    referencesKnown = true;
+    for (Block block : List.copyOf(blocks.getBlocks())) {
+      if (!referencedBlocks.contains(block)) {
+        blocks.retireBlock(block);
+      }
+    }
+  }
+
+  /** Returns whether every healthy worker has reported its blocks. */
+  boolean isComplete() {
+    return workers.getRing().stream()
+        .allMatch(worker -> worker.inventoried || worker.suspect || !worker.isResponsive());
+  }
+
+  void sendRequests() {
+    int requestCount = 0;
+    long now = context.getTimeMillis();
+    for (WorkerState worker : workers.getRing()) {
+      if (!worker.inventoried
+          && !worker.inventoryPending
+          && !worker.isDown()
+          && now >= worker.nextInventoryMillis
+          && requestCount++ < MAX_REQUESTS_PER_PASS) {
+        sendRequest(worker);
+      }
+    }
+  }
+
+  private void sendRequest(WorkerState worker) {
+    worker.inventoryPending = true;
+    // A replica that is added or removed while the request is in flight is newer than the reply.
+    Map<Long, Replica> knownReplicas = new HashMap<>();
+    Set<Block> expectedBlocks = new LinkedHashSet<>();
+    if (worker.replicaCount > 0) {
+      for (Block block : blocks.getBlocks()) {
+        Replica replica = block.findReplica(worker);
+        if (replica != null) {
+          knownReplicas.put(block.getId(), replica);
+          if (replica.state == Replica.State.PRESENT) {
+            expectedBlocks.add(block);
+          }
+        }
+      }
+    }
+    context.callWorker(
+        worker,
+        new BlockMessage.ListBlocks(context.lease),
+        TIMEOUT_MILLIS,
+        reply -> {
+          worker.inventoryPending = false;
+          worker.nextInventoryMillis = context.getTimeMillis() + RETRY_MILLIS;
+          if (reply instanceof BlockMessage.BlockList list) {
+            worker.inventoried = true;
+            for (BlockInfo info : list.blocks()) {
+              if (knownReplicas.containsKey(info.blockId())) {
+                expectedBlocks.remove(blocks.findBlock(info.blockId()));
+              } else {
+                addReplica(worker, info);
+              }
+            }
+            for (Block block : expectedBlocks) {
+              blocks.deleteReplica(block, Objects.requireNonNull(knownReplicas.get(block.getId())));
+            }
+          } else {
+            worker.unreachable = true;
+          }
+        });
+  }
+
+  private void addReplica(WorkerState worker, BlockInfo info) {
+    if (info.blockId() >>> Integer.SIZE > context.lease.epoch()) {
+      // A successor's block, on a worker that lost its fence in a restart.
+      return;
+    }
+    boolean unreferenced = referencesKnown && blocks.findBlock(info.blockId()) == null;
+    Block block = blocks.registerBlock(info);
+    if (block.findReplica(worker) == null) {
+      blocks.addReplica(block, worker, Replica.State.PRESENT);
+      blocks.getChangedBlocks().add(block);
+    }
+    if (unreferenced || block.retired) {
+      blocks.retireBlock(block);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one job under one lease, from loading or recovery to publication.
+ *
+ * <p>The driver is single-threaded and level-triggered: events only update its tables, and each
+ * pass compares those with what the job needs and sends the requests that close the gap. It keeps
+ * no state that a successor cannot rebuild from the log and the workers.
+ */
+public final class JobDriver {
+  static final long TICK_MILLIS = 25;
+
+  private final DriverContext context;
+  private final AlgorithmRegistry algorithms;
+  private final Engine engine;
+  private @Nullable Phase phase;
+
+  /** Creates a driver with the default settings. */
+  public JobDriver(
+      JobAssignment assignment, AlgorithmRegistry algorithms, DriverEnvironment environment) {
+    this(assignment, algorithms, environment, DriverSettings.DEFAULTS);
+  }
+
+  public JobDriver(
+      JobAssignment assignment,
+      AlgorithmRegistry algorithms,
+      DriverEnvironment environment,
+      DriverSettings settings) {
+    this.algorithms = algorithms;
+    context = new DriverContext(assignment, environment, settings, this::advanceJob);
+    engine = new Engine(context);
+  }
+
+  /** Starts the job. Like every other method, it must be called on the driver's thread. */
+  public void start() {
+    context.runAction(this::runTick);
+  }
+
+  private void runTick() {
+    context.scheduleAction(TICK_MILLIS, this::runTick);
+    advanceJob();
+    Stage stage = phase == null ? new Stage("starting", false) : phase.getCurrentStage();
+    context.environment.reportProgress(
+        new DriverProgress(
+            context.lease,
+            stage.name,
+            stage.countFinishedTasks(),
+            stage.tasks.size(),
+            context.getWaitSubject(),
+            !getUploads().stream().allMatch(Upload::isComplete),
+            engine.replicator.countUnderReplicatedBlocks(),
+            context.getCounters()));
+  }
+
+  private void advanceJob() {
+    engine.workers.refreshWorkers();
+    Phase next = phase == null ? createFirstPhase() : phase;
+    if (next == null) {
+      return;
+    }
+    do {
+      phase = next;
+      next = phase.advancePhase();
+    } while (!next.equals(phase));
+    context.runAction(
+        () -> {
+          engine.commits.advanceCommits();
+          engine.sendRequests();
+        });
+  }
+
+  private @Nullable Phase createFirstPhase() {
+    JobAssignment job = context.assignment;
+    if (engine.workers.getUpMachineCount() < Replicator.MIN_DURABLE_REPLICAS) {
+      context.reportWait(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          "workers on at least 2 machines; " + engine.workers.getUpMachineCount() + " are up");
+      return null;
+    }
+    if (job.result() != null) {
+      return new RepairPhase(engine, job.result());
+    }
+    Algorithm algorithm = algorithms.getAlgorithm(job.spec().type());
+    if (algorithm.getVersion() != job.algorithmVersion()) {
+      throw new WinnowException(
+          ErrorCode.INCOMPATIBLE_VERSION,
+          "The job is pinned to version %d of %s, but worker %s has version %d; submit it again after the upgrade"
+              .formatted(
+                  job.algorithmVersion(),
+                  algorithm.getType(),
+                  context.environment.getHost().id(),
+                  algorithm.getVersion()));
+    }
+    return job.manifests().isEmpty()
+        ? new LoadPhase(engine, algorithm)
+        : new RecoveryPhase(engine, algorithm);
+  }
+
+  private List<Upload> getUploads() {
+    return phase instanceof LoadPhase load ? load.getActiveUploads() : List.of();
+  }
+
+  /** Returns the reply to a request that carries this driver's lease. */
+  public Message handleRequest(DriverMessage.Request request) {
+    context.requestAdvance();
+    return switch (request) {
+      case DriverMessage.AllocateBlock allocation -> engine.allocator.allocateBlock(allocation);
+      case DriverMessage.AttemptFinished finished -> {
+        context.runAction(() -> engine.scheduler.applyStatus(finished.status()));
+        yield new Message.Ack();
+      }
+      case DriverMessage.ListUploads _ ->
+          new DriverMessage.PendingUploads(
+              getUploads().stream()
+                  .flatMap(upload -> upload.listMissingChunks().stream())
+                  .toList());
+      case DriverMessage.UploadStored stored ->
+          getUploads().stream()
+                  .anyMatch(upload -> upload.completeChunk(stored.blockId(), stored.byteCount()))
+              ? new Message.Ack()
+              : new Message.Failure(
+                  new Reason(
+                      ErrorCode.INVALID_PARAMETER,
+                      "The job expects no chunk %d of %d bytes; list the uploads again"
+                          .formatted(stored.blockId(), stored.byteCount())));
+    };
+  }
+}

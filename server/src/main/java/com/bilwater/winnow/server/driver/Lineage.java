@@ -1,0 +1,141 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Maps runs to the blocks that hold them now, and recomputes the ones that are lost.
+ *
+ * <p>A run is a record range of a task's stream, and every attempt writes the same stream. So a
+ * rerun's blocks replace the lost ones without any change to the plans that read them. A rerun
+ * whose own inputs are lost or retired recomputes those first, back to the loaded input.
+ */
+final class Lineage {
+  private final DriverContext context;
+  private final TaskScheduler scheduler;
+  private final Replicator replicator;
+  private final List<Stage> stages = new ArrayList<>();
+
+  Lineage(DriverContext context, TaskScheduler scheduler, Replicator replicator) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.replicator = replicator;
+  }
+
+  /** Appends a finished stage, the load first, and returns its output. */
+  StageOutput addStage(Stage stage) {
+    stages.add(stage);
+    return stage.createOutput(stages.size() - 1);
+  }
+
+  List<Stage> getStages() {
+    return stages;
+  }
+
+  private Task getProducer(Run run) {
+    return stages.get(run.stage()).tasks.get(run.task());
+  }
+
+  List<BlockRange> getRanges(Run run) {
+    Task producer = getProducer(run);
+    List<BlockRange> ranges = new ArrayList<>(1);
+    long start = run.offset() - producer.baseOffset;
+    long remainingCount = run.recordCount();
+    for (Block block : producer.getBlocks(run.kind())) {
+      if (remainingCount == 0) {
+        break;
+      }
+      long count = Math.min(remainingCount, block.info.recordCount() - start);
+      if (count > 0) {
+        ranges.add(new BlockRange(block, start, count));
+        remainingCount -= count;
+      }
+      start = Math.max(0, start - block.info.recordCount());
+    }
+    if (remainingCount > 0) {
+      throw new IllegalStateException(run + " extends past the end of its stream");
+    }
+    return ranges;
+  }
+
+  Set<Block> getBlocks(List<Run> runs) {
+    Set<Block> blocks = new LinkedHashSet<>();
+    runs.forEach(run -> getRanges(run).forEach(range -> blocks.add(range.block())));
+    return blocks;
+  }
+
+  long estimateBytes(List<Run> runs) {
+    long byteCount = 0;
+    for (Run run : runs) {
+      for (BlockRange range : getRanges(run)) {
+        byteCount += range.estimateBytes();
+      }
+    }
+    return byteCount;
+  }
+
+  List<TaskWork.LocatedRun> locateRuns(List<Run> runs) {
+    List<TaskWork.LocatedRun> locatedRuns = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      List<BlockSlice> slices = new ArrayList<>(1);
+      for (BlockRange range : getRanges(run)) {
+        slices.add(range.toSlice(range.block().getAddresses()));
+      }
+      locatedRuns.add(new TaskWork.LocatedRun(run, slices));
+    }
+    return locatedRuns;
+  }
+
+  /** Returns whether {@code runs} can be read, and starts the recovery of those that cannot. */
+  boolean ensureAvailable(List<Run> runs) {
+    boolean available = true;
+    for (Run run : runs) {
+      for (BlockRange range : getRanges(run)) {
+        available &= ensureAvailable(getProducer(run), range.block());
+      }
+    }
+    return available;
+  }
+
+  private boolean ensureAvailable(Task producer, Block block) {
+    if (block.isAvailable()) {
+      return true;
+    }
+    if (producer.rerunnable) {
+      scheduler.rerunTask(producer, block);
+    } else {
+      List<String> ids = block.replicas.stream().map(replica -> replica.worker.info.id()).toList();
+      context.reportWait(
+          ErrorCode.INPUT_LOST,
+          "a replica of input block "
+              + block.getId()
+              + (ids.isEmpty() ? "" : ", last seen on " + ids));
+    }
+    return false;
+  }
+
+  /** Returns whether the round output of {@code stage} is replicated, and recovers what is lost. */
+  boolean ensureReplicated(Stage stage) {
+    boolean replicated = true;
+    for (Task task : stage.tasks) {
+      for (Map.Entry<OutputKind, List<Block>> stream : task.streams.entrySet()) {
+        for (Block block : stream.getKey().isShuffle() ? List.<Block>of() : stream.getValue()) {
+          if (!replicator.isReplicated(block)) {
+            replicated = false;
+            ensureAvailable(task, block);
+          }
+        }
+      }
+    }
+    return replicated;
+  }
+}

@@ -1,0 +1,164 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the input, plans the job, and commits its acceptance. */
+final class LoadPhase implements Phase {
+  private final Engine engine;
+  private final Algorithm algorithm;
+  private final JobSpec spec;
+  private final UploadOffer offer;
+  private final int machineCount;
+  private final SourceLoader mainLoader;
+  private @Nullable SourceLoader sideLoader;
+  private @Nullable Stage loadStage;
+  private @Nullable InputStatisticsCollector collector;
+  private @Nullable Acceptance acceptance;
+  private long provenRecordCount;
+
+  LoadPhase(Engine engine, Algorithm algorithm) {
+    this.engine = engine;
+    this.algorithm = algorithm;
+    spec = engine.context.assignment.spec();
+    algorithm.validateSpec(spec);
+    offer =
+        Objects.requireNonNullElse(
+            engine.context.assignment.upload(), new UploadOffer(List.of(), List.of(), false));
+    machineCount = engine.workers.getClusterLimits().machineCount();
+    engine.inventory.retainOnly(Set.of());
+    mainLoader =
+        new SourceLoader(
+            engine,
+            algorithm.getInputShape(),
+            new SourceLocator(engine, spec.input(), offer.files(), offer.forced()),
+            null);
+  }
+
+  /** Returns the uploads that the job still reads from. */
+  List<Upload> getActiveUploads() {
+    return acceptance != null && engine.commits.isEmpty() ? List.of() : getUploads();
+  }
+
+  private List<Upload> getUploads() {
+    return Stream.of(mainLoader.getUpload(), sideLoader == null ? null : sideLoader.getUpload())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
+  public Phase advancePhase() {
+    getActiveUploads().forEach(Upload::refreshChunks);
+    if (acceptance == null) {
+      Stage loaded = advanceLoad();
+      updateCap();
+      if (loaded == null) {
+        return this;
+      }
+      acceptance =
+          new Acceptance(
+              engine,
+              algorithm,
+              loaded,
+              mainLoader.getSources().files(),
+              Objects.requireNonNull(collector),
+              machineCount);
+      engine.commits.addCommit(acceptance);
+    }
+    // Uploaded chunks use part of the cap, so the rounds wait until they are gone.
+    List<Upload> uploads = getUploads();
+    if (!uploads.isEmpty()
+        && !(engine.commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
+      return this;
+    }
+    return acceptance.createComputePhase();
+  }
+
+  /** Returns the load stage once it has finished. */
+  private @Nullable Stage advanceLoad() {
+    try {
+      if (loadStage == null && mainLoader.prepareLoad() && prepareSideInput()) {
+        startLoad();
+      }
+      return loadStage != null && loadStage.checkFinished() ? loadStage : null;
+    } catch (WinnowException failure) {
+      boolean sideSwitched = sideLoader != null && sideLoader.switchToUpload(failure.getCode());
+      if (!sideSwitched && !mainLoader.switchToUpload(failure.getCode())) {
+        throw failure;
+      }
+      if (loadStage != null) {
+        loadStage.tasks.forEach(engine.scheduler::withdrawTask);
+        loadStage.getBlocks(_ -> true).forEach(engine.blocks::retireBlock);
+        loadStage = null;
+      }
+      return null;
+    }
+  }
+
+  private boolean prepareSideInput() {
+    if (sideLoader == null && spec.sideInput() != null) {
+      SourceLocator locator =
+          new SourceLocator(engine, spec.sideInput(), offer.sideFiles(), offer.forced());
+      sideLoader = new SourceLoader(engine, algorithm.getInputShape(), locator, mainLoader);
+    }
+    return sideLoader == null || sideLoader.prepareLoad();
+  }
+
+  private void startLoad() {
+    Stage stage = new Stage("loading", true);
+    collector = new InputStatisticsCollector(mainLoader.getSchema());
+    mainLoader.addLoadTasks(stage, collector::mergeState);
+    if (sideLoader != null) {
+      sideLoader.addLoadTasks(stage, _ -> {});
+    }
+    engine.dispatcher.setInputBytes(SourceSet.countBytes(mainLoader.getSources().files()));
+    engine.scheduler.submitStage(stage);
+    loadStage = stage;
+  }
+
+  /** Sets the cap from the records seen so far, which is never above the final cap. */
+  private void updateCap() {
+    long loadedCount = 0;
+    for (Task task : loadStage == null ? List.<Task>of() : loadStage.tasks) {
+      long taskCount = Block.countRecords(task.getBlocks(OutputKind.ROUND_RECORDS));
+      for (TaskAttempt attempt : task.attempts) {
+        taskCount =
+            Math.max(
+                taskCount,
+                Block.countRecords(
+                    attempt.streams.getOrDefault(OutputKind.ROUND_RECORDS, List.of())));
+      }
+      loadedCount += taskCount;
+    }
+    provenRecordCount =
+        Math.max(provenRecordCount, Math.max(loadedCount, mainLoader.getCountedRecords()));
+    RecordCap cap =
+        RecordCap.create(
+            engine.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
+    if (mainLoader.getUpload() != null) {
+      // The chunks are one copy of the input, spread evenly, beside the two in blocks.
+      cap =
+          new RecordCap(
+              cap.bufferedRecords(),
+              cap.storedRecords() * 3 / 5,
+              cap.blockRecords() / 2,
+              cap.clusterStoredRecords());
+    }
+    engine.placement.setCap(cap);
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return loadStage == null ? mainLoader.getStage() : loadStage;
+  }
+}

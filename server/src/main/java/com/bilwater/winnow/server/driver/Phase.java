@@ -1,0 +1,10 @@
+package com.bilwater.winnow.server.driver;
+
+/** One phase of a job: recovery or loading, then the rounds, then publication. */
+interface Phase {
+  /** Does whatever the present state allows, and returns the phase that the job is now in. */
+  Phase advancePhase();
+
+  /** Returns the stage whose name and tasks describe the job's progress. */
+  Stage getCurrentStage();
+}

@@ -1,0 +1,132 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.RecordCap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the worker for each replica, within the input-fraction cap.
+ *
+ * <p>Further replicas go to the first replica's successors on a ring that all jobs share, skipping
+ * its machine and, where possible, its rack. So few distinct sets of machines hold all copies of a
+ * block, and a random multiple failure rarely loses one.
+ */
+final class Placement {
+  /** The number of successors among which the least loaded is chosen. */
+  private static final int SCATTER_WIDTH = 3;
+
+  private static final int SUSPECT_PENALTY = 1;
+  private static final int SAME_RACK_PENALTY = 2;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private RecordCap cap = RecordCap.UNLIMITED;
+
+  Placement(DriverContext context, WorkerTable workers) {
+    this.context = context;
+    this.workers = workers;
+  }
+
+  RecordCap getCap() {
+    return cap;
+  }
+
+  void setCap(RecordCap cap) {
+    this.cap = cap;
+  }
+
+  long getFreeRecords(WorkerState worker) {
+    return cap.storedRecords() - worker.machine.getChargedRecords();
+  }
+
+  boolean canStore(WorkerState worker, long cappedRecords) {
+    return worker.isUsable()
+        && context.getTimeMillis() >= worker.unwritableUntilMillis
+        && (cappedRecords == 0 || getFreeRecords(worker) >= cappedRecords);
+  }
+
+  /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */
+  @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
+    return canStore(writer, cappedRecords)
+        ? writer
+        : chooseWorker(writer, List.of(), cappedRecords, Integer.MAX_VALUE);
+  }
+
+  /** Returns a worker on a machine without a replica of {@code block}, if one has capacity. */
+  @Nullable WorkerState chooseReplicaWorker(Block block) {
+    WorkerState origin = block.getHolders().getFirst();
+    WorkerState worker =
+        chooseWorker(origin, block.replicas, block.getCappedRecords(), SCATTER_WIDTH);
+    if (worker != null && getFreeRecords(worker) < cap.storedRecords() / 2) {
+      // Near the cap, even filling keeps free capacity on enough distinct machines.
+      return chooseWorker(origin, block.replicas, block.getCappedRecords(), Integer.MAX_VALUE);
+    }
+    return worker;
+  }
+
+  private @Nullable WorkerState chooseWorker(
+      WorkerState origin, List<Replica> replicas, long cappedRecords, int maxCandidateCount) {
+    List<WorkerState> ring = workers.getRing();
+    WorkerState best = null;
+    int bestPenalty = Integer.MAX_VALUE;
+    int candidateCount = 0;
+    for (int step = 1; step <= ring.size() && candidateCount < maxCandidateCount; step++) {
+      WorkerState worker = ring.get((origin.ringIndex + step) % ring.size());
+      if (!canStore(worker, cappedRecords) || sharesMachine(worker, replicas)) {
+        continue;
+      }
+      int penalty =
+          (worker.suspect ? SUSPECT_PENALTY : 0)
+              + (isOnlyRack(worker, replicas) ? SAME_RACK_PENALTY : 0);
+      candidateCount += penalty == 0 ? 1 : 0;
+      if (best == null
+          || penalty < bestPenalty
+          || (penalty == bestPenalty && getFreeRecords(worker) > getFreeRecords(best))) {
+        best = worker;
+        bestPenalty = penalty;
+      }
+    }
+    return best;
+  }
+
+  private static boolean sharesMachine(WorkerState worker, List<Replica> replicas) {
+    for (Replica replica : replicas) {
+      if (replica.worker.equals(worker)
+          || (replica.worker.machine.equals(worker.machine)
+              && replica.worker.isRetainingReplicas())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a replica on {@code worker} would leave all replicas in one rack. */
+  private static boolean isOnlyRack(WorkerState worker, List<Replica> replicas) {
+    String rack = worker.info.rack();
+    for (Replica replica : replicas) {
+      if (replica.state != Replica.State.DELETING
+          && replica.worker.isRetainingReplicas()
+          && !replica.worker.info.rack().equals(rack)) {
+        return false;
+      }
+    }
+    return !rack.isEmpty() && !replicas.isEmpty();
+  }
+
+  /** Reports why no worker can store a block. */
+  void reportShortage() {
+    long now = context.getTimeMillis();
+    if (workers.getRing().stream().anyMatch(worker -> now < worker.unwritableUntilMillis)) {
+      context.reportWait(ErrorCode.INSUFFICIENT_DISK, "workers with free disk space");
+    } else {
+      context.reportWait(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          "enough machines to store replicas at input fraction "
+              + context.assignment.maxInputFraction()
+              + "; "
+              + workers.getUpMachineCount()
+              + " are up");
+    }
+  }
+}

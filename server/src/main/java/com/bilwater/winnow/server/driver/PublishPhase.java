@@ -1,0 +1,107 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.round.ResultMetrics;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Computes the result's digests, brings it to full replication, and publishes it in one entry. */
+final class PublishPhase implements Phase {
+  private final Engine engine;
+  private final Step.Finish finish;
+  private final Stage digestStage = new Stage("publishing", false);
+  private final List<Run> resultRuns = new ArrayList<>();
+  private boolean otherOutputsRetired;
+
+  PublishPhase(Engine engine, Step.Finish finish) {
+    this.engine = engine;
+    this.finish = finish;
+    for (ResultTable table : finish.tables()) {
+      resultRuns.addAll(table.runs());
+      digestStage.tasks.add(
+          new RunTask(
+              digestStage,
+              engine.lineage,
+              table.runs(),
+              List.of(),
+              Task.Resources.createStreaming(engine.placement.getCap()),
+              _ ->
+                  new TaskWork.DigestTable(
+                      table.columns(), engine.lineage.locateRuns(table.runs()))));
+    }
+    engine.scheduler.submitStage(digestStage);
+  }
+
+  @Override
+  public Phase advancePhase() {
+    Set<Block> resultBlocks = engine.lineage.getBlocks(resultRuns);
+    resultBlocks.forEach(
+        block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
+    if (!engine.commits.isEmpty()) {
+      return this;
+    }
+    if (!otherOutputsRetired) {
+      otherOutputsRetired = true;
+      engine.retireOutputs(engine.lineage.getStages().size() - 1, resultBlocks);
+    }
+    if (engine.lineage.ensureAvailable(resultRuns)
+        && digestStage.checkFinished()
+        && resultBlocks.stream().allMatch(engine.replicator::isReplicated)) {
+      List<ResultManifest.Table> tables =
+          digestStage.tasks.stream().map(this::createTable).toList();
+      publishResult(engine, tables, resultBlocks, finish.metrics());
+    }
+    return this;
+  }
+
+  private ResultManifest.Table createTable(Task digestTask) {
+    ResultTable table = finish.tables().get(digestTask.index);
+    TaskWork.TableDigest digest = digestTask.decodeSummary(TaskWork.TableDigest.class);
+    List<BlockSlice> slices =
+        table.runs().stream()
+            .flatMap(run -> engine.lineage.getRanges(run).stream())
+            .map(range -> range.toSlice(List.of()))
+            .toList();
+    return new ResultManifest.Table(
+        table.name(),
+        table.columns(),
+        slices,
+        Runs.countRecords(table.runs()),
+        digest.digest(),
+        digest.csvBytes());
+  }
+
+  /** Ends the job with the entry that lists the result and its confirmed replicas. */
+  static void publishResult(
+      Engine engine, List<ResultManifest.Table> tables, Set<Block> blocks, ResultMetrics metrics) {
+    List<ResultManifest.Replicas> replicas = new ArrayList<>();
+    for (Block block : blocks) {
+      replicas.add(
+          new ResultManifest.Replicas(
+              block.info,
+              block.replicas.stream()
+                  .filter(block::isConfirmed)
+                  .map(replica -> replica.worker.info.id())
+                  .toList()));
+    }
+    ResultManifest manifest =
+        new ResultManifest(tables, replicas, metrics, engine.placement.getCap().storedRecords());
+    engine.context.logEvent("publishes its result");
+    engine.context.endJob(
+        new CatalogMessage.PublishResult(
+            engine.context.lease, manifest, engine.context.getCounters()));
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return digestStage;
+  }
+}

@@ -1,0 +1,114 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Rebuilds an accepted job's state from its committed manifests and the workers' inventories. */
+final class RecoveryPhase implements Phase {
+  private static final long READ_TIMEOUT_MILLIS = 5000;
+
+  private final Engine engine;
+  private final Algorithm algorithm;
+  private final Stage stage = new Stage("recovering", false);
+  private final List<Manifest> manifests = new ArrayList<>();
+  private final Set<Block> referencedBlocks = new HashSet<>();
+  private boolean readPending;
+
+  RecoveryPhase(Engine engine, Algorithm algorithm) {
+    this.engine = engine;
+    this.algorithm = algorithm;
+  }
+
+  @Override
+  public Phase advancePhase() {
+    List<ManifestPointer> pointers = engine.context.assignment.manifests();
+    while (manifests.size() < pointers.size()) {
+      switch (pointers.get(manifests.size())) {
+        case ManifestPointer.Inline inline ->
+            manifests.add(Manifest.decodeManifest(inline.bytes()));
+        case ManifestPointer.Stored stored -> {
+          readManifest(stored.blockId());
+          return this;
+        }
+      }
+    }
+    return engine.inventory.isComplete() ? replayManifests() : this;
+  }
+
+  private void readManifest(long blockId) {
+    Block block = engine.blocks.findBlock(blockId);
+    if (block == null || !block.isAvailable()) {
+      engine.context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
+    } else if (!readPending) {
+      readPending = true;
+      WorkerState holder =
+          block.getHolders().stream().filter(WorkerState::isResponsive).findFirst().orElseThrow();
+      Message request = new BlockMessage.GetRawBlock(engine.context.lease.jobId(), blockId);
+      engine.context.callWorker(
+          holder,
+          request,
+          READ_TIMEOUT_MILLIS,
+          reply -> {
+            readPending = false;
+            if (reply instanceof BlockMessage.RawBlock raw) {
+              manifests.add(Manifest.decodeManifest(raw.bytes()));
+              referencedBlocks.add(block);
+            } else {
+              boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);
+              engine
+                  .blocks
+                  .applyReplicaFailures(
+                      List.of(new ReplicaFailure(blockId, holder.info.address(), missing)))
+                  .forEach(engine.workers::markUnreadable);
+            }
+          });
+    }
+  }
+
+  private Phase replayManifests() {
+    referencedBlocks.stream()
+        .sorted(Comparator.comparingLong(Block::getId))
+        .forEach(block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
+    Manifest.Input input = (Manifest.Input) manifests.getFirst();
+    Stage loadStage = new Stage("loading", true);
+    for (int index = 0; index < input.tasks().size(); index++) {
+      loadStage.tasks.add(SourceTask.createAccepted(loadStage, engine.placement));
+    }
+    loadStage.restoreOutputs(input.tasks(), engine.blocks);
+    JobPlan plan =
+        algorithm.planJob(engine.context.assignment.spec(), input.statistics(), input.limits());
+    ComputePhase compute =
+        new ComputePhase(engine, algorithm, loadStage, input.statistics(), input.limits(), plan);
+    Set<Block> roundBlocks = Set.of();
+    for (Manifest manifest : manifests.subList(1, manifests.size())) {
+      roundBlocks = compute.replayRound((Manifest.Round) manifest);
+    }
+    retainBlocks(loadStage.getBlocks(_ -> true), true);
+    retainBlocks(roundBlocks, false);
+    engine.inventory.retainOnly(referencedBlocks);
+    engine.context.logEvent("resumes after round " + (manifests.size() - 1));
+    return compute;
+  }
+
+  private void retainBlocks(Collection<Block> blocks, boolean durable) {
+    blocks.forEach(
+        block -> engine.blocks.requireReplicas(block, Replicator.MIN_DURABLE_REPLICAS, durable));
+    referencedBlocks.addAll(blocks);
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return stage;
+  }
+}

@@ -1,0 +1,22 @@
+package com.bilwater.winnow.server.driver;
+
+/** One copy of a block. Its machine is charged for it in every state. */
+final class Replica {
+  enum State {
+    WRITING,
+    PRESENT,
+    DELETING
+  }
+
+  final WorkerState worker;
+  State state;
+  boolean durable;
+
+  /** Whether a copy or fsync request is unanswered. */
+  boolean requestPending;
+
+  Replica(WorkerState worker, State state) {
+    this.worker = worker;
+    this.state = state;
+  }
+}

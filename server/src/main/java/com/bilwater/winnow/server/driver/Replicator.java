@@ -1,0 +1,192 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Brings every block to its target replication. New blocks and repairs take the same path: a worker
+ * is told to copy the block from a holder, or to fsync the replica that it has.
+ */
+final class Replicator {
+  static final int MIN_DURABLE_REPLICAS = 2;
+  static final int FULL_REPLICAS = 3;
+
+  private static final long STORE_TIMEOUT_MILLIS = 60_000;
+  private static final int MAX_COPIES_PER_WORKER = 16;
+  private static final int MAX_PENDING_REQUESTS = 512;
+  private static final long COPY_RETRY_MILLIS = 100;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private final Placement placement;
+  private final BitSet retainingWorkers = new BitSet();
+  private int pendingRequestCount;
+  private boolean shortOfCapacity;
+
+  Replicator(DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
+    this.context = context;
+    this.workers = workers;
+    this.blocks = blocks;
+    this.placement = placement;
+  }
+
+  /** Returns whether {@code block} may be referenced by a log entry. */
+  boolean isReplicated(Block block) {
+    return block.countConfirmedMachines() >= getRequiredCount(block);
+  }
+
+  private int getRequiredCount(Block block) {
+    int minCount = block.durable ? MIN_DURABLE_REPLICAS : 1;
+    return Math.max(minCount, Math.min(block.targetReplicaCount, workers.getUpMachineCount()));
+  }
+
+  /** Returns whether the last pass found no machine for a replica. */
+  boolean isShortOfCapacity() {
+    return shortOfCapacity;
+  }
+
+  int countUnderReplicatedBlocks() {
+    return blocks.getChangedBlocks().size();
+  }
+
+  void sendRequests() {
+    Set<Block> changedBlocks = blocks.getChangedBlocks();
+    boolean workerLost = false;
+    for (WorkerState worker : workers.getRing()) {
+      workerLost |= retainingWorkers.get(worker.index) && !worker.isRetainingReplicas();
+      retainingWorkers.set(worker.index, worker.isRetainingReplicas());
+    }
+    if (workerLost) {
+      changedBlocks.addAll(blocks.getBlocks());
+    }
+    changedBlocks.removeIf(
+        block ->
+            block.retired
+                || !block.complete
+                || block.targetReplicaCount == 1
+                || isReplicated(block));
+    shortOfCapacity = false;
+    List<Block> redundantBlocks = new ArrayList<>();
+    for (Block block : changedBlocks) {
+      if (block.countConfirmedMachines() < MIN_DURABLE_REPLICAS) {
+        replicateBlock(block);
+      } else {
+        redundantBlocks.add(block);
+      }
+    }
+    redundantBlocks.forEach(this::replicateBlock);
+  }
+
+  private void replicateBlock(Block block) {
+    if (pendingRequestCount >= MAX_PENDING_REQUESTS
+        || !block.isAvailable()
+        || context.getTimeMillis() < block.nextCopyMillis) {
+      return;
+    }
+    Set<MachineLedger> expectedMachines = new HashSet<>();
+    int slowCount = 0;
+    for (Replica replica : block.replicas) {
+      WorkerState worker = replica.worker;
+      if (block.isConfirmed(replica)) {
+        expectedMachines.add(worker.machine);
+      } else if (replica.state != Replica.State.DELETING
+          && worker.isRetainingReplicas()
+          && worker.isResponsive()) {
+        if (!replica.requestPending) {
+          sendRequest(block, replica);
+        }
+        if (worker.suspect) {
+          slowCount++;
+        } else {
+          expectedMachines.add(worker.machine);
+        }
+      }
+    }
+    for (int missingCount = getRequiredCount(block) - expectedMachines.size();
+        missingCount > 0;
+        missingCount--) {
+      WorkerState worker = placement.chooseReplicaWorker(block);
+      // A request to a suspect worker is hedged, but only on a healthy one.
+      boolean hedge = missingCount <= slowCount;
+      shortOfCapacity |= worker == null && !hedge;
+      if (worker == null
+          || (hedge && worker.suspect)
+          || worker.pendingCopyCount >= MAX_COPIES_PER_WORKER) {
+        return;
+      }
+      sendRequest(block, blocks.addReplica(block, worker, Replica.State.WRITING));
+    }
+  }
+
+  private void sendRequest(Block block, Replica replica) {
+    boolean durable = block.durable;
+    int copyCount = replica.state == Replica.State.WRITING ? 1 : 0;
+    replica.requestPending = true;
+    replica.worker.pendingCopyCount += copyCount;
+    pendingRequestCount++;
+    Message request =
+        new BlockMessage.StoreBlock(context.lease, block.getId(), block.getAddresses(), durable);
+    context.callWorker(
+        replica.worker,
+        request,
+        STORE_TIMEOUT_MILLIS,
+        reply -> {
+          replica.requestPending = false;
+          replica.worker.pendingCopyCount -= copyCount;
+          pendingRequestCount--;
+          handleReply(block, replica, durable, reply);
+        });
+  }
+
+  private void handleReply(Block block, Replica replica, boolean durable, Message reply) {
+    blocks.getChangedBlocks().add(block);
+    if (reply instanceof BlockMessage.StoreOutcome outcome) {
+      List<WorkerState> unreachableSources = blocks.applyReplicaFailures(outcome.replicaFailures());
+      if (outcome.stored()) {
+        if (replica.state != Replica.State.DELETING) {
+          replica.state = Replica.State.PRESENT;
+          replica.durable |= durable;
+          context.recordProgress();
+        }
+        return;
+      }
+      // The first failure may be the target's; a repeated one is attributed to the sources.
+      if (++block.failedCopyCount % 2 == 0) {
+        unreachableSources.forEach(workers::markUnreadable);
+      } else if (!unreachableSources.isEmpty()) {
+        replica.worker.recordWriteFailure(context.getTimeMillis());
+      }
+    } else if (reply instanceof Message.Failure) {
+      replica.worker.recordWriteFailure(context.getTimeMillis());
+    }
+    block.nextCopyMillis = context.getTimeMillis() + COPY_RETRY_MILLIS;
+    // A replica that could not be fsynced may be the last one, so it stays until others exist.
+    boolean replaceable =
+        reply instanceof BlockMessage.StoreOutcome
+            || (reply instanceof Message.Failure && block.countConfirmedMachines() > 0);
+    if (replica.state == Replica.State.WRITING || replaceable) {
+      blocks.deleteReplica(block, replica);
+    }
+  }
+
+  /** Deletes the replicas that hedged copies and returning workers have made surplus. */
+  void deleteSurplusReplicas() {
+    for (Block block : blocks.getBlocks()) {
+      if (block.info.capped()
+          && block.countConfirmedMachines() > block.targetReplicaCount
+          && block.replicas.stream()
+              .allMatch(replica -> !block.isConfirmed(replica) || replica.worker.isUsable())) {
+        block.replicas.reversed().stream()
+            .filter(block::isConfirmed)
+            .findFirst()
+            .ifPresent(replica -> blocks.deleteReplica(block, replica));
+      }
+    }
+  }
+}

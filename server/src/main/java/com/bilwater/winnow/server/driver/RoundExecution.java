@@ -1,0 +1,154 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.protocol.api.RoundReport;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The two stages of one round, and its commit. */
+final class RoundExecution implements CommitQueue.Commit {
+  private final Engine engine;
+  private final int roundIndex;
+  private final Step.Round plan;
+  private final Stage mapStage;
+  private final Stage reduceStage;
+  private final long broadcastBytes;
+  private final BroadcastTree broadcastTree;
+  private final long startMillis;
+  private @Nullable StageOutput mapOutput;
+  private long endMillis;
+  private long maxTaskRecords;
+  private long maxTaskMemoryBytes;
+
+  RoundExecution(Engine engine, int roundIndex, Step.Round plan) {
+    this.engine = engine;
+    this.roundIndex = roundIndex;
+    this.plan = plan;
+    String name = "round " + (roundIndex + 1) + ": " + plan.name();
+    mapStage = new Stage(name + " (map)", false);
+    reduceStage = new Stage(name + " (reduce)", false);
+    broadcastBytes = engine.lineage.estimateBytes(plan.broadcast());
+    broadcastTree = new BroadcastTree(broadcastBytes);
+    startMillis = engine.context.getTimeMillis();
+    addTasks(mapStage, plan.mapTasks());
+  }
+
+  Stage getCurrentStage() {
+    return isMapping() ? mapStage : reduceStage;
+  }
+
+  boolean isMapping() {
+    return mapOutput == null;
+  }
+
+  /** Plans the reduce stage from the finished map stage. */
+  void finishMapStage(JobProgram program) {
+    mapOutput = engine.lineage.addStage(mapStage);
+    addTasks(reduceStage, program.planReduceTasks(mapOutput));
+  }
+
+  /** Returns the step that follows the finished reduce stage. */
+  Step finishReduceStage(JobProgram program) {
+    endMillis = engine.context.getTimeMillis();
+    return program.planNextStep(
+        Objects.requireNonNull(mapOutput), engine.lineage.addStage(reduceStage));
+  }
+
+  private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
+    long maxBufferedRecords = engine.placement.getCap().bufferedRecords();
+    for (TaskPlan task : taskPlans) {
+      if (task.bufferedRecords() > maxBufferedRecords) {
+        throw new IllegalStateException(
+            "%s buffers %d records, above the cap of %d"
+                .formatted(stage.name, task.bufferedRecords(), maxBufferedRecords));
+      }
+      long shuffleRecords = 0;
+      for (Run run : task.inputs()) {
+        shuffleRecords += run.kind().isShuffle() ? run.recordCount() : 0;
+      }
+      maxTaskRecords = Math.max(maxTaskRecords, shuffleRecords);
+      maxTaskMemoryBytes = Math.max(maxTaskMemoryBytes, task.memoryBytes());
+      Task.Resources resources =
+          new Task.Resources(task.memoryBytes(), task.bufferedRecords(), task.maxThreadCount());
+      stage.tasks.add(
+          new RunTask(
+              stage,
+              engine.lineage,
+              task.inputs(),
+              plan.broadcast(),
+              resources,
+              worker -> createWork(task, worker)));
+    }
+  }
+
+  private TaskWork createWork(TaskPlan task, WorkerState worker) {
+    JobAssignment job = engine.context.assignment;
+    return new TaskWork.Compute(
+        job.spec().type(),
+        job.algorithmVersion(),
+        task.arguments(),
+        engine.lineage.locateRuns(task.inputs()),
+        engine.lineage.locateRuns(plan.broadcast()),
+        plan.broadcast().isEmpty() ? List.of() : broadcastTree.getRelays(worker));
+  }
+
+  private List<Block> getBlocks(Predicate<OutputKind> kinds) {
+    List<Block> blocks = mapStage.getBlocks(kinds);
+    blocks.addAll(reduceStage.getBlocks(kinds));
+    return blocks;
+  }
+
+  /** Returns the round output that later rounds may read: this round's, and what it retains. */
+  Set<Block> getLiveBlocks() {
+    Set<Block> blocks = engine.lineage.getBlocks(plan.retained());
+    blocks.addAll(getBlocks(kind -> !kind.isShuffle()));
+    return blocks;
+  }
+
+  @Override
+  public @Nullable Manifest prepareManifest() {
+    boolean mapReplicated = engine.lineage.ensureReplicated(mapStage);
+    return engine.lineage.ensureReplicated(reduceStage) && mapReplicated
+        ? new Manifest.Round(mapStage.createRecords(), reduceStage.createRecords())
+        : null;
+  }
+
+  @Override
+  public CatalogMessage createEntry(ManifestPointer manifest) {
+    RoundReport report =
+        new RoundReport(
+            plan.name(),
+            plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum(),
+            Block.countRecords(getBlocks(kind -> !kind.isShuffle())),
+            maxTaskRecords,
+            getBlocks(OutputKind::isShuffle).stream()
+                .mapToLong(block -> block.info.byteCount())
+                .sum(),
+            broadcastBytes,
+            (endMillis - startMillis) / 1e3,
+            mapStage.tasks.size() + reduceStage.tasks.size(),
+            maxTaskMemoryBytes,
+            Math.max(mapStage.getMaxRunMillis(), reduceStage.getMaxRunMillis()) / 1e3);
+    return new CatalogMessage.CommitRound(
+        engine.context.lease, roundIndex, manifest, report, engine.context.getCounters());
+  }
+
+  @Override
+  public void finishCommit() {
+    engine.context.logEvent("committed round " + (roundIndex + 1));
+    engine.retireOutputs(engine.lineage.getStages().indexOf(reduceStage), getLiveBlocks());
+  }
+}

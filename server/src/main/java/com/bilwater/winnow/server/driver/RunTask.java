@@ -1,0 +1,90 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A task that reads runs. Its output is deterministic, which each rerun's digest confirms. */
+final class RunTask extends Task {
+  private final Lineage lineage;
+  private final List<Run> inputs;
+  private final List<Run> broadcast;
+  private final Resources resources;
+  private final Function<WorkerState, TaskWork> workFactory;
+  private final long workBytes;
+
+  RunTask(
+      Stage stage,
+      Lineage lineage,
+      List<Run> inputs,
+      List<Run> broadcast,
+      Resources resources,
+      Function<WorkerState, TaskWork> workFactory) {
+    super(stage);
+    this.lineage = lineage;
+    this.inputs = inputs;
+    this.broadcast = broadcast;
+    this.resources = resources;
+    this.workFactory = workFactory;
+    workBytes = lineage.estimateBytes(inputs);
+  }
+
+  @Override
+  Resources getResources() {
+    return resources;
+  }
+
+  @Override
+  long getWorkBytes() {
+    return workBytes;
+  }
+
+  @Override
+  boolean prepareInputs() {
+    boolean broadcastAvailable = lineage.ensureAvailable(broadcast);
+    return lineage.ensureAvailable(inputs) && broadcastAvailable;
+  }
+
+  @Override
+  Map<WorkerState, Long> getLocalBytes() {
+    Map<WorkerState, Long> localBytes = new HashMap<>();
+    for (Run run : inputs) {
+      for (BlockRange range : lineage.getRanges(run)) {
+        for (WorkerState holder : range.block().getHolders()) {
+          localBytes.merge(holder, range.estimateBytes(), Long::sum);
+        }
+      }
+    }
+    return localBytes;
+  }
+
+  @Override
+  List<WorkerState> getRequiredWorkers() {
+    return List.of();
+  }
+
+  @Override
+  TaskWork createWork(WorkerState worker) {
+    return workFactory.apply(worker);
+  }
+
+  @Override
+  TaskOutput acceptOutput(TaskOutput attemptOutput) {
+    if (output != null
+        && (output.digest() != attemptOutput.digest()
+            || !Arrays.equals(output.summary(), attemptOutput.summary()))) {
+      throw new WinnowException(
+          ErrorCode.NONDETERMINISTIC_TASK,
+          "A rerun of %s differs from its first output (digests %x and %x)"
+              .formatted(getLabel(), attemptOutput.digest(), output.digest()));
+    }
+    return attemptOutput;
+  }
+}

@@ -1,0 +1,184 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one input from its location to load tasks: list, inspect, count and split. */
+final class SourceLoader {
+  private static final int MAX_INSPECTED_FILES = 256;
+  private static final long MIN_TASK_BYTES = 4 << 20;
+  private static final long MAX_TASK_BYTES = 64 << 20;
+  private static final int MAX_TASKS_PER_SLOT = 16;
+  private static final long COUNTED_RECORDS = 1 << 17;
+  private static final long COUNTED_BYTES = 512 << 10;
+  private static final int MAX_COUNT_TASKS = 128;
+
+  private final Engine engine;
+  private final InputShape shape;
+  private final SourceLocator locator;
+  private final @Nullable SourceLoader mainLoader;
+  private Stage stage;
+  private @Nullable SourceSet sources;
+  private TaskWork.@Nullable Inspection inspection;
+  private List<List<SourceSet.FileRange>> groups = List.of();
+  private long countedRecords;
+
+  /**
+   * Creates a loader.
+   *
+   * @param mainLoader for a side input, the loader of the input whose columns it must match
+   */
+  SourceLoader(
+      Engine engine, InputShape shape, SourceLocator locator, @Nullable SourceLoader mainLoader) {
+    this.engine = engine;
+    this.shape = shape;
+    this.locator = locator;
+    this.mainLoader = mainLoader;
+    stage = locator.getStage();
+  }
+
+  Stage getStage() {
+    return stage;
+  }
+
+  SourceSet getSources() {
+    return Objects.requireNonNull(sources);
+  }
+
+  InputSchema getSchema() {
+    return Objects.requireNonNull(inspection).schema();
+  }
+
+  @Nullable Upload getUpload() {
+    return sources == null ? null : sources.upload();
+  }
+
+  /** Returns a lower bound on the input's record count. */
+  long getCountedRecords() {
+    return countedRecords;
+  }
+
+  /** Advances, and returns whether the load tasks can be created. */
+  boolean prepareLoad() {
+    if (sources == null) {
+      SourceSet found = locator.findSources();
+      if (found == null) {
+        return false;
+      }
+      startInspection(found);
+    }
+    if (inspection == null && stage.checkFinished()) {
+      startCount(stage.tasks.getFirst().decodeSummary(TaskWork.Inspection.class));
+    }
+    if (!stage.checkFinished()) {
+      return false;
+    }
+    countedRecords =
+        stage.tasks.stream()
+            .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
+            .sum();
+    return true;
+  }
+
+  /** Starts again from an upload, if that can cure a failure with {@code code}. */
+  boolean switchToUpload(ErrorCode code) {
+    if (getUpload() != null || !locator.canUploadAfter(code)) {
+      return false;
+    }
+    stage.tasks.forEach(engine.scheduler::withdrawTask);
+    inspection = null;
+    startInspection(locator.startUpload());
+    return true;
+  }
+
+  private void startInspection(SourceSet found) {
+    sources = found;
+    // Parts without rows say nothing about the column types, so the largest part is included.
+    InputFile largest =
+        Collections.max(found.files(), Comparator.comparingLong(InputFile::sizeBytes));
+    List<WorkerState> holders = found.getHolders(largest);
+    List<InputFile> files =
+        Stream.concat(
+                found.files().stream()
+                    .filter(file -> file.sizeBytes() > 0 && found.getHolders(file).equals(holders))
+                    .limit(MAX_INSPECTED_FILES),
+                Stream.of(largest))
+            .distinct()
+            .toList();
+    InputOptions options = engine.context.assignment.spec().inputOptions();
+    InputSchema mainSchema = mainLoader == null ? null : mainLoader.getSchema();
+    stage = new Stage("inspecting the input", false);
+    stage.tasks.add(
+        new SourceTask(
+            stage,
+            engine.placement,
+            new SourceTask.Source(0, holders, found.upload()),
+            () ->
+                new TaskWork.InspectInput(
+                    files.stream().map(found::locateFile).toList(), shape, options, mainSchema),
+            null));
+    engine.scheduler.submitStage(stage);
+    engine.context.requestAdvance();
+  }
+
+  /**
+   * Counts the first records of some splits. The cap depends on the record count, so without a
+   * proven lower bound the first blocks would have to fit the cap's floor.
+   */
+  private void startCount(TaskWork.Inspection found) {
+    inspection = found;
+    long byteCount = SourceSet.countBytes(getSources().files());
+    int slotCount = engine.workers.getClusterLimits().slotCount();
+    long tasksPerSlot =
+        Math.clamp(Math.ceilDiv(byteCount, MAX_TASK_BYTES * slotCount), 1, MAX_TASKS_PER_SLOT);
+    groups =
+        getSources()
+            .splitFiles(
+                Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
+    stage = new Stage("counting records", false);
+    double fraction = engine.context.assignment.maxInputFraction();
+    if (mainLoader == null && fraction < 1) {
+      int taskCount =
+          (int) Math.min(Math.min(groups.size(), MAX_COUNT_TASKS), Math.ceil(8 / fraction));
+      for (List<SourceSet.FileRange> group : groups.subList(0, taskCount)) {
+        stage.tasks.add(
+            new SourceTask(
+                stage,
+                engine.placement,
+                getSources().describeRanges(group, COUNTED_BYTES),
+                () ->
+                    new TaskWork.CountRecords(
+                        found, getSources().locateSplits(group), COUNTED_RECORDS),
+                null));
+      }
+    }
+    engine.scheduler.submitStage(stage);
+  }
+
+  /** Appends this input's load tasks to {@code loadStage}. */
+  void addLoadTasks(Stage loadStage, Consumer<byte[]> statisticsConsumer) {
+    TaskWork.Inspection found = Objects.requireNonNull(inspection);
+    OutputKind kind = mainLoader == null ? OutputKind.ROUND_RECORDS : OutputKind.ROUND_STATE;
+    for (List<SourceSet.FileRange> group : groups) {
+      loadStage.tasks.add(
+          new SourceTask(
+              loadStage,
+              engine.placement,
+              getSources().describeRanges(group, Long.MAX_VALUE),
+              () -> new TaskWork.LoadInput(found, getSources().locateSplits(group), kind),
+              statisticsConsumer));
+    }
+  }
+}

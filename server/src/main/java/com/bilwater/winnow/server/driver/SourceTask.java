@@ -1,0 +1,115 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A task that reads source files: it lists, inspects, counts or loads them. */
+final class SourceTask extends Task {
+  /**
+   * What the task reads.
+   *
+   * @param holders the only workers that see the files, or empty if all do
+   * @param upload the upload that provides the files, if any
+   */
+  record Source(long byteCount, List<WorkerState> holders, @Nullable Upload upload) {}
+
+  private final Placement placement;
+  private final Source source;
+  private final Supplier<TaskWork> workFactory;
+  private final @Nullable Consumer<byte[]> summaryConsumer;
+
+  /**
+   * Creates a task.
+   *
+   * @param summaryConsumer if set, receives the first attempt's summary, which is then not kept
+   */
+  SourceTask(
+      Stage stage,
+      Placement placement,
+      Source source,
+      Supplier<TaskWork> workFactory,
+      @Nullable Consumer<byte[]> summaryConsumer) {
+    super(stage);
+    this.placement = placement;
+    this.source = source;
+    this.workFactory = workFactory;
+    this.summaryConsumer = summaryConsumer;
+  }
+
+  /** Returns a load task of an accepted job, whose source files may no longer exist. */
+  static SourceTask createAccepted(Stage stage, Placement placement) {
+    Supplier<TaskWork> noWork =
+        () -> {
+          throw new IllegalStateException("An accepted input is never loaded again");
+        };
+    SourceTask task =
+        new SourceTask(stage, placement, new Source(0, List.of(), null), noWork, null);
+    task.rerunnable = false;
+    return task;
+  }
+
+  @Override
+  Resources getResources() {
+    return Resources.createStreaming(placement.getCap());
+  }
+
+  @Override
+  long getWorkBytes() {
+    return source.byteCount();
+  }
+
+  @Override
+  boolean prepareInputs() {
+    return source.upload() == null || source.upload().isComplete();
+  }
+
+  @Override
+  Map<WorkerState, Long> getLocalBytes() {
+    return source.upload() != null
+            && source.upload().isComplete()
+            && workFactory.get() instanceof TaskWork.LoadInput load
+        ? source.upload().getLocalBytes(load.splits())
+        : Map.of();
+  }
+
+  @Override
+  List<WorkerState> getRequiredWorkers() {
+    return source.holders();
+  }
+
+  @Override
+  TaskWork createWork(WorkerState worker) {
+    return workFactory.get();
+  }
+
+  @Override
+  TaskOutput acceptOutput(TaskOutput attemptOutput) {
+    if (output != null && countRecords(output) != countRecords(attemptOutput)) {
+      throw new WinnowException(
+          ErrorCode.INPUT_CHANGED,
+          "The input changed during loading: %s read %d records, and then %d"
+              .formatted(getLabel(), countRecords(output), countRecords(attemptOutput)));
+    }
+    if (summaryConsumer == null) {
+      return attemptOutput;
+    }
+    if (output == null) {
+      summaryConsumer.accept(attemptOutput.summary());
+    }
+    return new TaskOutput(attemptOutput.streams(), new byte[0], attemptOutput.digest());
+  }
+
+  private static long countRecords(TaskOutput output) {
+    return output.streams().stream()
+        .flatMapToLong(stream -> Arrays.stream(stream.runRecordCounts()))
+        .sum();
+  }
+}

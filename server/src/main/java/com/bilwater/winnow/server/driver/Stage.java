@@ -1,0 +1,138 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Tasks that run side by side: the load, or the map or reduce side of a round. */
+final class Stage {
+  final String name;
+  final List<Task> tasks = new ArrayList<>();
+
+  /** Whether the round output of the tasks must be fsynced. */
+  final boolean durable;
+
+  private int timedTaskCount;
+  private long maxRunMillis;
+  private double totalRunMillis;
+  private double totalWorkBytes;
+
+  Stage(String name, boolean durable) {
+    this.name = name;
+    this.durable = durable;
+  }
+
+  /**
+   * Returns whether every task has an output.
+   *
+   * @throws WinnowException with the failure of the first failed task, once all before it have
+   *     finished, so that a malformed input is always refused for its first error
+   */
+  boolean checkFinished() {
+    for (Task task : tasks) {
+      if (task.failure != null) {
+        throw new WinnowException(task.failure);
+      }
+      if (task.output == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  int countFinishedTasks() {
+    return (int) tasks.stream().filter(task -> task.output != null).count();
+  }
+
+  long getMaxRunMillis() {
+    return maxRunMillis;
+  }
+
+  void recordRunTime(long runMillis, long workBytes) {
+    timedTaskCount++;
+    maxRunMillis = Math.max(maxRunMillis, runMillis);
+    totalRunMillis += (double) runMillis;
+    totalWorkBytes += (double) workBytes;
+  }
+
+  /** Returns the expected run time of {@code task}; infinite until half of the stage has run. */
+  double estimateRunMillis(Task task) {
+    if (2 * timedTaskCount < tasks.size()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return totalRunMillis
+        * Math.max(1.0 / timedTaskCount, task.getWorkBytes() / Math.max(1, totalWorkBytes));
+  }
+
+  /** Returns the blocks of the streams whose kind matches {@code kinds}. */
+  List<Block> getBlocks(Predicate<OutputKind> kinds) {
+    List<Block> blocks = new ArrayList<>();
+    for (Task task : tasks) {
+      task.streams.forEach(
+          (kind, stream) -> {
+            if (kinds.test(kind)) {
+              blocks.addAll(stream);
+            }
+          });
+    }
+    return blocks;
+  }
+
+  /** Returns the output of the finished stage, which has the number {@code stageIndex}. */
+  StageOutput createOutput(int stageIndex) {
+    List<Run> runs = new ArrayList<>();
+    List<byte[]> summaries = new ArrayList<>();
+    for (Task task : tasks) {
+      summaries.add(task.getOutput().summary());
+      for (TaskOutput.Stream stream : task.getOutput().streams()) {
+        long offset = task.baseOffset;
+        for (int run = 0; run < stream.runPartitions().length; run++) {
+          long recordCount = stream.runRecordCounts()[run];
+          runs.add(
+              new Run(
+                  stageIndex,
+                  task.index,
+                  stream.kind(),
+                  offset,
+                  recordCount,
+                  stream.runPartitions()[run],
+                  task.localityGroup));
+          offset += recordCount;
+        }
+      }
+    }
+    return new StageOutput(runs, summaries);
+  }
+
+  List<Manifest.TaskRecord> createRecords() {
+    return tasks.stream()
+        .map(task -> new Manifest.TaskRecord(task.getOutput(), task.localityGroup))
+        .toList();
+  }
+
+  /** Gives the tasks the outputs that an earlier driver committed. */
+  void restoreOutputs(List<Manifest.TaskRecord> records, BlockTable blocks) {
+    if (records.size() != tasks.size()) {
+      throw new WinnowException(
+          ErrorCode.NONDETERMINISTIC_TASK,
+          "%s was committed with %d tasks but is now planned with %d"
+              .formatted(name, records.size(), tasks.size()));
+    }
+    for (Task task : tasks) {
+      Manifest.TaskRecord record = records.get(task.index);
+      task.output = record.output();
+      task.localityGroup = record.localityGroup();
+      task.launched = true;
+      for (TaskOutput.Stream stream : record.output().streams()) {
+        task.streams.put(
+            stream.kind(), stream.blocks().stream().map(blocks::registerBlock).toList());
+      }
+    }
+  }
+}

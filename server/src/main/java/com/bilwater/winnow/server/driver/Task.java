@@ -1,0 +1,93 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A unit of work, its attempts, and the output of the one attempt that counts. */
+abstract class Task {
+  /** What an attempt needs on its worker. */
+  record Resources(long memoryBytes, long bufferedRecords, int maxThreadCount) {
+    private static final long MAX_STREAMING_RECORDS = 1 << 17;
+
+    /** Returns the resources of a task that only passes records through its buffers. */
+    static Resources createStreaming(RecordCap cap) {
+      return new Resources(0, Math.min(MAX_STREAMING_RECORDS, cap.bufferedRecords() / 2), 1);
+    }
+  }
+
+  final Stage stage;
+  final int index;
+
+  /** The attempts that have neither ended nor been cancelled. */
+  final List<TaskAttempt> attempts = new ArrayList<>(1);
+
+  final List<WorkerState> failedWorkers = new ArrayList<>();
+  final Map<OutputKind, List<Block>> streams = new EnumMap<>(OutputKind.class);
+
+  /** The unavailable blocks for which the task is being rerun. */
+  final Set<Block> missingBlocks = new LinkedHashSet<>();
+
+  @Nullable TaskOutput output;
+  @Nullable Reason failure;
+  int localityGroup;
+
+  /** The stream offset of the task's first record; nonzero only in the loaded input. */
+  long baseOffset;
+
+  boolean rerunnable = true;
+  boolean launched;
+  int failureWeight;
+  long nextLaunchMillis;
+
+  Task(Stage stage) {
+    this.stage = stage;
+    index = stage.tasks.size();
+  }
+
+  abstract Resources getResources();
+
+  /** Returns an estimate of the bytes that the task reads. */
+  abstract long getWorkBytes();
+
+  /** Returns whether all inputs can be read, and requests the recovery of those that cannot. */
+  abstract boolean prepareInputs();
+
+  /** Returns the input bytes that each worker holds. */
+  abstract Map<WorkerState, Long> getLocalBytes();
+
+  /** Returns the only workers that can run the task, or an empty list if any can. */
+  abstract List<WorkerState> getRequiredWorkers();
+
+  abstract TaskWork createWork(WorkerState worker);
+
+  /** Receives each successful attempt's output, and returns the part to keep. */
+  abstract TaskOutput acceptOutput(TaskOutput attemptOutput);
+
+  final String getLabel() {
+    return stage.name + " task=" + index;
+  }
+
+  final TaskOutput getOutput() {
+    return Objects.requireNonNull(output);
+  }
+
+  final <T> T decodeSummary(Class<T> type) {
+    return RecordCodec.decode(type, getOutput().summary());
+  }
+
+  final List<Block> getBlocks(OutputKind kind) {
+    return streams.getOrDefault(kind, List.of());
+  }
+}

@@ -1,0 +1,325 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs tasks until each has one successful attempt: launches, retries, moves queued attempts to
+ * idle workers, and duplicates attempts that are slow or on a failing worker.
+ */
+final class TaskScheduler {
+  private static final long MIN_QUEUE_MILLIS = 40;
+  private static final long MIN_STRAGGLER_MILLIS = 300;
+  private static final double STRAGGLER_FACTOR = 2.5;
+  private static final int MAX_CONCURRENT_ATTEMPTS = 3;
+  private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
+  private static final long NETWORK_BYTES_PER_MILLI = 80_000;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private final WorkerSelector selector;
+  private final Set<Task> activeTasks = new LinkedHashSet<>();
+  private final Map<Long, TaskAttempt> attempts = new HashMap<>();
+
+  /** Outputs that a rerun has replaced, which running attempts may still be reading. */
+  private final List<Block> supersededBlocks = new ArrayList<>();
+
+  private boolean speculationEnabled = true;
+
+  TaskScheduler(
+      DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
+    this.context = context;
+    this.workers = workers;
+    this.blocks = blocks;
+    selector = new WorkerSelector(context, workers, placement);
+  }
+
+  void submitStage(Stage stage) {
+    activeTasks.addAll(stage.tasks);
+    context.taskCount += stage.tasks.size();
+  }
+
+  /** Runs a finished task again, unless {@code missingBlock} becomes available first. */
+  void rerunTask(Task task, Block missingBlock) {
+    if (task.failure != null) {
+      throw new WinnowException(task.failure);
+    }
+    task.missingBlocks.add(missingBlock);
+    if (activeTasks.add(task)) {
+      context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
+      context.requestAdvance();
+    }
+  }
+
+  /** Stops running {@code task}; an earlier output stays. */
+  void withdrawTask(Task task) {
+    activeTasks.remove(task);
+    task.missingBlocks.clear();
+    List.copyOf(task.attempts).forEach(this::cancelAttempt);
+  }
+
+  @Nullable TaskAttempt findAttempt(long attemptId) {
+    return attempts.get(attemptId);
+  }
+
+  void launchAttempts() {
+    long now = context.getTimeMillis();
+    // Once no worker is free for one task, none is for later tasks that buffer as many records.
+    long blockedRecords = Long.MAX_VALUE;
+    for (Task task : List.copyOf(activeTasks)) {
+      if (!task.missingBlocks.isEmpty()
+          && task.missingBlocks.stream().allMatch(Block::isAvailable)) {
+        withdrawTask(task);
+        continue;
+      }
+      TaskAttempt current = findResponsiveAttempt(task);
+      if (now < task.nextLaunchMillis) {
+        continue;
+      }
+      boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
+      if (current != null) {
+        improveAttempt(current, now);
+      } else if (!unrestricted || task.getResources().bufferedRecords() < blockedRecords) {
+        List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);
+        if (freeWorkers.isEmpty()) {
+          blockedRecords = unrestricted ? task.getResources().bufferedRecords() : blockedRecords;
+          reportMissingWorkers(task);
+        } else if (launchAttempt(task, freeWorkers)) {
+          context.rerunTaskCount += task.launched ? 1 : 0;
+          task.launched = true;
+        }
+      }
+    }
+  }
+
+  private void reportMissingWorkers(Task task) {
+    if (!selector.hasEligibleWorker(task)) {
+      List<String> ids =
+          task.getRequiredWorkers().stream().map(worker -> worker.info.id()).toList();
+      context.reportWait(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          ids.isEmpty()
+              ? "a worker that is up"
+              : "one of the workers " + ids + ", whose local input parts no other worker can read");
+    }
+  }
+
+  /** Returns the task's newest attempt on a responsive worker, and abandons those on lost ones. */
+  private @Nullable TaskAttempt findResponsiveAttempt(Task task) {
+    TaskAttempt responsive = null;
+    for (int index = task.attempts.size() - 1; index >= 0; index--) {
+      TaskAttempt attempt = task.attempts.get(index);
+      if (attempt.worker.isDown() || attempt.worker.unreachable) {
+        cancelAttempt(attempt);
+      } else if (responsive == null && attempt.worker.isResponsive()) {
+        responsive = attempt;
+      }
+    }
+    return responsive;
+  }
+
+  private void improveAttempt(TaskAttempt attempt, long now) {
+    Task task = attempt.task;
+    boolean suspect = attempt.worker.suspect;
+    if (attempt.state == AttemptStatus.State.QUEUED) {
+      long queuedMillis = now - attempt.launchMillis - MIN_QUEUE_MILLIS;
+      if (queuedMillis > 0) {
+        List<WorkerState> candidates =
+            suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task);
+        if (!candidates.isEmpty()
+            && (suspect || queuedMillis > estimateTransferMillis(attempt))
+            && launchAttempt(task, candidates)) {
+          cancelAttempt(attempt);
+        }
+      }
+    } else if (speculationEnabled
+        && task.attempts.size() < (suspect ? MAX_CONCURRENT_ATTEMPTS : 2)
+        && (suspect
+            || attempt.runMillis
+                > MIN_STRAGGLER_MILLIS + STRAGGLER_FACTOR * task.stage.estimateRunMillis(task))
+        && launchAttempt(
+            task,
+            suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {
+      context.rerunTaskCount++;
+      context.speculativeTaskCount++;
+    }
+  }
+
+  /** Returns the time that another worker needs to fetch what is local to {@code attempt}. */
+  private static long estimateTransferMillis(TaskAttempt attempt) {
+    boolean loopback = attempt.worker.info.address().startsWith("127.");
+    return attempt.task.getLocalBytes().getOrDefault(attempt.worker, 0L)
+        / (loopback ? LOOPBACK_BYTES_PER_MILLI : NETWORK_BYTES_PER_MILLI);
+  }
+
+  private boolean launchAttempt(Task task, List<WorkerState> candidates) {
+    long now = context.getTimeMillis();
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    if (!task.prepareInputs()) {
+      task.nextLaunchMillis = now + JobDriver.TICK_MILLIS;
+      return false;
+    }
+    WorkerState worker = selector.chooseWorker(task, candidates);
+    TaskAttempt attempt = new TaskAttempt(context.createId(), task, worker, now);
+    attempts.put(attempt.id, attempt);
+    task.attempts.add(attempt);
+    worker.attempts.add(attempt);
+    worker.lastLaunchMillis = now;
+    worker.nextPollMillis = now;
+    worker.machine.bufferedRecords += attempt.resources.bufferedRecords();
+    context.recordHeldRecords(worker.machine);
+    return true;
+  }
+
+  private void cancelAttempt(TaskAttempt attempt) {
+    attempt.cancelled = true;
+    attempt.task.attempts.remove(attempt);
+    attempt.worker.nextPollMillis = context.getTimeMillis();
+    for (List<Block> stream : attempt.streams.values()) {
+      for (Block block : stream) {
+        // An open block stays reserved until its writer has stopped or is lost.
+        if (block.complete || !attempt.worker.isResponsive()) {
+          blocks.retireBlock(block);
+        }
+      }
+    }
+  }
+
+  /** Applies what a worker reported about an attempt. Late and repeated reports are ignored. */
+  void applyStatus(AttemptStatus status) {
+    TaskAttempt attempt = attempts.get(status.attemptId());
+    if (attempt == null) {
+      return;
+    }
+    if (status.state() == AttemptStatus.State.QUEUED
+        || status.state() == AttemptStatus.State.RUNNING) {
+      applyProgress(attempt, status);
+      return;
+    }
+    attempts.remove(attempt.id);
+    attempt.task.attempts.remove(attempt);
+    attempt.worker.attempts.remove(attempt);
+    attempt.worker.machine.bufferedRecords -= attempt.resources.bufferedRecords();
+    List<WorkerState> unreachableSources = blocks.applyReplicaFailures(status.replicaFailures());
+    if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
+      finishTask(attempt, Objects.requireNonNull(status.output()), status.runMillis());
+      return;
+    }
+    if (!attempt.cancelled) {
+      unreachableSources.forEach(workers::markUnreadable);
+      recordFailure(
+          attempt,
+          Objects.requireNonNullElse(
+              status.failure(), new Reason(ErrorCode.TASK_FAILED, "The worker restarted")));
+    }
+    attempt.streams.values().forEach(stream -> stream.forEach(blocks::retireBlock));
+  }
+
+  private void applyProgress(TaskAttempt attempt, AttemptStatus status) {
+    long now = context.getTimeMillis();
+    if (attempt.state != AttemptStatus.State.RUNNING || status.progress() != attempt.progress) {
+      attempt.progressMillis = now;
+    }
+    attempt.state = status.state();
+    attempt.runMillis = status.runMillis();
+    attempt.progress = status.progress();
+    if (!attempt.cancelled && now - attempt.progressMillis > context.settings.waitTimeoutMillis()) {
+      cancelAttempt(attempt);
+      recordFailure(
+          attempt,
+          new Reason(
+              ErrorCode.TASK_FAILED, "No progress for " + (now - attempt.progressMillis) + " ms"));
+    }
+  }
+
+  private void finishTask(TaskAttempt attempt, TaskOutput output, long runMillis) {
+    Task task = attempt.task;
+    if (task.output == null) {
+      task.localityGroup = attempt.worker.index;
+      task.stage.recordRunTime(runMillis, task.getWorkBytes());
+    }
+    task.output = task.acceptOutput(output);
+    for (List<Block> stream : task.streams.values()) {
+      stream.forEach(block -> block.targetReplicaCount = 1);
+      supersededBlocks.addAll(stream);
+    }
+    task.streams.clear();
+    for (TaskOutput.Stream stream : output.streams()) {
+      List<Block> written = Objects.requireNonNull(attempt.streams.get(stream.kind()));
+      for (int index = 0; index < written.size(); index++) {
+        blocks.completeBlock(written.get(index), stream.blocks().get(index));
+      }
+      task.streams.put(stream.kind(), written);
+    }
+    withdrawTask(task);
+    context.recordProgress();
+  }
+
+  private void recordFailure(TaskAttempt attempt, Reason reason) {
+    Task task = attempt.task;
+    long now = context.getTimeMillis();
+    context.logEvent(
+        "%s failed on %s with %s"
+            .formatted(task.getLabel(), attempt.worker.info.id(), reason.code()));
+    for (List<Block> stream : attempt.streams.values()) {
+      for (Replica replica : stream.getLast().replicas) {
+        boolean remote = !replica.worker.equals(attempt.worker);
+        if (!stream.getLast().complete
+            && (remote || reason.code() == ErrorCode.INSUFFICIENT_DISK)) {
+          replica.worker.recordWriteFailure(now);
+        }
+      }
+    }
+    int weight = RetryPolicy.getFailureWeight(reason.code());
+    task.failedWorkers.add(attempt.worker);
+    task.failureWeight += weight;
+    task.nextLaunchMillis = now + RetryPolicy.getBackoffMillis(task.failedWorkers.size());
+    if (task.failureWeight >= RetryPolicy.FAILURE_BUDGET) {
+      task.failure =
+          weight == RetryPolicy.FAILURE_BUDGET
+              ? reason
+              : new Reason(
+                  reason.code(),
+                  "%s failed %d times, last on %s: %s"
+                      .formatted(
+                          task.getLabel(),
+                          task.failedWorkers.size(),
+                          attempt.worker.info.id(),
+                          reason.message()));
+      if (task.output != null) {
+        throw new WinnowException(task.failure);
+      }
+      task.stage.tasks.subList(task.index, task.stage.tasks.size()).forEach(this::withdrawTask);
+    }
+  }
+
+  /** Frees the capacity that the plan does not count: duplicate attempts and damaged outputs. */
+  void releaseUnplannedCapacity() {
+    speculationEnabled = false;
+    supersededBlocks.forEach(blocks::retireBlock);
+    supersededBlocks.clear();
+    for (Task task : activeTasks) {
+      TaskAttempt kept = findResponsiveAttempt(task);
+      for (TaskAttempt attempt : List.copyOf(task.attempts)) {
+        if (kept != null && !attempt.equals(kept)) {
+          cancelAttempt(attempt);
+        }
+      }
+      task.streams.values().forEach(stream -> stream.forEach(blocks::retireBlock));
+    }
+  }
+}

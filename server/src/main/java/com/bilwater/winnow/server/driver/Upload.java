@@ -1,0 +1,194 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.api.UploadChunk;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks in which a client sends files to the workers. Each has one replica until the job is
+ * accepted; a lost chunk is requested again.
+ */
+final class Upload {
+  private static final long MIN_CHUNK_BYTES = 4 << 10;
+  private static final long MAX_CHUNK_BYTES = 8 << 20;
+  private static final int CHUNKS_PER_CAP = 8;
+  private static final int MAX_LISTED_CHUNKS = 256;
+
+  private static final class Chunk {
+    final String location;
+    final long offset;
+    final long length;
+    @Nullable Block block;
+
+    Chunk(String location, long offset, long length) {
+      this.location = location;
+      this.offset = offset;
+      this.length = length;
+    }
+  }
+
+  private final Engine engine;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final Map<String, List<Chunk>> chunksByLocation = new HashMap<>();
+  private final Map<Long, Chunk> chunksByBlockId = new HashMap<>();
+  private final Map<MachineLedger, Long> machineBytes = new HashMap<>();
+  private boolean complete;
+
+  Upload(Engine engine, List<InputFile> files) {
+    this.engine = engine;
+    double capBytes = engine.context.assignment.maxInputFraction() * SourceSet.countBytes(files);
+    long chunkBytes =
+        Math.clamp((long) (capBytes / CHUNKS_PER_CAP), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    for (InputFile file : files) {
+      List<Chunk> fileChunks = new ArrayList<>();
+      for (long offset = 0; offset < file.sizeBytes(); offset += chunkBytes) {
+        fileChunks.add(
+            new Chunk(file.location(), offset, Math.min(chunkBytes, file.sizeBytes() - offset)));
+      }
+      chunks.addAll(fileChunks);
+      chunksByLocation.put(file.location(), fileChunks);
+    }
+  }
+
+  /** Returns whether every chunk was readable at the last {@link #refreshChunks}. */
+  boolean isComplete() {
+    return complete;
+  }
+
+  /** Marks the chunks of failed workers as missing, and times out a client that has stopped. */
+  void refreshChunks() {
+    int missingCount = 0;
+    for (Chunk chunk : chunks) {
+      Block block = chunk.block;
+      if (block != null
+          && (block.complete
+              ? !block.isAvailable()
+              : !engine.placement.canStore(block.replicas.getFirst().worker, 0))) {
+        chunksByBlockId.remove(block.getId());
+        engine.blocks.retireBlock(block);
+        chunk.block = null;
+      }
+      missingCount += chunk.block != null && chunk.block.complete ? 0 : 1;
+    }
+    complete = missingCount == 0;
+    if (!complete) {
+      engine.context.reportWait(
+          ErrorCode.UPLOAD_TIMEOUT,
+          "the client to upload " + missingCount + " of " + chunks.size() + " chunks");
+    }
+  }
+
+  /** Assigns workers to missing chunks, and returns where to send them. */
+  List<UploadChunk> listMissingChunks() {
+    List<UploadChunk> missing = new ArrayList<>();
+    JobLease lease = engine.context.lease;
+    String driverId =
+        URLEncoder.encode(engine.context.environment.getHost().id(), StandardCharsets.UTF_8);
+    for (int index = 0; index < chunks.size() && missing.size() < MAX_LISTED_CHUNKS; index++) {
+      Chunk chunk = chunks.get(index);
+      if (chunk.block == null) {
+        allocateChunk(chunk);
+      }
+      if (chunk.block != null && !chunk.block.complete) {
+        String url =
+            "%s/v1/uploads/%s/%s/%s?driver=%s"
+                .formatted(
+                    chunk.block.replicas.getFirst().worker.info.httpUrl(),
+                    lease.jobId(),
+                    lease.epoch(),
+                    chunk.block.getId(),
+                    driverId);
+        missing.add(new UploadChunk(chunk.location, chunk.offset, chunk.length, url));
+      }
+    }
+    return missing;
+  }
+
+  private void allocateChunk(Chunk chunk) {
+    List<WorkerState> candidates = new ArrayList<>(engine.workers.getRing());
+    Collections.rotate(candidates, engine.context.random.nextInt(candidates.size()));
+    candidates.stream()
+        .filter(worker -> engine.placement.canStore(worker, 0))
+        .min(Comparator.comparingLong(worker -> machineBytes.getOrDefault(worker.machine, 0L)))
+        .ifPresent(
+            worker -> {
+              chunk.block = engine.blocks.allocateBlock(worker, 0);
+              chunksByBlockId.put(chunk.block.getId(), chunk);
+              machineBytes.merge(worker.machine, chunk.length, Long::sum);
+            });
+  }
+
+  /** Records a stored chunk, and returns whether it is one that the job expects. */
+  boolean completeChunk(long blockId, long byteCount) {
+    Chunk chunk = chunksByBlockId.get(blockId);
+    if (chunk == null || chunk.block == null || chunk.length != byteCount) {
+      return false;
+    }
+    engine.blocks.completeBlock(chunk.block, new BlockInfo(blockId, 0, byteCount, false));
+    engine.context.recordProgress();
+    return true;
+  }
+
+  private List<Chunk> getChunks(InputFile file) {
+    return Objects.requireNonNull(chunksByLocation.get(file.location()));
+  }
+
+  /** Returns the chunks of {@code file}. A missing one names a block that no worker holds. */
+  List<TaskWork.StoredChunk> locateChunks(InputFile file) {
+    List<TaskWork.StoredChunk> located = new ArrayList<>();
+    for (Chunk chunk : getChunks(file)) {
+      located.add(
+          chunk.block != null && chunk.block.isAvailable()
+              ? new TaskWork.StoredChunk(
+                  chunk.offset,
+                  chunk.length,
+                  chunk.block.getId(),
+                  chunk.block.getAddresses().getFirst())
+              : new TaskWork.StoredChunk(
+                  chunk.offset, chunk.length, 0, engine.context.environment.getHost().address()));
+    }
+    return located;
+  }
+
+  Map<WorkerState, Long> getLocalBytes(List<TaskWork.SourceSplit> splits) {
+    Map<WorkerState, Long> localBytes = new HashMap<>();
+    for (TaskWork.SourceSplit split : splits) {
+      for (Chunk chunk : getChunks(split.source().file())) {
+        if (chunk.block != null && chunk.offset >= split.start() && chunk.offset < split.end()) {
+          chunk
+              .block
+              .getHolders()
+              .forEach(holder -> localBytes.merge(holder, chunk.length, Long::sum));
+        }
+      }
+    }
+    return localBytes;
+  }
+
+  /** Deletes the chunks, and returns whether every responsive worker has confirmed that. */
+  boolean deleteChunks() {
+    boolean deleted = true;
+    for (Chunk chunk : chunks) {
+      if (chunk.block != null) {
+        engine.blocks.retireBlock(chunk.block);
+        deleted &=
+            chunk.block.replicas.stream().noneMatch(replica -> replica.worker.isResponsive());
+      }
+    }
+    complete = true;
+    return deleted;
+  }
+}

@@ -1,0 +1,84 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one driver knows about one worker. */
+final class WorkerState {
+  private static final long DISK_FAILURE_BACKOFF_MILLIS = 2000;
+
+  final int index;
+  final MachineLedger machine;
+  final List<TaskAttempt> attempts = new ArrayList<>();
+  WorkerInfo info;
+  int ringIndex;
+  int replicaCount;
+  int pendingCopyCount;
+
+  /** False while the worker may hold other blocks of the job than the driver believes. */
+  boolean inventoried;
+
+  boolean inventoryPending;
+  boolean deletionPending;
+
+  /** When the unanswered attempt update was sent, or -1. */
+  long updateSentMillis = -1;
+
+  long nextPollMillis;
+  long nextInventoryMillis;
+  long lastLaunchMillis = Long.MIN_VALUE / 2;
+
+  /** Whether the last call failed or timed out. */
+  boolean unreachable;
+
+  /** Whether a call is overdue, or other workers cannot read from it; refreshed on each pass. */
+  boolean overdue;
+
+  /** Whether the cluster considers it slow; refreshed on each pass. */
+  boolean suspect;
+
+  long unreadableUntilMillis = Long.MIN_VALUE;
+  long unwritableUntilMillis = Long.MIN_VALUE;
+
+  WorkerState(int index, WorkerInfo info, MachineLedger machine, boolean inventoried) {
+    this.index = index;
+    this.info = info;
+    this.machine = machine;
+    this.inventoried = inventoried;
+  }
+
+  void recordReply(Message reply, long nowMillis) {
+    unreachable = reply instanceof Message.Unreachable;
+    if (unreachable) {
+      inventoried = false;
+    } else if (DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK)) {
+      recordWriteFailure(nowMillis);
+    }
+  }
+
+  void recordWriteFailure(long nowMillis) {
+    unwritableUntilMillis = nowMillis + DISK_FAILURE_BACKOFF_MILLIS;
+  }
+
+  boolean isDown() {
+    return info.state() == WorkerInfo.State.DOWN;
+  }
+
+  /** Returns whether its blocks can be read and its attempts can be expected to finish. */
+  boolean isResponsive() {
+    return !isDown() && !unreachable && !overdue;
+  }
+
+  /** Returns whether it may get new tasks and blocks. */
+  boolean isUsable() {
+    return info.state() == WorkerInfo.State.UP && isResponsive() && inventoried;
+  }
+
+  /** Returns whether its replicas count toward a block's replication. */
+  boolean isRetainingReplicas() {
+    return info.state() == WorkerInfo.State.UP && !unreachable;
+  }
+}

@@ -1,0 +1,138 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The workers and machines of the cluster, as one driver sees them. */
+final class WorkerTable {
+  private static final long MIN_OVERDUE_MILLIS = 400;
+  private static final long MAX_OVERDUE_MILLIS = 4000;
+  private static final long UNREADABLE_MILLIS = 2000;
+
+  private final DriverContext context;
+  private final Map<String, WorkerState> workersById = new HashMap<>();
+  private final Map<String, MachineLedger> machines = new HashMap<>();
+  private final List<WorkerState> ring = new ArrayList<>();
+  private Map<String, WorkerInfo> membership = Map.of();
+  private int upMachineCount;
+  private double meanLatencyMillis;
+
+  WorkerTable(DriverContext context) {
+    this.context = context;
+  }
+
+  /** Applies the host's latest view and the age of unanswered calls. */
+  @SuppressWarnings("ReferenceEquality")
+  void refreshWorkers() {
+    ClusterView view = context.environment.getClusterView();
+    if (view.workers() != membership) {
+      applyMembership(view.workers());
+    }
+    long now = context.getTimeMillis();
+    // The threshold follows the latency of the other workers, so overload is not taken for failure.
+    long overdueMillis =
+        Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
+    for (WorkerState worker : ring) {
+      worker.suspect = view.suspectWorkerIds().contains(worker.info.id());
+      long limitMillis = worker.suspect ? overdueMillis / 2 : 2 * overdueMillis;
+      worker.overdue =
+          now < worker.unreadableUntilMillis
+              || (worker.updateSentMillis >= 0 && now - worker.updateSentMillis > limitMillis);
+    }
+  }
+
+  private void applyMembership(Map<String, WorkerInfo> workers) {
+    membership = workers;
+    Set<String> upMachineIds = new HashSet<>();
+    for (WorkerInfo info : workers.values()) {
+      WorkerState worker = workersById.get(info.id());
+      if (worker == null) {
+        MachineLedger machine =
+            machines.computeIfAbsent(info.machineId(), _ -> new MachineLedger());
+        worker = new WorkerState(ring.size(), info, machine, context.lease.epoch() == 1);
+        workersById.put(info.id(), worker);
+        ring.add(worker);
+      } else if (worker.info.incarnation() != info.incarnation() || worker.isDown()) {
+        worker.inventoried = false;
+      }
+      worker.info = info;
+      if (info.state() == WorkerInfo.State.UP) {
+        upMachineIds.add(info.machineId());
+      }
+    }
+    upMachineCount = upMachineIds.size();
+    ring.sort(Comparator.comparingLong(worker -> Hashing.mixBits(worker.info.id().hashCode())));
+    for (int index = 0; index < ring.size(); index++) {
+      WorkerState worker = ring.get(index);
+      worker.ringIndex = index;
+      if (!workers.containsKey(worker.info.id())) {
+        worker.info = worker.info.withState(WorkerInfo.State.DOWN);
+      }
+    }
+  }
+
+  /** Returns all workers in an order that every driver shares, which defines the copysets. */
+  List<WorkerState> getRing() {
+    return ring;
+  }
+
+  @Nullable WorkerState findById(String id) {
+    return workersById.get(id);
+  }
+
+  int getUpMachineCount() {
+    return upMachineCount;
+  }
+
+  void recordLatency(long latencyMillis) {
+    meanLatencyMillis += (Math.min(latencyMillis, 1000) - meanLatencyMillis) / 16;
+  }
+
+  /** Treats {@code worker} as unresponsive for a while, because a peer cannot read from it. */
+  void markUnreadable(WorkerState worker) {
+    worker.unreadableUntilMillis = context.getTimeMillis() + UNREADABLE_MILLIS;
+  }
+
+  /**
+   * Returns the limits for planning. Machines that are down still count, so that a passing failure
+   * delays a job instead of refusing it.
+   */
+  ClusterLimits getClusterLimits() {
+    Set<String> machineIds = new HashSet<>();
+    int workerCount = 0;
+    int slotCount = 0;
+    long taskBytes =
+        Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE);
+    long slotBytes = taskBytes;
+    for (WorkerState worker : ring) {
+      WorkerInfo info = worker.info;
+      if (info.state() == WorkerInfo.State.DRAINING || !membership.containsKey(info.id())) {
+        continue;
+      }
+      machineIds.add(info.machineId());
+      taskBytes = Math.min(taskBytes, info.taskMemoryBytes());
+      slotBytes = Math.min(slotBytes, info.taskMemoryBytes() / info.slotCount());
+      if (worker.isRetainingReplicas()) {
+        workerCount++;
+        slotCount += info.slotCount();
+      }
+    }
+    return new ClusterLimits(
+        Math.max(1, workerCount),
+        Math.max(1, machineIds.size()),
+        Math.max(1, slotCount),
+        taskBytes,
+        slotBytes,
+        context.assignment.maxInputFraction());
+  }
+}
