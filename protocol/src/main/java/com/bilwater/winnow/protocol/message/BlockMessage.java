@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Requests to a worker's block store, and their replies. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -35,4 +36,58 @@ public sealed interface BlockMessage extends Message {
 
   /** The reply to {@link GetRawBlock}. */
   record RawBlock(byte[] bytes) implements BlockMessage {}
+
+  /** What a block holds. The "records" of a raw block are its bytes. */
+  enum BlockKind {
+    RAW,
+    UNCAPPED,
+    CAPPED
+  }
+
+  /**
+   * Asks for the pages that hold {@code recordCount} records from {@code firstRecord} on, or as
+   * many of them as fit both limits. An absent or corrupt block gives {@code BLOCK_UNAVAILABLE}.
+   */
+  record ReadPages(
+      long jobId, long blockId, long firstRecord, long recordCount, long maxBytes, long maxRecords)
+      implements BlockMessage {}
+
+  /**
+   * The reply to {@link ReadPages}, whose body is the pages. If the first page alone exceeds a
+   * limit, the reply describes that page and has no body.
+   */
+  record PageRange(BlockKind kind, long firstRecord, long recordCount, long byteCount)
+      implements BlockMessage {
+    public boolean isWithinLimits(ReadPages request) {
+      return byteCount <= request.maxBytes() && recordCount <= request.maxRecords();
+    }
+
+    public long getEndRecord() {
+      return firstRecord + recordCount;
+    }
+  }
+
+  /**
+   * Appends the pages in the body to a block.
+   *
+   * @param finalKind if set, completes the block; the reply is then a {@link BlockList} of it
+   */
+  record WritePages(JobLease lease, long blockId, long firstRecord, @Nullable BlockKind finalKind)
+      implements BlockMessage {}
+
+  /**
+   * Sent by a reader that received a corrupt page. The worker verifies its replica; if it is absent
+   * or corrupt, the worker deletes it and answers {@code BLOCK_UNAVAILABLE}.
+   */
+  record VerifyBlock(long jobId, long blockId) implements BlockMessage {}
+
+  /**
+   * Makes the worker cache a broadcast block, which it gets from the first responsive one of {@code
+   * relays}, or else from {@code sourceAddresses}.
+   */
+  record RelayBlock(JobLease lease, long blockId, List<String> relays, List<String> sourceAddresses)
+      implements BlockMessage {}
+
+  /** The reply to {@link RelayBlock} while the block is still in transit; the caller asks again. */
+  record RelayPending() implements BlockMessage {}
 }

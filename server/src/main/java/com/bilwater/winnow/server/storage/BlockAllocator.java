@@ -1,0 +1,73 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.DriverMessage.AllocateBlock;
+import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.Message.Failure;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the job's driver where an attempt writes each block. */
+final class BlockAllocator {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_DRIVER_OUTAGE = Duration.ofSeconds(20);
+  private static final int MAX_REFUSED_CONNECTIONS = 3;
+  private static final long MAX_RETRY_DELAY_MILLIS = 32;
+
+  private final JobLease lease;
+  private final String driverAddress;
+  private final long attemptId;
+  private final Runnable cancellationCheck;
+  private final RpcClient<Message> rpcClient;
+
+  BlockAllocator(
+      JobLease lease,
+      String driverAddress,
+      long attemptId,
+      Runnable cancellationCheck,
+      RpcClient<Message> rpcClient) {
+    this.lease = lease;
+    this.driverAddress = driverAddress;
+    this.attemptId = attemptId;
+    this.cancellationCheck = cancellationCheck;
+    this.rpcClient = rpcClient;
+  }
+
+  /** Repeats the request while the driver defers it, and for a bounded time without a reply. */
+  BlockAllocation allocateBlock(OutputKind kind, int blockIndex, @Nullable BlockInfo previous) {
+    AllocateBlock request = new AllocateBlock(lease, attemptId, kind, blockIndex, previous);
+    long lastReplyNanos = System.nanoTime();
+    int refusedCount = 0;
+    for (long delayMillis = 1; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+      cancellationCheck.run();
+      try {
+        Message reply = rpcClient.call(driverAddress, request, REQUEST_TIMEOUT);
+        if (reply instanceof BlockAllocation allocation) {
+          return allocation;
+        } else if (reply instanceof Failure(Reason reason)) {
+          throw new WinnowException(reason);
+        }
+        lastReplyNanos = System.nanoTime();
+      } catch (TransportException e) {
+        Waits.checkInterrupt(e);
+        refusedCount += e.getKind() == TransportException.Kind.CONNECTION_REFUSED ? 1 : 0;
+        if (refusedCount == MAX_REFUSED_CONNECTIONS
+            || System.nanoTime() - lastReplyNanos > MAX_DRIVER_OUTAGE.toNanos()) {
+          throw new WinnowException(
+              ErrorCode.CLUSTER_UNAVAILABLE,
+              "The job's driver is unreachable: " + e.getMessage(),
+              e);
+        }
+      }
+      Waits.sleepMillis(delayMillis);
+    }
+  }
+}

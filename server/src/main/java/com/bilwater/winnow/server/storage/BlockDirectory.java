@@ -1,0 +1,164 @@
+package com.bilwater.winnow.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of block files, and their disk usage.
+ *
+ * <p>A file name ends in a number that no other file has, so deleting a block never races with
+ * writing it again. Files are written under their final name: the trailer marks them complete.
+ */
+public final class BlockDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockDirectory.class);
+  private static final String SUFFIX = ".block";
+  private static final Pattern FILE_NAME = Pattern.compile("job.+-(\\d{1,18})\\.block");
+
+  private final Path path;
+  private final FileStore fileStore;
+  private final long maxBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong lastFileNumber = new AtomicLong();
+
+  /** A complete block file. */
+  public record BlockFile(Path path, long jobId, BlockInfo info) {}
+
+  BlockDirectory(Path path, long maxBytes) throws IOException {
+    this.path = path.toAbsolutePath();
+    this.maxBytes = maxBytes;
+    Files.createDirectories(path);
+    syncDirectory(requireNonNull(this.path.getParent()));
+    fileStore = Files.getFileStore(path);
+  }
+
+  /** Lists the complete block files in {@code directory}, which a worker may be using. */
+  public static List<BlockFile> listBlockFiles(Path directory) throws IOException {
+    return scanFiles(directory, _ -> {});
+  }
+
+  /** Returns the blocks of an earlier process, and deletes incomplete and misnamed files. */
+  List<StoredBlock> recoverBlocks() throws IOException {
+    List<StoredBlock> blocks = new ArrayList<>();
+    List<Path> invalidFiles = new ArrayList<>();
+    for (BlockFile file : scanFiles(path, invalidFiles::add)) {
+      Matcher name = FILE_NAME.matcher(String.valueOf(file.path().getFileName()));
+      long fileNumber = name.matches() ? Long.parseLong(name.group(1)) : 0;
+      BlockKey key = new BlockKey(file.jobId(), file.info().blockId());
+      if (getFilePath(key, fileNumber).equals(file.path())) {
+        blocks.add(new StoredBlock(file.jobId(), file.info(), fileNumber, false, false));
+        usedBytes.addAndGet(file.info().byteCount());
+        lastFileNumber.accumulateAndGet(fileNumber, Math::max);
+      } else {
+        invalidFiles.add(file.path());
+      }
+    }
+    for (Path file : invalidFiles) {
+      LOG.info("Deleting the incomplete or invalid block file {}", file);
+      Files.deleteIfExists(file);
+    }
+    return blocks;
+  }
+
+  long allocateFileNumber() {
+    return lastFileNumber.incrementAndGet();
+  }
+
+  Path getFilePath(BlockKey key, long fileNumber) {
+    return path.resolve(
+        "job" + key.jobId() + "-" + Long.toHexString(key.blockId()) + "-" + fileNumber + SUFFIX);
+  }
+
+  Path getFilePath(StoredBlock block) {
+    return getFilePath(block.getKey(), block.getFileNumber());
+  }
+
+  /** Accounts for {@code byteCount} bytes before they are written. */
+  void reserveBytes(long byteCount) throws IOException {
+    if (usedBytes.addAndGet(byteCount) > maxBytes) {
+      throw new IOException(
+          "%d more bytes exceed the limit of %d, of which %d are used"
+              .formatted(byteCount, maxBytes, usedBytes.addAndGet(-byteCount)));
+    }
+  }
+
+  /** Deletes {@code file} and releases its reservation. */
+  void deleteFile(Path file, long reservedBytes) {
+    try {
+      Files.deleteIfExists(file);
+      usedBytes.addAndGet(-reservedBytes);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}: {}", file, e.toString());
+    }
+  }
+
+  void deleteFile(StoredBlock block) {
+    deleteFile(getFilePath(block), block.getInfo().byteCount());
+  }
+
+  void syncEntries() throws IOException {
+    syncDirectory(path);
+  }
+
+  long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  long getFreeBytes() {
+    try {
+      return Math.clamp(maxBytes - usedBytes.get(), 0, fileStore.getUsableSpace());
+    } catch (IOException e) {
+      LOG.debug("Cannot read the free space of {}", path, e);
+      return 0;
+    }
+  }
+
+  /** Returns the failure of a write or an fsync. */
+  WinnowException createWriteFailure(BlockKey key, IOException cause) {
+    Waits.checkInterrupt(cause);
+    return new WinnowException(
+        ErrorCode.INSUFFICIENT_DISK,
+        "Cannot store %s in %s: %s; free disk space or add workers"
+            .formatted(key, path, cause.getMessage()),
+        cause);
+  }
+
+  private static List<BlockFile> scanFiles(Path directory, Consumer<Path> invalidFileConsumer)
+      throws IOException {
+    List<BlockFile> files = new ArrayList<>();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path file : paths) {
+        try (FileChannel channel = FileChannel.open(file)) {
+          BlockTrailer trailer = BlockTrailer.readFrom(channel);
+          files.add(new BlockFile(file, trailer.getKey().jobId(), trailer.getInfo()));
+        } catch (CorruptBlockException | NoSuchFileException e) {
+          invalidFileConsumer.accept(file);
+        }
+      }
+    }
+    return files;
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+
+/** Identifies a block within the cluster. */
+record BlockKey(long jobId, long blockId) {
+  /** Returns the salt that binds the checksum of a page to this block and its first record. */
+  int getPageSalt(long firstRecord) {
+    return (int) Hashing.hashLong(Hashing.deriveKey(jobId, blockId), firstRecord);
+  }
+
+  /** Returns a request for all pages from {@code firstRecord} on. */
+  ReadPages createReadRequest(long firstRecord) {
+    return new ReadPages(
+        jobId, blockId, firstRecord, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  @Override
+  public String toString() {
+    return "block " + Long.toHexString(blockId) + " of job " + jobId;
+  }
+}

@@ -1,0 +1,230 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
+import com.bilwater.winnow.protocol.message.BlockMessage.DeleteBlocks;
+import com.bilwater.winnow.protocol.message.BlockMessage.GetRawBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
+import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
+import com.bilwater.winnow.protocol.message.BlockMessage.PutRawBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.RawBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.RelayPending;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.Message.Ack;
+import com.bilwater.winnow.protocol.message.Message.Failure;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.BodyReader;
+import com.bilwater.winnow.protocol.transport.Reply;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.Future;
+
+/** Serves {@link BlockMessage} requests. Each call blocks its own thread, for a bounded time. */
+final class BlockRequestHandler {
+  private static final Duration STORE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_RAW_MESSAGE_BYTES = 8 << 20;
+
+  private final StorageEnvironment environment;
+  private final BlockStore store;
+  private final BlockCopier copier;
+  private final BlockSyncer syncer;
+  private final BlockVerifier verifier;
+  private final BroadcastCache broadcastCache;
+  private final BufferPool buffers;
+
+  BlockRequestHandler(
+      StorageEnvironment environment,
+      BlockStore store,
+      BlockCopier copier,
+      BlockSyncer syncer,
+      BlockVerifier verifier,
+      BroadcastCache broadcastCache,
+      BufferPool buffers) {
+    this.environment = environment;
+    this.store = store;
+    this.copier = copier;
+    this.syncer = syncer;
+    this.verifier = verifier;
+    this.broadcastCache = broadcastCache;
+    this.buffers = buffers;
+  }
+
+  Reply<Message> handleRequest(BlockMessage request, BodyReader body) throws IOException {
+    try {
+      return request instanceof ReadPages read
+          ? readPages(read)
+          : Reply.of(dispatchRequest(request, body));
+    } catch (MissingBlockException e) {
+      return Reply.of(
+          new Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, String.valueOf(e.getMessage()))));
+    } catch (WinnowException e) {
+      return Reply.of(new Failure(e.getReason()));
+    }
+  }
+
+  private Message dispatchRequest(BlockMessage message, BodyReader body) throws IOException {
+    return switch (message) {
+      case ListBlocks(JobLease lease) -> {
+        environment.checkLease(lease);
+        verifier.awaitRecovery(RECOVERY_TIMEOUT);
+        yield new BlockList(store.listBlocks(lease));
+      }
+      case DeleteBlocks(JobLease lease, List<Long> blockIds) -> {
+        environment.checkLease(lease);
+        store.deleteBlocks(lease, new HashSet<>(blockIds));
+        yield new Ack();
+      }
+      case VerifyBlock(long jobId, long blockId) -> {
+        verifier.verifyBlock(store.getBlock(new BlockKey(jobId, blockId)));
+        yield new Ack();
+      }
+      case RelayBlock request -> {
+        environment.checkLease(request.lease());
+        Future<StoreOutcome> transfer = broadcastCache.cacheBlock(request);
+        yield Waits.awaitCompletion(transfer, BroadcastCache.POLL_INTERVAL)
+            ? transfer.resultNow()
+            : new RelayPending();
+      }
+      case StoreBlock request -> storeBlock(request);
+      case WritePages request -> writePages(request, body);
+      case PutRawBlock request -> putRawBlock(request);
+      case GetRawBlock(long jobId, long blockId) -> getRawBlock(new BlockKey(jobId, blockId));
+      default ->
+          throw new WinnowException(
+              ErrorCode.INVALID_PARAMETER,
+              message.getClass().getSimpleName() + " is not a request");
+    };
+  }
+
+  private Reply<Message> readPages(ReadPages request) throws IOException {
+    BlockStore.OpenBlock block =
+        store.openBlock(store.getBlock(new BlockKey(request.jobId(), request.blockId())));
+    try {
+      PageRange range = block.trailer().selectPages(request);
+      long byteCount = range.isWithinLimits(request) ? range.byteCount() : 0;
+      return new Reply<>(
+          range, Body.ofFile(block.file(), block.trailer().getFileOffset(range), byteCount));
+    } catch (RuntimeException e) {
+      block.file().close();
+      throw e;
+    }
+  }
+
+  private StoreOutcome storeBlock(StoreBlock request) throws IOException {
+    environment.checkLease(request.lease());
+    BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
+    if (adoptReplica(key, request.durable())) {
+      return new StoreOutcome(true, List.of());
+    }
+    List<ReplicaFailure> failures = new ArrayList<>();
+    List<String> sources = new ArrayList<>(request.sourceAddresses());
+    boolean expectedLocally = sources.remove(environment.getAddress());
+    Future<StoreOutcome> copy = copier.copyBlock(request.lease(), key.blockId(), sources, false);
+    awaitDisk(key, copy);
+    failures.addAll(copy.resultNow().replicaFailures());
+    boolean stored = adoptReplica(key, request.durable());
+    if (!stored && expectedLocally) {
+      failures.add(new ReplicaFailure(key.blockId(), environment.getAddress(), true));
+    }
+    return new StoreOutcome(stored, failures);
+  }
+
+  /** Returns whether the store has an intact replica, and fsyncs it if {@code durable} is set. */
+  private boolean adoptReplica(BlockKey key, boolean durable) throws IOException {
+    StoredBlock block = store.findBlock(key);
+    if (block == null) {
+      return false;
+    }
+    try {
+      if (block.isVerified()) {
+        store.openBlock(block).file().close();
+      } else {
+        verifier.verifyBlock(block);
+      }
+    } catch (MissingBlockException e) {
+      return false;
+    }
+    block.markReplica();
+    if (durable) {
+      awaitDisk(key, syncer.syncBlock(block));
+    }
+    return block.equals(store.findBlock(key));
+  }
+
+  private Message writePages(WritePages request, BodyReader body) throws IOException {
+    environment.checkLease(request.lease());
+    BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
+    BlockKind finalKind = request.finalKind();
+    BlockWriter writer = store.getOrCreateWriter(request.lease(), key.blockId(), false);
+    if (writer != null) {
+      try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
+        PageStreams.transferPages(
+            key, request.firstRecord(), body, buffer.segment(), writer::appendPages);
+      }
+      if (finalKind != null) {
+        writer.finishBlock(request.firstRecord(), MemorySegment.NULL, finalKind);
+      }
+    }
+    return finalKind == null ? new Ack() : new BlockList(List.of(store.getBlock(key).getInfo()));
+  }
+
+  private Message putRawBlock(PutRawBlock request) throws IOException {
+    environment.checkLease(request.lease());
+    try (BufferPool.Buffer buffer = buffers.acquireBuffer();
+        BlockWriter writer = store.getOrCreateWriter(request.lease(), request.blockId(), false)) {
+      if (writer != null) {
+        RawBlocks.writeBlock(new ByteArrayInputStream(request.bytes()), buffer.segment(), writer);
+      }
+    }
+    return new Ack();
+  }
+
+  private Message getRawBlock(BlockKey key) throws IOException {
+    try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
+      return store.readBlock(
+          store.getBlock(key),
+          (file, trailer) -> {
+            if (trailer.getKind() != BlockKind.RAW
+                || trailer.getRecordCount() > MAX_RAW_MESSAGE_BYTES) {
+              throw new WinnowException(
+                  ErrorCode.INVALID_PARAMETER,
+                  "Expected %s to be raw and at most %d bytes"
+                      .formatted(key, MAX_RAW_MESSAGE_BYTES));
+            }
+            byte[] bytes = new byte[(int) trailer.getRecordCount()];
+            PageStreams.transferPages(
+                key,
+                0,
+                new FileRangeReader(file, 0, trailer.getPageBytes()),
+                buffer.segment(),
+                (start, pages) ->
+                    RawBlocks.copyPayload(pages, start, MemorySegment.ofArray(bytes), 0));
+            return new RawBlock(bytes);
+          });
+    }
+  }
+
+  private static void awaitDisk(BlockKey key, Future<?> operation) throws IOException {
+    if (!Waits.awaitCompletion(operation, STORE_TIMEOUT)) {
+      throw new IOException("Storing %s took over %d s".formatted(key, STORE_TIMEOUT.toSeconds()));
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.JobLease;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The blocks of one worker, complete or being written. A block becomes visible when its writer
+ * finishes, and disappears when it is deleted or found corrupt.
+ *
+ * <p>The store keeps about 150 bytes of heap per block and no open file. It never accesses the disk
+ * while it holds its lock.
+ */
+final class BlockStore {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
+
+  private final BlockDirectory directory;
+  private final StorageEnvironment environment;
+  private final Map<Long, JobBlocks> jobs = new HashMap<>();
+  private final Set<Long> damagedJobIds = new TreeSet<>();
+
+  private static final class JobBlocks {
+    final Map<Long, StoredBlock> blocks = new TreeMap<>();
+    final Map<Long, BlockWriter> writers = new HashMap<>();
+
+    /** The epoch of the last driver that listed the blocks. */
+    int listedEpoch;
+  }
+
+  /** Reads an open block file. */
+  @FunctionalInterface
+  interface FileOperation<T> {
+    T applyTo(FileChannel file, BlockTrailer trailer) throws IOException;
+  }
+
+  /** An open block file, which the caller closes, and its verified trailer. */
+  record OpenBlock(FileChannel file, BlockTrailer trailer) {}
+
+  BlockStore(BlockDirectory directory, StorageEnvironment environment) throws IOException {
+    this.directory = directory;
+    this.environment = environment;
+    for (StoredBlock block : directory.recoverBlocks()) {
+      BlockKey key = block.getKey();
+      Map<Long, StoredBlock> blocks = getJob(key.jobId()).blocks;
+      StoredBlock duplicate = blocks.put(key.blockId(), block);
+      if (duplicate != null) {
+        // A power loss undid the deletion of the older file; only the newer one may be fsynced.
+        boolean newer = block.getFileNumber() > duplicate.getFileNumber();
+        blocks.put(key.blockId(), newer ? block : duplicate);
+        directory.deleteFile(newer ? duplicate : block);
+      }
+    }
+  }
+
+  BlockDirectory getDirectory() {
+    return directory;
+  }
+
+  synchronized @Nullable StoredBlock findBlock(BlockKey key) {
+    JobBlocks job = jobs.get(key.jobId());
+    return job == null ? null : job.blocks.get(key.blockId());
+  }
+
+  StoredBlock getBlock(BlockKey key) throws MissingBlockException {
+    StoredBlock block = findBlock(key);
+    if (block == null) {
+      throw new MissingBlockException(key);
+    }
+    return block;
+  }
+
+  /** Opens a block's file. One that is absent, truncated or of another block is discarded. */
+  OpenBlock openBlock(StoredBlock block) throws IOException {
+    try {
+      FileChannel file = FileChannel.open(directory.getFilePath(block));
+      try {
+        BlockTrailer trailer = BlockTrailer.readFrom(file);
+        if (!trailer.getKey().equals(block.getKey())) {
+          throw new CorruptBlockException("The file holds " + trailer.getKey());
+        }
+        return new OpenBlock(file, trailer);
+      } catch (IOException | RuntimeException e) {
+        file.close();
+        throw e;
+      }
+    } catch (CorruptBlockException | NoSuchFileException e) {
+      throw discardBlock(block, e);
+    }
+  }
+
+  /** Applies {@code operation} to a block, and discards the block if that finds it corrupt. */
+  <T> T readBlock(StoredBlock block, FileOperation<T> operation) throws IOException {
+    OpenBlock open = openBlock(block);
+    try (FileChannel file = open.file()) {
+      return operation.applyTo(file, open.trailer());
+    } catch (CorruptBlockException e) {
+      throw discardBlock(block, e);
+    }
+  }
+
+  /** Deletes a damaged block, unless it is already deleted, and returns the exception to throw. */
+  MissingBlockException discardBlock(StoredBlock block, IOException cause) {
+    BlockKey key = block.getKey();
+    synchronized (this) {
+      JobBlocks job = jobs.get(key.jobId());
+      if (job == null || !job.blocks.remove(key.blockId(), block)) {
+        return new MissingBlockException(key);
+      }
+      damagedJobIds.add(key.jobId());
+    }
+    LOG.warn("Deleting damaged {}: {}", key, cause.toString());
+    directory.deleteFile(block);
+    return new MissingBlockException(key);
+  }
+
+  /** Starts writing a block, and aborts any earlier writer of it. */
+  BlockWriter createWriter(JobLease lease, long blockId) {
+    BlockWriter writer = new BlockWriter(this, lease, blockId, false);
+    BlockWriter previous;
+    synchronized (this) {
+      previous = getJob(lease.jobId()).writers.put(blockId, writer);
+    }
+    if (previous != null) {
+      previous.close();
+    }
+    return checkLease(writer, lease);
+  }
+
+  /** Returns the current or a new writer of a block, or null if the block is complete. */
+  @Nullable BlockWriter getOrCreateWriter(JobLease lease, long blockId, boolean cacheOnly) {
+    BlockWriter writer;
+    synchronized (this) {
+      JobBlocks job = getJob(lease.jobId());
+      if (job.blocks.containsKey(blockId)) {
+        return null;
+      }
+      writer = job.writers.get(blockId);
+      if (writer != null) {
+        return writer;
+      }
+      writer = new BlockWriter(this, lease, blockId, cacheOnly);
+      job.writers.put(blockId, writer);
+    }
+    return checkLease(writer, lease);
+  }
+
+  /** Makes the block of {@code writer} visible, unless it was deleted while being written. */
+  boolean publishBlock(BlockWriter writer, StoredBlock block) {
+    StoredBlock previous;
+    synchronized (this) {
+      if (!removeWriter(writer)) {
+        return false;
+      }
+      previous = getJob(block.getKey().jobId()).blocks.put(block.getKey().blockId(), block);
+    }
+    if (previous != null) {
+      directory.deleteFile(previous);
+    }
+    return true;
+  }
+
+  synchronized boolean removeWriter(BlockWriter writer) {
+    JobBlocks job = jobs.get(writer.getKey().jobId());
+    return job != null && job.writers.remove(writer.getKey().blockId(), writer);
+  }
+
+  /** Returns a job's replicas. Afterwards no lower epoch can add or delete one. */
+  List<BlockInfo> listBlocks(JobLease lease) {
+    List<BlockWriter> staleWriters;
+    List<BlockInfo> replicas;
+    synchronized (this) {
+      JobBlocks job = getJob(lease.jobId());
+      job.listedEpoch = Math.max(job.listedEpoch, lease.epoch());
+      staleWriters = removeValues(job.writers, writer -> writer.getEpoch() < lease.epoch());
+      replicas =
+          job.blocks.values().stream()
+              .filter(block -> !block.isCacheOnly())
+              .map(StoredBlock::getInfo)
+              .toList();
+    }
+    staleWriters.forEach(BlockWriter::close);
+    return replicas;
+  }
+
+  void deleteBlocks(JobLease lease, Set<Long> blockIds) {
+    deleteMatching(lease, blockIds::contains, false);
+  }
+
+  /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */
+  void retireJob(long jobId, Set<Long> retainedBlockIds) {
+    deleteMatching(
+        new JobLease(jobId, Integer.MAX_VALUE), id -> !retainedBlockIds.contains(id), true);
+  }
+
+  synchronized Set<Long> getJobIds() {
+    return new TreeSet<>(jobs.keySet());
+  }
+
+  synchronized List<StoredBlock> getBlocks() {
+    return jobs.values().stream().flatMap(job -> job.blocks.values().stream()).toList();
+  }
+
+  synchronized List<BlockWriter> getWriters() {
+    return jobs.values().stream().flatMap(job -> job.writers.values().stream()).toList();
+  }
+
+  synchronized List<Long> getDamagedJobIds() {
+    return List.copyOf(damagedJobIds);
+  }
+
+  synchronized void clearDamagedJobIds(List<Long> jobIds) {
+    jobIds.forEach(damagedJobIds::remove);
+  }
+
+  /** The check follows the registration, so a concurrent fence cannot miss the writer. */
+  private BlockWriter checkLease(BlockWriter writer, JobLease lease) {
+    try {
+      environment.checkLease(lease);
+      return writer;
+    } catch (RuntimeException e) {
+      writer.close();
+      throw e;
+    }
+  }
+
+  private void deleteMatching(JobLease lease, LongPredicate blockIds, boolean retiring) {
+    List<BlockWriter> writers;
+    List<StoredBlock> blocks;
+    synchronized (this) {
+      JobBlocks job = jobs.get(lease.jobId());
+      if (job == null) {
+        return;
+      }
+      if (lease.epoch() < job.listedEpoch) {
+        throw new WinnowException(
+            ErrorCode.STALE_EPOCH, lease + " is superseded by epoch " + job.listedEpoch);
+      }
+      writers = removeValues(job.writers, writer -> blockIds.test(writer.getKey().blockId()));
+      blocks =
+          removeValues(
+              job.blocks,
+              block ->
+                  blockIds.test(block.getKey().blockId()) || (retiring && block.isCacheOnly()));
+      if (retiring && job.blocks.isEmpty() && job.writers.isEmpty()) {
+        jobs.remove(lease.jobId());
+      }
+    }
+    writers.forEach(BlockWriter::close);
+    blocks.forEach(directory::deleteFile);
+  }
+
+  private JobBlocks getJob(long jobId) {
+    return jobs.computeIfAbsent(jobId, _ -> new JobBlocks());
+  }
+
+  private static <V> List<V> removeValues(Map<Long, V> map, Predicate<V> condition) {
+    List<V> removed = new ArrayList<>();
+    map.values().removeIf(value -> condition.test(value) && removed.add(value));
+    return removed;
+  }
+}

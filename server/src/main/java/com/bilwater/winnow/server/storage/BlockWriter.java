@@ -1,0 +1,180 @@
+package com.bilwater.winnow.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.JobLease;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes one block file without fsync. Thread-safe: a deletion closes it from another thread, and a
+ * repeated request may append pages again, which has no effect.
+ */
+final class BlockWriter implements BlockSink {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockWriter.class);
+
+  private final BlockStore store;
+  private final BlockDirectory directory;
+  private final BlockKey key;
+  private final int epoch;
+  private final boolean cacheOnly;
+  private final long fileNumber;
+  private final LongStream.Builder indexEntries = LongStream.builder();
+  private @Nullable FileChannel file;
+  private @Nullable BlockInfo finishedBlock;
+  private @Nullable CompletableFuture<StoreOutcome> copy;
+  private long recordCount;
+  private long byteCount;
+  private boolean aborted;
+
+  BlockWriter(BlockStore store, JobLease lease, long blockId, boolean cacheOnly) {
+    this.store = store;
+    this.cacheOnly = cacheOnly;
+    directory = store.getDirectory();
+    key = new BlockKey(lease.jobId(), blockId);
+    epoch = lease.epoch();
+    fileNumber = directory.allocateFileNumber();
+  }
+
+  @Override
+  public BlockKey getKey() {
+    return key;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the only copy into this writer, which {@code startCopy} starts on the first call. */
+  synchronized CompletableFuture<StoreOutcome> getOrStartCopy(
+      Supplier<CompletableFuture<StoreOutcome>> startCopy) {
+    if (copy == null) {
+      copy = startCopy.get();
+    }
+    return copy;
+  }
+
+  /** Returns the first record of the next page; throws if the block was deleted. */
+  synchronized long getNextRecord() {
+    if (aborted) {
+      throw createAbortFailure();
+    }
+    return recordCount;
+  }
+
+  @Override
+  public synchronized void appendPages(long firstRecord, MemorySegment pages) {
+    if (firstRecord > getNextRecord()) {
+      close();
+      throw createAbortFailure();
+    }
+    long record = firstRecord;
+    long repeatedBytes = 0;
+    long offset = 0;
+    while (offset < pages.byteSize()) {
+      record += PageFormat.getRowCount(pages, offset);
+      offset += PageFormat.getByteCount(pages, offset);
+      if (record <= recordCount) {
+        repeatedBytes = offset;
+      } else {
+        indexEntries.add(BlockTrailer.createEntry(record, byteCount + offset - repeatedBytes));
+      }
+    }
+    if (record > recordCount) {
+      writeBytes(pages.asSlice(repeatedBytes));
+      recordCount = record;
+    }
+  }
+
+  @Override
+  public synchronized BlockInfo finishBlock(long firstRecord, MemorySegment pages, BlockKind kind) {
+    appendPages(firstRecord, pages);
+    return finishBlock(kind);
+  }
+
+  /** Writes the trailer and makes the block readable. */
+  synchronized BlockInfo finishBlock(BlockKind kind) {
+    if (aborted) {
+      throw createAbortFailure();
+    }
+    if (finishedBlock == null) {
+      BlockTrailer trailer = BlockTrailer.create(key, kind, indexEntries.build().toArray());
+      writeBytes(trailer.getBytes());
+      try {
+        requireNonNull(file).close();
+      } catch (IOException e) {
+        throw abortAfterFailure(e);
+      }
+      BlockInfo info = trailer.getInfo();
+      if (!store.publishBlock(
+          this, new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly))) {
+        close();
+        throw createAbortFailure();
+      }
+      finishedBlock = info;
+    }
+    return finishedBlock;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (aborted || finishedBlock != null) {
+      return;
+    }
+    aborted = true;
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot close the abandoned file of {}", key, e);
+    }
+    directory.deleteFile(directory.getFilePath(key, fileNumber), byteCount);
+    store.removeWriter(this);
+  }
+
+  private void writeBytes(MemorySegment bytes) {
+    try {
+      directory.reserveBytes(bytes.byteSize());
+      byteCount += bytes.byteSize();
+      if (file == null) {
+        file =
+            FileChannel.open(
+                directory.getFilePath(key, fileNumber),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.WRITE);
+      }
+      ByteBuffer buffer = bytes.asByteBuffer();
+      while (buffer.hasRemaining()) {
+        file.write(buffer);
+      }
+    } catch (IOException e) {
+      throw abortAfterFailure(e);
+    }
+  }
+
+  private WinnowException abortAfterFailure(IOException cause) {
+    close();
+    return directory.createWriteFailure(key, cause);
+  }
+
+  private WinnowException createAbortFailure() {
+    return new WinnowException(
+        ErrorCode.BLOCK_UNAVAILABLE, "The incomplete replica of " + key + " was deleted");
+  }
+}

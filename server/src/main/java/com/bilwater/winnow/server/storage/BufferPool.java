@@ -1,0 +1,52 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** At most a fixed number of equal native buffers, allocated on first use and never freed. */
+final class BufferPool {
+  private static final int ALIGNMENT_BYTES = 4096;
+  private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(60);
+
+  private final int bufferBytes;
+  private final Semaphore permits;
+  private final Deque<MemorySegment> freeBuffers = new ConcurrentLinkedDeque<>();
+
+  /** A buffer that its holder returns to the pool by closing it, once. */
+  record Buffer(BufferPool pool, MemorySegment segment) implements AutoCloseable {
+    @Override
+    public void close() {
+      pool.freeBuffers.addFirst(segment);
+      pool.permits.release();
+    }
+  }
+
+  BufferPool(int bufferBytes, int maxBufferCount) {
+    this.bufferBytes = bufferBytes;
+    permits = new Semaphore(maxBufferCount, true);
+  }
+
+  /** Waits a bounded time for a buffer. */
+  Buffer acquireBuffer() {
+    try {
+      if (!permits.tryAcquire(ACQUIRE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE,
+            "No storage buffer of %d bytes became free within %d s; the worker is overloaded"
+                .formatted(bufferBytes, ACQUIRE_TIMEOUT.toSeconds()));
+      }
+    } catch (InterruptedException e) {
+      throw Waits.createCancellation(e);
+    }
+    MemorySegment segment = freeBuffers.pollFirst();
+    return new Buffer(
+        this, segment == null ? Arena.global().allocate(bufferBytes, ALIGNMENT_BYTES) : segment);
+  }
+}

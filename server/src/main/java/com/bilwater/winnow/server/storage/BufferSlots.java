@@ -1,0 +1,92 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Divides a reader's buffer and record limit into equal slots, one per fetch. Page sizes are not
+ * known in advance, so the slots start small and are enlarged when a page does not fit.
+ */
+final class BufferSlots {
+  static final int MAX_SLOT_COUNT = 16;
+
+  /** Larger fetches would not stay in the CPU cache until they are decoded. */
+  private static final int MAX_INITIAL_SLOT_BYTES = 512 * 1024;
+
+  private static final int ESTIMATED_RECORD_BYTES = 24;
+
+  private final MemorySegment buffer;
+  private final long maxRecords;
+  private int slotCount;
+  private int freeSlotMask;
+  private long slotRecords;
+  private double recordBytes = ESTIMATED_RECORD_BYTES;
+
+  /** Creates slots that hold a slice of {@code meanSliceRecords}, as far as the limits allow. */
+  BufferSlots(MemorySegment buffer, long maxRecords, long meanSliceRecords) {
+    this.buffer = buffer;
+    this.maxRecords = maxRecords;
+    long sliceBytes =
+        Math.clamp(meanSliceRecords * ESTIMATED_RECORD_BYTES, 1024, MAX_INITIAL_SLOT_BYTES);
+    long pageRecords = Math.clamp(meanSliceRecords, 1, RecordBatch.getMaxCapacity(1));
+    divideBuffer(Math.clamp(countSlots(sliceBytes, pageRecords), 2, MAX_SLOT_COUNT), 1);
+  }
+
+  /** Frees all slots and makes each hold {@code page}. */
+  void enlargeSlots(PageRange page) {
+    if (page.byteCount() > buffer.byteSize()) {
+      throw new IllegalArgumentException(
+          "A page has %d bytes but the reader's bufferBytes is %d"
+              .formatted(page.byteCount(), buffer.byteSize()));
+    }
+    long count = countSlots(page.byteCount(), page.recordCount());
+    divideBuffer(Math.clamp(count, 1, slotCount), page.recordCount());
+  }
+
+  int getFreeCount() {
+    return Integer.bitCount(freeSlotMask);
+  }
+
+  int acquireSlot() {
+    int slot = Integer.numberOfTrailingZeros(freeSlotMask);
+    freeSlotMask &= freeSlotMask - 1;
+    return slot;
+  }
+
+  void releaseSlot(int slot) {
+    freeSlotMask |= 1 << slot;
+  }
+
+  MemorySegment getSegment(int slot) {
+    return buffer.asSlice(slot * getSlotBytes(), getSlotBytes());
+  }
+
+  long getSlotBytes() {
+    return buffer.byteSize() / slotCount;
+  }
+
+  long getSlotRecords() {
+    return slotRecords;
+  }
+
+  /** Updates the record size that {@link #estimateSlotCount} assumes. */
+  void observeRange(PageRange range) {
+    recordBytes = (double) range.byteCount() / range.recordCount();
+  }
+
+  long estimateSlotCount(long recordCount) {
+    long byBytes = (long) Math.ceil(recordCount * recordBytes / Math.max(1, getSlotBytes()));
+    return Math.max(byBytes, Math.ceilDiv(recordCount, slotRecords));
+  }
+
+  private long countSlots(long byteCount, long recordCount) {
+    return Math.min(buffer.byteSize() / byteCount, maxRecords / recordCount);
+  }
+
+  private void divideBuffer(int count, long minSlotRecords) {
+    slotCount = count;
+    freeSlotMask = (1 << count) - 1;
+    slotRecords = Math.max(maxRecords / count, minSlotRecords);
+  }
+}

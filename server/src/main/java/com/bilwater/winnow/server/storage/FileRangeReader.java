@@ -1,0 +1,35 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.protocol.transport.BodyReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/** Reads a range of a block file sequentially, through the same interface as a message body. */
+final class FileRangeReader implements BodyReader {
+  private final FileChannel file;
+  private final long endOffset;
+  private long offset;
+
+  FileRangeReader(FileChannel file, long offset, long byteCount) {
+    this.file = file;
+    this.offset = offset;
+    endOffset = offset + byteCount;
+  }
+
+  @Override
+  public long getRemainingBytes() {
+    return endOffset - offset;
+  }
+
+  @Override
+  public void readFully(ByteBuffer destination) throws IOException {
+    while (destination.hasRemaining()) {
+      int byteCount = file.read(destination, offset);
+      if (byteCount < 0) {
+        throw new CorruptBlockException("The file is truncated before offset " + offset);
+      }
+      offset += byteCount;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
+import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.BodyReader;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads verified pages from the local replica or, failing that, from another worker. */
+final class PageFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(PageFetcher.class);
+
+  private final BlockStore store;
+  private final ReplicaClient client;
+  private final String localAddress;
+
+  PageFetcher(BlockStore store, ReplicaClient client, String localAddress) {
+    this.store = store;
+    this.client = client;
+    this.localAddress = localAddress;
+  }
+
+  boolean isLocal(BlockKey key) {
+    return store.findBlock(key) != null;
+  }
+
+  /**
+   * Reads pages into {@code buffer}, unless the returned range exceeds the request's limits.
+   *
+   * @param rangeListener gets the range of a remote read before its pages arrive
+   */
+  PageRange fetchPages(
+      ReadPages request,
+      List<String> addresses,
+      MemorySegment buffer,
+      Consumer<PageRange> rangeListener) {
+    BlockKey key = new BlockKey(request.jobId(), request.blockId());
+    List<String> remoteAddresses = new ArrayList<>(addresses);
+    boolean expectedLocally = remoteAddresses.remove(localAddress);
+    if (expectedLocally || isLocal(key)) {
+      try {
+        return readLocalPages(key, request, buffer);
+      } catch (IOException e) {
+        Waits.checkInterrupt(e);
+        LOG.debug("Cannot read the local replica of {}", key, e);
+        if (expectedLocally) {
+          client.recordFailure(key, localAddress, e);
+        }
+      }
+    }
+    return client.callReplicas(
+        key,
+        remoteAddresses,
+        () -> request,
+        Body.EMPTY,
+        response -> {
+          PageRange range = (PageRange) response.getMessage();
+          rangeListener.accept(range);
+          PageStreams.verifyPages(key, range.firstRecord(), response, buffer);
+          return range;
+        });
+  }
+
+  private PageRange readLocalPages(BlockKey key, ReadPages request, MemorySegment buffer)
+      throws IOException {
+    return store.readBlock(
+        store.getBlock(key),
+        (file, trailer) -> {
+          PageRange range = trailer.selectPages(request);
+          if (range.isWithinLimits(request)) {
+            BodyReader pages =
+                new FileRangeReader(file, trailer.getFileOffset(range), range.byteCount());
+            PageStreams.verifyPages(key, range.firstRecord(), pages, buffer);
+          }
+          return range;
+        });
+  }
+}

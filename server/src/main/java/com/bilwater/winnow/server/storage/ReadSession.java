@@ -1,0 +1,155 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
+import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/**
+ * The reads of one attempt or download. However many readers are open, they share a bounded number
+ * of concurrent requests.
+ */
+public final class ReadSession implements AutoCloseable {
+  private static final int MAX_CONCURRENT_BROADCAST_BLOCKS = 4;
+
+  private final long jobId;
+  private final Runnable cancellationCheck;
+  private final ReplicaClient client;
+  private final PageFetcher fetcher;
+  private final BroadcastCache broadcastCache;
+  private final BufferPool buffers;
+  private final Set<PagePrefetcher> prefetchers = ConcurrentHashMap.newKeySet();
+  private final Set<ReplicaFailure> broadcastFailures = ConcurrentHashMap.newKeySet();
+  private final ExecutorService fetchExecutor =
+      FairExecutor.createThreadPool(
+          BufferSlots.MAX_SLOT_COUNT, Thread.ofVirtual().name("block-fetch"));
+
+  ReadSession(
+      long jobId,
+      Runnable cancellationCheck,
+      ReplicaClient client,
+      PageFetcher fetcher,
+      BroadcastCache broadcastCache,
+      BufferPool buffers) {
+    this.jobId = jobId;
+    this.cancellationCheck = cancellationCheck;
+    this.client = client;
+    this.fetcher = fetcher;
+    this.broadcastCache = broadcastCache;
+    this.buffers = buffers;
+  }
+
+  /**
+   * Opens the concatenation of {@code runs} and starts prefetching.
+   *
+   * @param buffer holds the largest page; other threads write to it until the reader is closed
+   * @param maxBufferedRecords the prefetch limit; one page is buffered even if it is larger
+   */
+  public RecordReader openRuns(
+      List<LocatedRun> runs, MemorySegment buffer, long maxBufferedRecords) {
+    PagePrefetcher prefetcher = new PagePrefetcher(this, runs, buffer, maxBufferedRecords);
+    prefetchers.add(prefetcher);
+    prefetcher.startFetches();
+    return new RunReader(this, prefetcher);
+  }
+
+  /**
+   * Caches the blocks of {@code runs} through {@code relays}, and opens the runs. Blocks that could
+   * not be cached are read from their replicas, and so are capped records, since the driver does
+   * not account for the cache.
+   */
+  public RecordReader openBroadcast(
+      JobLease lease, List<LocatedRun> runs, List<String> relays, MemorySegment buffer) {
+    Set<Long> blockIds = new HashSet<>();
+    Deque<Future<StoreOutcome>> transfers = new ArrayDeque<>();
+    for (LocatedRun run : runs) {
+      for (BlockSlice slice : run.slices()) {
+        if (!run.run().kind().isCapped() && blockIds.add(slice.blockId())) {
+          awaitTransfers(transfers, MAX_CONCURRENT_BROADCAST_BLOCKS - 1);
+          transfers.addLast(
+              broadcastCache.cacheBlock(
+                  new RelayBlock(lease, slice.blockId(), relays, slice.addresses())));
+        }
+      }
+    }
+    awaitTransfers(transfers, 0);
+    return openRuns(runs, buffer, Long.MAX_VALUE);
+  }
+
+  /** Fills {@code target} with the bytes from {@code offset} on of a raw block. */
+  public void readRawBlock(long blockId, String address, long offset, MemorySegment target) {
+    long end = offset + target.byteSize();
+    try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
+      MemorySegment pages = buffer.segment();
+      long position = offset;
+      while (position < end) {
+        checkCancellation();
+        ReadPages request =
+            new ReadPages(
+                jobId, blockId, position, end - position, pages.byteSize(), Long.MAX_VALUE);
+        PageRange range = fetcher.fetchPages(request, List.of(address), pages, _ -> {});
+        RawBlocks.copyPayload(
+            pages.asSlice(0, range.byteCount()), range.firstRecord(), target, offset);
+        position = range.getEndRecord();
+      }
+    }
+  }
+
+  /** Returns the replicas that could not be read, even if another one served the request. */
+  public List<ReplicaFailure> getReplicaFailures() {
+    return Stream.concat(broadcastFailures.stream(), client.getFailures().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Closes all readers. Afterwards no thread writes to their buffers. */
+  @Override
+  public void close() {
+    prefetchers.forEach(this::closePrefetcher);
+    fetchExecutor.shutdown();
+  }
+
+  long getJobId() {
+    return jobId;
+  }
+
+  PageFetcher getFetcher() {
+    return fetcher;
+  }
+
+  Executor getFetchExecutor() {
+    return fetchExecutor;
+  }
+
+  void checkCancellation() {
+    cancellationCheck.run();
+  }
+
+  void closePrefetcher(PagePrefetcher prefetcher) {
+    prefetcher.close();
+    prefetchers.remove(prefetcher);
+  }
+
+  private void awaitTransfers(Deque<Future<StoreOutcome>> transfers, int maxRemainingCount) {
+    while (transfers.size() > maxRemainingCount) {
+      StoreOutcome outcome = Waits.awaitResult(transfers.removeFirst(), cancellationCheck);
+      broadcastFailures.addAll(outcome.replicaFailures());
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
+import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.Response;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a block's pages to the worker that stores it, one request per buffer. */
+final class RemoteBlockSink implements BlockSink {
+  private final ReplicaClient client;
+  private final JobLease lease;
+  private final BlockKey key;
+  private final String address;
+
+  RemoteBlockSink(ReplicaClient client, JobLease lease, long blockId, String address) {
+    this.client = client;
+    this.lease = lease;
+    this.address = address;
+    key = new BlockKey(lease.jobId(), blockId);
+  }
+
+  @Override
+  public BlockKey getKey() {
+    return key;
+  }
+
+  @Override
+  public void appendPages(long firstRecord, MemorySegment pages) {
+    sendPages(firstRecord, pages, null);
+  }
+
+  @Override
+  public BlockInfo finishBlock(long firstRecord, MemorySegment pages, BlockKind kind) {
+    return ((BlockList) sendPages(firstRecord, pages, kind)).blocks().getFirst();
+  }
+
+  /** The driver deletes the allocated blocks of an attempt that fails. */
+  @Override
+  public void close() {}
+
+  private Message sendPages(long firstRecord, MemorySegment pages, @Nullable BlockKind finalKind) {
+    WritePages request = new WritePages(lease, key.blockId(), firstRecord, finalKind);
+    return client.callReplicas(
+        key, List.of(address), () -> request, Body.of(pages.asByteBuffer()), Response::getMessage);
+  }
+}

@@ -1,0 +1,147 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.Message.Failure;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.Response;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends a request to the first replica that answers, and records those that do not. One thread-safe
+ * instance serves an attempt, a download or a copy.
+ *
+ * <p>Replicas are tried in passes with growing timeouts, healthy ones first. A paused worker thus
+ * costs one short timeout, while an overloaded one still gets a long one before the call fails.
+ */
+final class ReplicaClient {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaClient.class);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration NORMAL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FINAL_TIMEOUT = Duration.ofSeconds(8);
+
+  private final RpcClient<Message> rpcClient;
+  private final PeerHealth peerHealth;
+  private final Map<Replica, ReplicaFailure> failures = new LinkedHashMap<>();
+
+  private record Replica(long blockId, String address) {}
+
+  /** Consumes a reply that is not a failure. */
+  @FunctionalInterface
+  interface ResponseReader<T> {
+    T readResponse(Response<Message> response) throws IOException;
+  }
+
+  ReplicaClient(RpcClient<Message> rpcClient, PeerHealth peerHealth) {
+    this.rpcClient = rpcClient;
+    this.peerHealth = peerHealth;
+  }
+
+  /**
+   * Returns what {@code reader} makes of the first usable reply.
+   *
+   * @param request called for each try, so that a transfer can resume
+   * @throws WinnowException with {@code BLOCK_UNAVAILABLE} if no replica serves the request
+   */
+  <T> T callReplicas(
+      BlockKey key,
+      List<String> addresses,
+      Supplier<Message> request,
+      Body body,
+      ResponseReader<T> reader) {
+    List<String> candidates = new ArrayList<>(addresses);
+    IOException lastFailure = new MissingBlockException(key);
+    for (Duration timeout : List.of(FAILOVER_TIMEOUT, NORMAL_TIMEOUT, FINAL_TIMEOUT)) {
+      for (String address : peerHealth.sortByPenalty(candidates)) {
+        if ((timeout.equals(FAILOVER_TIMEOUT) && candidates.size() == 1)
+            || (timeout.equals(FINAL_TIMEOUT) && peerHealth.isSuspect(address))) {
+          continue;
+        }
+        try {
+          T result = callReplica(key, address, request.get(), body, timeout, reader);
+          recordSuccess(key, address);
+          return result;
+        } catch (IOException e) {
+          Waits.checkInterrupt(e);
+          LOG.debug("Cannot access {} at {}: {}", key, address, e.getMessage());
+          lastFailure = e;
+          recordFailure(key, address, e);
+          if (!(e instanceof TransportException failure
+              && failure.getKind() != TransportException.Kind.CONNECTION_REFUSED)) {
+            candidates.remove(address);
+          }
+        }
+      }
+    }
+    throw new WinnowException(
+        ErrorCode.BLOCK_UNAVAILABLE,
+        "No replica of %s is available at %s: %s"
+            .formatted(key, addresses, lastFailure.getMessage()),
+        lastFailure);
+  }
+
+  synchronized void recordFailure(BlockKey key, String address, IOException cause) {
+    if (cause instanceof TransportException) {
+      peerHealth.recordFailure(address);
+    }
+    failures.put(
+        new Replica(key.blockId(), address),
+        new ReplicaFailure(key.blockId(), address, cause instanceof MissingBlockException));
+  }
+
+  /** Returns the replicas whose last request failed. */
+  synchronized List<ReplicaFailure> getFailures() {
+    return List.copyOf(failures.values());
+  }
+
+  private synchronized void recordSuccess(BlockKey key, String address) {
+    peerHealth.recordSuccess(address);
+    if (!failures.isEmpty()) {
+      failures.remove(new Replica(key.blockId(), address));
+    }
+  }
+
+  private <T> T callReplica(
+      BlockKey key,
+      String address,
+      Message request,
+      Body body,
+      Duration timeout,
+      ResponseReader<T> reader)
+      throws IOException {
+    try (Response<Message> response = rpcClient.exchange(address, request, body, timeout)) {
+      checkReply(key, address, response.getMessage());
+      return reader.readResponse(response);
+    } catch (CorruptBlockException e) {
+      // The holder sends files without reading them, so it has to be told.
+      LOG.warn("{}, as received from {}", e.getMessage(), address);
+      VerifyBlock verification = new VerifyBlock(key.jobId(), key.blockId());
+      checkReply(key, address, rpcClient.call(address, verification, NORMAL_TIMEOUT));
+      throw e;
+    }
+  }
+
+  private static void checkReply(BlockKey key, String address, Message reply)
+      throws MissingBlockException {
+    if (reply instanceof Failure(Reason reason)) {
+      if (reason.code() == ErrorCode.BLOCK_UNAVAILABLE) {
+        throw new MissingBlockException(key);
+      }
+      throw new WinnowException(reason.code(), "Worker " + address + ": " + reason.message());
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.protocol.message.JobLease;
+
+/** What storage needs from its worker. Storage holds no lock of its own while it calls these. */
+public interface StorageEnvironment {
+  /** Returns the address of this worker's node transport. */
+  String getAddress();
+
+  /** Fences epochs below that of {@code lease}; throws {@code STALE_EPOCH} if it is fenced. */
+  void checkLease(JobLease lease);
+
+  /** Returns whether the worker at {@code address} is suspect or down. */
+  boolean isSuspect(String address);
+}

@@ -1,0 +1,167 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.BodyReader;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A worker's storage: its blocks, the requests for them, and the readers and writers of its tasks.
+ * Thread-safe.
+ *
+ * <p>Native buffers are allocated on first use. With one slot they total at most 6 MiB, plus 512
+ * KiB for each open output stream and each raw read in progress.
+ */
+public final class StorageService implements AutoCloseable {
+  private static final int REQUEST_BUFFER_COUNT = 8;
+  private static final int UPLOAD_BUFFER_COUNT = 15;
+
+  private final StorageEnvironment environment;
+  private final RpcClient<Message> rpcClient;
+  private final PeerHealth peerHealth;
+  private final BlockStore store;
+  private final BlockCopier copier;
+  private final BlockSyncer syncer;
+  private final BlockVerifier verifier;
+  private final BroadcastCache broadcastCache;
+  private final BlockRequestHandler requestHandler;
+  private final BufferPool uploadBuffers =
+      new BufferPool(RawBlocks.PAGE_BYTES, UPLOAD_BUFFER_COUNT);
+
+  /** Bounded by the number of running tasks; a limit here could deadlock tasks with two streams. */
+  private final BufferPool taskBuffers =
+      new BufferPool(StreamWriter.BUFFER_BYTES, Integer.MAX_VALUE);
+
+  /**
+   * Opens or creates {@code blockDirectory} and recovers its blocks.
+   *
+   * @param maxDiskBytes the limit on the total size of the block files
+   * @param slotCount the number of tasks that the worker runs at once
+   */
+  public StorageService(
+      Path blockDirectory,
+      long maxDiskBytes,
+      int slotCount,
+      StorageEnvironment environment,
+      RpcClient<Message> rpcClient)
+      throws IOException {
+    this.environment = environment;
+    this.rpcClient = rpcClient;
+    int threadCount = Math.clamp(2L * slotCount, 4, 16);
+    BufferPool requestBuffers = new BufferPool(PageFormat.MAX_PAGE_BYTES, REQUEST_BUFFER_COUNT);
+    peerHealth = new PeerHealth(environment);
+    store = new BlockStore(new BlockDirectory(blockDirectory, maxDiskBytes), environment);
+    copier = new BlockCopier(store, this::createReplicaClient, threadCount);
+    syncer = new BlockSyncer(store, 2 * threadCount);
+    verifier = new BlockVerifier(store, requestBuffers);
+    broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
+    requestHandler =
+        new BlockRequestHandler(
+            environment, store, copier, syncer, verifier, broadcastCache, requestBuffers);
+  }
+
+  /** Serves a request. A rejection is a {@link Failure} reply. */
+  public Reply<Message> handleRequest(BlockMessage request, BodyReader body) throws IOException {
+    return requestHandler.handleRequest(request, body);
+  }
+
+  /**
+   * Starts the reads of an attempt or a download.
+   *
+   * @param checkCancellation called on the reading thread for each page and while it waits
+   */
+  public ReadSession openReadSession(long jobId, Runnable checkCancellation) {
+    ReplicaClient client = createReplicaClient();
+    PageFetcher fetcher = new PageFetcher(store, client, environment.getAddress());
+    return new ReadSession(jobId, checkCancellation, client, fetcher, broadcastCache, taskBuffers);
+  }
+
+  /**
+   * Starts the output of an attempt.
+   *
+   * @param checkCancellation called for each batch and while the writer waits for an allocation
+   */
+  public TaskOutputWriter openOutput(
+      JobLease lease,
+      String driverAddress,
+      long attemptId,
+      boolean digestEnabled,
+      Runnable checkCancellation) {
+    ReplicaClient client = createReplicaClient();
+    return new TaskOutputWriter(
+        new BlockAllocator(lease, driverAddress, attemptId, checkCancellation, rpcClient),
+        allocation ->
+            allocation.address().equals(environment.getAddress())
+                ? store.createWriter(lease, allocation.blockId())
+                : new RemoteBlockSink(client, lease, allocation.blockId(), allocation.address()),
+        client,
+        taskBuffers,
+        digestEnabled,
+        checkCancellation);
+  }
+
+  /**
+   * Stores all of {@code input}, at most 256 MiB, as a raw block without fsync. It replaces an
+   * earlier copy.
+   *
+   * @return the number of bytes read
+   * @throws IOException if {@code input} fails
+   */
+  public long storeRawBlock(JobLease lease, long blockId, InputStream input) throws IOException {
+    environment.checkLease(lease);
+    try (BufferPool.Buffer buffer = uploadBuffers.acquireBuffer();
+        BlockWriter writer = store.createWriter(lease, blockId)) {
+      return RawBlocks.writeBlock(input, buffer.segment(), writer);
+    }
+  }
+
+  /** Returns the jobs with blocks or other state here, including those with a retained result. */
+  public Set<Long> getJobIds() {
+    return store.getJobIds();
+  }
+
+  /** Deletes a fenced job's blocks, complete or not, except {@code retainedBlockIds}. */
+  public void retireJob(long jobId, Collection<Long> retainedBlockIds) {
+    store.retireJob(jobId, new HashSet<>(retainedBlockIds));
+  }
+
+  public long getStoredBytes() {
+    return store.getDirectory().getUsedBytes();
+  }
+
+  public long getFreeBytes() {
+    return store.getDirectory().getFreeBytes();
+  }
+
+  /** Returns the jobs that lost a block to corruption, until {@link #clearDamagedJobIds}. */
+  public List<Long> getDamagedJobIds() {
+    return store.getDamagedJobIds();
+  }
+
+  public void clearDamagedJobIds(List<Long> jobIds) {
+    store.clearDamagedJobIds(jobIds);
+  }
+
+  /** Stops background work and deletes incomplete blocks. */
+  @Override
+  public void close() {
+    verifier.close();
+    copier.close();
+    syncer.close();
+    store.getWriters().forEach(BlockWriter::close);
+  }
+
+  private ReplicaClient createReplicaClient() {
+    return new ReplicaClient(rpcClient, peerHealth);
+  }
+}

@@ -1,0 +1,67 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A complete block file, and what this process knows about it. */
+final class StoredBlock {
+  private final long jobId;
+  private final BlockInfo info;
+  private final long fileNumber;
+  private volatile boolean verified;
+  private volatile boolean cacheOnly;
+  private @Nullable CompletableFuture<?> sync;
+
+  StoredBlock(long jobId, BlockInfo info, long fileNumber, boolean verified, boolean cacheOnly) {
+    this.jobId = jobId;
+    this.info = info;
+    this.fileNumber = fileNumber;
+    this.verified = verified;
+    this.cacheOnly = cacheOnly;
+  }
+
+  BlockKey getKey() {
+    return new BlockKey(jobId, info.blockId());
+  }
+
+  BlockInfo getInfo() {
+    return info;
+  }
+
+  long getFileNumber() {
+    return fileNumber;
+  }
+
+  /** Returns false for a file found at start whose pages have not been read yet. */
+  boolean isVerified() {
+    return verified;
+  }
+
+  void markVerified() {
+    verified = true;
+  }
+
+  /** Returns whether this is a cached broadcast block, which no driver counts as a replica. */
+  boolean isCacheOnly() {
+    return cacheOnly;
+  }
+
+  void markReplica() {
+    cacheOnly = false;
+  }
+
+  /** Returns the block's only fsync, which {@code startSync} starts on the first call. */
+  synchronized CompletableFuture<?> getOrStartSync(Supplier<CompletableFuture<?>> startSync) {
+    if (sync == null) {
+      sync = startSync.get();
+    }
+    return sync;
+  }
+
+  /** Allows another fsync, after one that failed before it reached the file. */
+  synchronized void resetSync() {
+    sync = null;
+  }
+}

@@ -1,0 +1,148 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.page.PageEncoder;
+import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
+import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one output stream of a task as pages, and divides it into blocks and runs. */
+final class StreamWriter implements AutoCloseable {
+  static final int BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
+
+  private static final long TARGET_BLOCK_BYTES = 8 << 20;
+
+  private final TaskOutputWriter output;
+  private final OutputKind kind;
+  private final BufferPool.Buffer buffer;
+  private final List<BlockInfo> blocks = new ArrayList<>();
+  private final IntStream.Builder runPartitions = IntStream.builder();
+  private final LongStream.Builder runRecordCounts = LongStream.builder();
+  private @Nullable OpenBlock block;
+  private long recordCount;
+  private long runOffset;
+
+  StreamWriter(TaskOutputWriter output, OutputKind kind, BufferPool.Buffer buffer) {
+    this.output = output;
+    this.kind = kind;
+    this.buffer = buffer;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  void writeBatch(RecordBatch batch, PageEncoder encoder) {
+    int row = 0;
+    while (row < batch.getRowCount()) {
+      if (block == null) {
+        BlockInfo previous = blocks.isEmpty() ? null : blocks.getLast();
+        block = new OpenBlock(output.getAllocator().allocateBlock(kind, blocks.size(), previous));
+      }
+      row += block.writePage(batch, row, encoder);
+      if (block.isFull()) {
+        finishBlock();
+      }
+    }
+    recordCount += row;
+  }
+
+  /** Labels the records since the previous call as a run, if there are any. */
+  void endRun(int partition) {
+    if (recordCount > runOffset) {
+      runPartitions.add(partition);
+      runRecordCounts.add(recordCount - runOffset);
+      runOffset = recordCount;
+    }
+  }
+
+  TaskOutput.Stream finishStream() {
+    finishBlock();
+    return new TaskOutput.Stream(
+        kind,
+        List.copyOf(blocks),
+        runPartitions.build().toArray(),
+        runRecordCounts.build().toArray());
+  }
+
+  @Override
+  public void close() {
+    if (block != null) {
+      block.sink.close();
+    }
+    buffer.close();
+  }
+
+  private void finishBlock() {
+    if (block != null) {
+      BlockKind blockKind = kind.isCapped() ? BlockKind.CAPPED : BlockKind.UNCAPPED;
+      blocks.add(block.sink.finishBlock(block.flushedRecords, block.getBufferedPages(), blockKind));
+      block = null;
+    }
+  }
+
+  /** The block being written, whose last pages are still in the buffer. */
+  private final class OpenBlock {
+    final BlockAllocation allocation;
+    final BlockKey key;
+    final BlockSink sink;
+    long writtenRecords;
+    long writtenBytes;
+    int pageCount;
+    long flushedRecords;
+    long bufferedBytes;
+
+    OpenBlock(BlockAllocation allocation) {
+      this.allocation = allocation;
+      sink = output.openSink(allocation);
+      key = sink.getKey();
+    }
+
+    /** Encodes one page and returns its row count. */
+    int writePage(RecordBatch batch, int firstRow, PageEncoder encoder) {
+      long maxRows =
+          Math.min(allocation.maxPageRecords(), allocation.maxRecords() - writtenRecords);
+      int rowCount = PageEncoder.getPageRowCount(batch, firstRow, Math.max(1, maxRows));
+      if (bufferedBytes + PageEncoder.getMaxByteCount(batch, firstRow, rowCount) > BUFFER_BYTES
+          || exceedsRecordCap(rowCount)) {
+        sink.appendPages(flushedRecords, getBufferedPages());
+        flushedRecords = writtenRecords;
+        bufferedBytes = 0;
+      }
+      MemorySegment target = buffer.segment().asSlice(bufferedBytes);
+      int byteCount =
+          encoder.encodePage(batch, firstRow, rowCount, target, key.getPageSalt(writtenRecords));
+      bufferedBytes += byteCount;
+      writtenBytes += byteCount;
+      writtenRecords += rowCount;
+      pageCount++;
+      return rowCount;
+    }
+
+    /** The driver charges a remote block to its target, so only one page of it may wait here. */
+    boolean exceedsRecordCap(int rowCount) {
+      return kind.isCapped()
+          && sink instanceof RemoteBlockSink
+          && writtenRecords - flushedRecords + rowCount > allocation.maxPageRecords();
+    }
+
+    boolean isFull() {
+      return writtenRecords >= allocation.maxRecords()
+          || writtenBytes >= TARGET_BLOCK_BYTES
+          || pageCount == BlockTrailer.MAX_PAGE_COUNT;
+    }
+
+    MemorySegment getBufferedPages() {
+      return buffer.segment().asSlice(0, bufferedBytes);
+    }
+  }
+}

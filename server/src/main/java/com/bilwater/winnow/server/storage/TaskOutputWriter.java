@@ -1,0 +1,127 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.page.PageEncoder;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The output streams of one attempt. Not thread-safe, except for {@link #getReplicaFailures}. */
+public final class TaskOutputWriter implements AutoCloseable {
+  private final BlockAllocator allocator;
+  private final Function<BlockAllocation, BlockSink> sinkFactory;
+  private final ReplicaClient client;
+  private final BufferPool buffers;
+  private final boolean digestEnabled;
+  private final Runnable cancellationCheck;
+  private final PageEncoder encoder = new PageEncoder();
+  private final Map<OutputKind, RunWriter> currentRuns = new EnumMap<>(OutputKind.class);
+  private long recordDigest;
+
+  TaskOutputWriter(
+      BlockAllocator allocator,
+      Function<BlockAllocation, BlockSink> sinkFactory,
+      ReplicaClient client,
+      BufferPool buffers,
+      boolean digestEnabled,
+      Runnable cancellationCheck) {
+    this.allocator = allocator;
+    this.sinkFactory = sinkFactory;
+    this.client = client;
+    this.buffers = buffers;
+    this.digestEnabled = digestEnabled;
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  /** Starts a run, and ends the previous run of the same {@code kind}. */
+  public RecordWriter startRun(OutputKind kind, int partition) {
+    RunWriter previous = currentRuns.get(kind);
+    StreamWriter stream =
+        previous == null
+            ? new StreamWriter(this, kind, buffers.acquireBuffer())
+            : previous.endRun();
+    RunWriter run = new RunWriter(stream, kind, partition);
+    currentRuns.put(kind, run);
+    return run;
+  }
+
+  /** Completes all blocks. The digest is 0 if it is disabled. */
+  public TaskOutput finishOutput(byte[] summary) {
+    List<TaskOutput.Stream> streams = new ArrayList<>();
+    long digest = recordDigest;
+    for (RunWriter run : currentRuns.values()) {
+      TaskOutput.Stream stream = run.endRun().finishStream();
+      for (int index = 0; index < stream.runPartitions().length; index++) {
+        digest = Hashing.hashLong(digest, stream.runPartitions()[index]);
+        digest = Hashing.hashLong(digest, stream.runRecordCounts()[index]);
+      }
+      if (!stream.blocks().isEmpty()) {
+        streams.add(stream);
+      }
+    }
+    return new TaskOutput(streams, summary, digestEnabled ? digest : 0);
+  }
+
+  /** Returns the remote targets that could not be written. */
+  public List<ReplicaFailure> getReplicaFailures() {
+    return client.getFailures();
+  }
+
+  /** Releases the buffers and deletes unfinished local blocks. */
+  @Override
+  public void close() {
+    for (RunWriter run : currentRuns.values()) {
+      run.ended = true;
+      run.stream.close();
+    }
+    currentRuns.clear();
+  }
+
+  BlockAllocator getAllocator() {
+    return allocator;
+  }
+
+  BlockSink openSink(BlockAllocation allocation) {
+    return sinkFactory.apply(allocation);
+  }
+
+  private final class RunWriter implements RecordWriter {
+    final StreamWriter stream;
+    final OutputKind kind;
+    final int partition;
+    boolean ended;
+
+    RunWriter(StreamWriter stream, OutputKind kind, int partition) {
+      this.stream = stream;
+      this.kind = kind;
+      this.partition = partition;
+    }
+
+    @Override
+    public void writeBatch(RecordBatch batch) {
+      if (ended) {
+        throw new IllegalStateException(
+            "The %s run of partition %d has already ended".formatted(kind, partition));
+      }
+      cancellationCheck.run();
+      if (digestEnabled) {
+        recordDigest += RecordDigest.hashBatch(batch, kind.ordinal(), stream.getRecordCount());
+      }
+      stream.writeBatch(batch, encoder);
+    }
+
+    StreamWriter endRun() {
+      ended = true;
+      stream.endRun(partition);
+      return stream;
+    }
+  }
+}
