@@ -17,6 +17,11 @@ public record VertexDomain(long minId, long maxId, long maxVertexCount) {
     return idCount > 0 ? idCount : Long.MAX_VALUE;
   }
 
+  /** Returns the domain of a subset of at most {@code vertexCount} vertices. */
+  public VertexDomain limitVertexCount(long vertexCount) {
+    return new VertexDomain(minId, maxId, Math.min(maxVertexCount, vertexCount));
+  }
+
   /** Returns the size of the id range, or {@link Long#MAX_VALUE} if it is larger. */
   public long getIdCount() {
     return countIds(minId, maxId);

@@ -1,0 +1,133 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
+import com.bilwater.winnow.algorithms.graph.VertexTable;
+import com.bilwater.winnow.core.job.ClusterLimits;
+
+/**
+ * Ranks plans by their estimated cost, in nanoseconds, on edges spread evenly over partitions.
+ *
+ * <p>The cost is the time on an idle cluster plus the time that the work takes from other jobs. No
+ * bound and no result depends on it. journal/msf-plans.md has the measurements behind the rates.
+ */
+final class CostModel {
+  private static final double SCAN_NANOS = 12;
+  private static final double MERGE_NANOS = 15;
+  private static final double FOREST_EDGE_NANOS = 30;
+  private static final double DENSE_LOOKUP_NANOS = 3;
+  private static final double SPARSE_LOOKUP_NANOS = 12;
+
+  /** The lookups of an edge that enters a forest, and of those that are sorted along with it. */
+  private static final double FOREST_EDGE_LOOKUPS = 3;
+
+  /** A lookup in a table of this size takes half as long again as one in the cache. */
+  private static final double CACHE_BYTES = 8 << 20;
+
+  /** Sending or receiving one edge: between loopback (10) and a 70 MB/s network (110). */
+  private static final double TRANSFER_NANOS = 30;
+
+  private static final double PAGE_NANOS = 2e4;
+  private static final double RUN_NANOS = 2e5;
+  private static final double TASK_NANOS = 5e6;
+
+  /** Above the time of a commit, so that a round is added only for a clear gain. */
+  private static final double ROUND_NANOS = 2e8;
+
+  private final ClusterLimits limits;
+  private final long maxBufferedRecords;
+
+  CostModel(ClusterLimits limits, long maxBufferedRecords) {
+    this.limits = limits;
+    this.maxBufferedRecords = maxBufferedRecords;
+  }
+
+  double estimateCost(MsfPlan plan) {
+    Stage map = plan.stages().getFirst();
+    double records = (double) map.outputRecords();
+    double runCount = (double) map.runCount();
+    double taskCount = (double) map.taskCount();
+    double remoteRecords = plan.recordCount() * Math.max(0, 1 - taskCount / limits.workerCount());
+    double cost =
+        estimateStage(
+            map.operation(),
+            map.groups(),
+            taskCount,
+            (double) map.taskRecords(),
+            (remoteRecords + records) * TRANSFER_NANOS);
+    for (int index = 1; index < plan.stages().size() && runCount > 1; index++) {
+      Stage stage = plan.stages().get(index);
+      VertexGroups groups =
+          stage.canFinishEarly((long) records, (long) runCount)
+              ? stage.groups().withGroupCount(1)
+              : stage.groups();
+      // A partition within one group has half the edges of the others, and counts as half.
+      double partitionCount = Math.max(1, groups.groupCount() * groups.groupCount() / 2);
+      double splitCount =
+          Math.max(
+              records / stage.taskRecords() / partitionCount,
+              runCount / stage.operation().getMaxRunCount() / groups.getPartitionCount());
+      taskCount = partitionCount * Math.ceil(splitCount);
+      double outputRecords =
+          Math.min(records, taskCount * groups.getPartitionDomain().maxVertexCount());
+      double transferNanos =
+          (records + 2 * outputRecords) * TRANSFER_NANOS
+              + runCount * RUN_NANOS
+              + records / plan.getOutputPageRows(index - 1) * PAGE_NANOS;
+      cost +=
+          estimateStage(stage.operation(), groups, taskCount, records / taskCount, transferNanos);
+      records = outputRecords;
+      runCount = taskCount;
+    }
+    return cost + plan.getRoundCount() * ROUND_NANOS;
+  }
+
+  private double estimateStage(
+      Operation operation,
+      VertexGroups groups,
+      double taskCount,
+      double taskRecords,
+      double transferNanos) {
+    double taskNanos =
+        estimateComputation(operation, groups, taskRecords)
+            + transferNanos / taskCount
+            + TASK_NANOS;
+    double memorySlots =
+        limits.workerCount()
+            * (double) Math.floorDiv(limits.taskMemoryBytes(), operation.getMemoryBytes(groups));
+    double recordSlots =
+        limits.machineCount()
+            * (double) Math.floorDiv(maxBufferedRecords, operation.getBufferedRecords());
+    double slotCount = Math.min(limits.slotCount(), recordSlots);
+    if (operation.getMemoryBytes(groups) > limits.slotMemoryBytes()) {
+      slotCount = Math.min(slotCount, memorySlots);
+    }
+    return taskNanos * (Math.ceil(taskCount / slotCount) + taskCount / slotCount);
+  }
+
+  private static double estimateComputation(
+      Operation operation, VertexGroups groups, double taskRecords) {
+    if (!(operation instanceof Operation.Scan scan)) {
+      return taskRecords * MERGE_NANOS + estimateForest(groups.getPartitionDomain(), taskRecords);
+    }
+    if (!scan.pruned()) {
+      return taskRecords * SCAN_NANOS;
+    }
+    VertexDomain domain = scan.getChunkDomain(groups);
+    double carriedRecords = scan.carriesForest(groups) ? (double) domain.maxVertexCount() : 0;
+    double chunkCount =
+        Math.max(
+            1, Math.ceil((taskRecords - carriedRecords) / (scan.chunkCapacity() - carriedRecords)));
+    double chunkRecords = carriedRecords + (taskRecords - carriedRecords) / chunkCount;
+    return chunkCount * (chunkRecords * SCAN_NANOS + estimateForest(domain, chunkRecords));
+  }
+
+  private static double estimateForest(VertexDomain domain, double records) {
+    double tableBytes = (double) VertexTable.getRequiredBytes(domain);
+    double lookupNanos =
+        (domain.isDense() ? DENSE_LOOKUP_NANOS : SPARSE_LOOKUP_NANOS)
+            * (1 + tableBytes / (tableBytes + CACHE_BYTES));
+    return records * lookupNanos
+        + Math.min(records, (double) domain.maxVertexCount())
+            * (FOREST_EDGE_NANOS + FOREST_EDGE_LOOKUPS * lookupNanos);
+  }
+}

@@ -1,0 +1,122 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import com.bilwater.winnow.algorithms.graph.VertexTable;
+import com.bilwater.winnow.algorithms.graph.WeightRange;
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The minimum spanning forest, by filtering (Lattanzi, Moseley, Suri, Vassilvitskii 2011).
+ *
+ * <p>Edges are ordered by (weight, lower id, higher id), which makes the forest unique, and the
+ * result lists it in that order. It is therefore the same for every plan and seed. Each round
+ * replaces subsets of the edges by their forests, until one task can merge the rest.
+ *
+ * <p>No task reads more than max(L, 4n) edges of an earlier stage, where L edges fit its memory and
+ * n bounds the vertex count. The last task needs at most 16 bytes per vertex. The bounds of a plan
+ * hold for every degree distribution; see {@link Stage} and {@link VertexGroups}.
+ */
+public final class MsfAlgorithm implements Algorithm {
+  private final Function<MsfPlanner, MsfPlan> planSelector;
+
+  public MsfAlgorithm() {
+    this(MsfPlanner::choosePlan);
+  }
+
+  /** Lets a test run a plan that the cost model would not choose. */
+  MsfAlgorithm(Function<MsfPlanner, MsfPlan> planSelector) {
+    this.planSelector = planSelector;
+  }
+
+  @Override
+  public String getType() {
+    return "msf";
+  }
+
+  @Override
+  public int getVersion() {
+    return 1;
+  }
+
+  @Override
+  public InputShape getInputShape() {
+    return InputShape.EDGES;
+  }
+
+  @Override
+  public void validateSpec(JobSpec spec) {
+    for (String name : spec.parameters().keySet()) {
+      if (!WeightRange.PARAMETER_NAMES.contains(name)) {
+        throw new WinnowException(
+            ErrorCode.INVALID_PARAMETER,
+            "Parameter '%s' does not apply to msf, whose parameters are: %s"
+                .formatted(name, String.join(", ", WeightRange.PARAMETER_NAMES)));
+      }
+    }
+    if (spec.sideInput() != null) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "Side input '%s' does not apply to msf; remove it".formatted(spec.sideInput()));
+    }
+    WeightRange.parseParameters(spec.parameters());
+  }
+
+  @Override
+  public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    if (statistics.schema().getTypes().contains(ColumnType.STRING)) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER, "id_type is string, but msf requires integer vertex ids");
+    }
+    return planSelector.apply(new MsfPlanner(spec, statistics, limits)).toJobPlan();
+  }
+
+  @Override
+  public JobProgram createProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput) {
+    return new MsfProgram(
+        planSelector.apply(new MsfPlanner(spec, statistics, limits)), spec, statistics, input);
+  }
+
+  @Override
+  public byte[] runTask(byte[] arguments, TaskContext context) {
+    MsfTask task = RecordCodec.decode(MsfTask.class, arguments);
+    TaskOutput output = new TaskOutput(task, context);
+    long vertexCount =
+        switch (task.operation()) {
+          case Operation.Scan scan -> new ScanTask(task, scan, context, output).scanInputs();
+          case Operation.Merge merge -> mergeInputs(task, merge, context, output);
+        };
+    return task.last()
+        ? RecordCodec.encode(
+            MsfTask.Summary.class, new MsfTask.Summary(vertexCount, output.getTotalWeight()))
+        : new byte[0];
+  }
+
+  private static long mergeInputs(
+      MsfTask task, Operation.Merge merge, TaskContext context, TaskOutput output) {
+    VertexTable vertices = new VertexTable(context.getMemory(), task.groups().getPartitionDomain());
+    SpanningForestFilter filter =
+        new SpanningForestFilter(
+            task, vertices, edges -> output.writeEdges(edges, task.partition()));
+    merge.merger().mergeRuns(context, 0, task.groups().domain(), true, _ -> {}, filter);
+    output.endRun();
+    return filter.getVertexCount();
+  }
+}

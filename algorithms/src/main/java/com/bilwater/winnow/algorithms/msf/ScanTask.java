@@ -1,0 +1,91 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import com.bilwater.winnow.algorithms.graph.EdgeBatch;
+import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
+import com.bilwater.winnow.algorithms.graph.EdgeReader;
+import com.bilwater.winnow.algorithms.graph.EdgeSorter;
+import com.bilwater.winnow.algorithms.graph.VertexTable;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.round.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link Operation.Scan}. Chunk boundaries depend only on the records, not on batches. */
+final class ScanTask {
+  private final MsfTask task;
+  private final Operation.Scan scan;
+  private final TaskContext context;
+  private final TaskOutput output;
+  private final EdgeBuffer chunk;
+  private final EdgeSorter sorter;
+  private final ChunkWriter chunkWriter;
+  private final @Nullable SpanningForestFilter filter;
+  private boolean forestBuffered;
+
+  ScanTask(MsfTask task, Operation.Scan scan, TaskContext context, TaskOutput output) {
+    this.task = task;
+    this.scan = scan;
+    this.context = context;
+    this.output = output;
+    chunk = new EdgeBuffer(context.getMemory(), task.groups().domain(), scan.chunkCapacity());
+    sorter = new EdgeSorter(chunk, context::checkCancellation);
+    chunkWriter =
+        new ChunkWriter(
+            context, task.groups().withGroupCount(task.outputGroupCount()), chunk, output);
+    filter =
+        scan.pruned()
+            ? new SpanningForestFilter(
+                task,
+                new VertexTable(context.getMemory(), scan.getChunkDomain(task.groups())),
+                this::acceptForestEdges)
+            : null;
+  }
+
+  /** Processes all inputs, and returns the vertex count of the last forest. */
+  long scanInputs() {
+    EdgeReader reader = new EdgeReader(task.weightedInput(), scan.batchRows());
+    EdgeBatch edges = reader.getEdges();
+    try (RecordReader source =
+        context.openInputs(
+            0, context.getInputs().size(), scan.readerBytes(), scan.readerRecords())) {
+      while (reader.readEdges(source)) {
+        if (scan.pruned()) {
+          markExcludedEdges(edges);
+        }
+        for (int next = chunk.appendEdges(edges, 0); next < edges.getSize(); ) {
+          finishChunk(scan.carriesForest(task.groups()));
+          next = chunk.appendEdges(edges, next);
+        }
+      }
+    }
+    finishChunk(false);
+    return filter == null ? 0 : filter.getVertexCount();
+  }
+
+  private void markExcludedEdges(EdgeBatch edges) {
+    for (int index = 0; index < edges.getSize(); index++) {
+      if (!task.weightRange().includesEdge(edges, index)) {
+        edges.getKeys()[index] = task.excludedKey();
+      }
+    }
+  }
+
+  private void finishChunk(boolean carryForest) {
+    if (filter != null) {
+      forestBuffered = carryForest || scan.partitioned();
+      filter.resetForest();
+      sorter.drainEdges(filter);
+    }
+    if (scan.partitioned() && !carryForest) {
+      chunkWriter.writeChunk();
+    }
+    output.endRun();
+  }
+
+  private void acceptForestEdges(EdgeBatch edges) {
+    if (forestBuffered) {
+      chunk.appendEdges(edges, 0);
+    } else {
+      output.writeEdges(edges, task.partition());
+    }
+  }
+}

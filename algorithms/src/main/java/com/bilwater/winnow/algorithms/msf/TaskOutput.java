@@ -1,0 +1,59 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import com.bilwater.winnow.algorithms.graph.EdgeBatch;
+import com.bilwater.winnow.algorithms.graph.EdgeWriter;
+import com.bilwater.winnow.algorithms.graph.WeightKeys;
+import com.bilwater.winnow.algorithms.graph.WeightSum;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.round.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/** The runs that a task writes. The last task omits excluded edges, and sums the weights. */
+final class TaskOutput {
+  private final MsfTask task;
+  private final TaskContext context;
+  private final EdgeWriter writer;
+  private final WeightSum totalWeight = new WeightSum();
+  private @Nullable RecordWriter run;
+
+  TaskOutput(MsfTask task, TaskContext context) {
+    this.task = task;
+    this.context = context;
+    writer = new EdgeWriter(true, task.outputPageRows());
+  }
+
+  /** Appends {@code edges} to the current run, or to a new run labelled {@code partition}. */
+  void writeEdges(EdgeBatch edges, int partition) {
+    if (run == null) {
+      run = context.startRun(task.outputKind(), partition);
+    }
+    if (task.last()) {
+      removeExcludedSuffix(edges);
+      addWeights(edges.getKeys(), edges.getSize());
+    }
+    writer.writeEdges(edges, run);
+  }
+
+  private void removeExcludedSuffix(EdgeBatch edges) {
+    while (edges.getSize() > 0 && edges.getKeys()[edges.getSize() - 1] == task.excludedKey()) {
+      edges.setSize(edges.getSize() - 1);
+    }
+  }
+
+  private void addWeights(long[] keys, int count) {
+    for (int index = 0; index < count; index++) {
+      totalWeight.addWeight(WeightKeys.decodeWeight(keys[index]));
+    }
+  }
+
+  void endRun() {
+    if (run != null) {
+      writer.flushPage(run);
+      run = null;
+    }
+  }
+
+  double getTotalWeight() {
+    return WeightSum.roundSum(totalWeight.getExactSum());
+  }
+}

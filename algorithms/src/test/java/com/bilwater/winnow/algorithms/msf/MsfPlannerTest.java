@@ -1,0 +1,144 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYTES;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.algorithms.graph.EdgeWriter;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.Admission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MsfPlannerTest {
+  /** Returns statistics whose vertex bound has the sketch's margin. */
+  private static InputStatistics createStatistics(
+      double edgeCount, double vertexCount, boolean dense) {
+    return new InputStatistics(
+        new InputSchema(EdgeWriter.getColumns(true), true, false, 0),
+        (long) edgeCount,
+        (long) (20 * edgeCount),
+        0,
+        dense ? (long) vertexCount - 1 : Long.MAX_VALUE,
+        (long) (1.06 * vertexCount) + 16,
+        List.of(0.0),
+        List.of(1.0));
+  }
+
+  /** Returns the planned rounds, after checking them against the memory and load limits. */
+  private static int admitJob(InputStatistics statistics, ClusterLimits limits) {
+    JobPlan plan =
+        Admission.admitJob(new MsfAlgorithm(), createSpec("msf", 0, Map.of()), statistics, limits);
+    long loadLimit = Math.max(limits.taskMemoryBytes() / 16, 4 * statistics.maxVertexCount());
+    assertThat(plan.rounds()).hasSizeBetween(1, 6);
+    for (RoundBound round : plan.rounds()) {
+      assertThat(round.taskMemoryBytes()).isLessThanOrEqualTo(limits.taskMemoryBytes());
+      assertThat(round.taskRecords()).isLessThanOrEqualTo(loadLimit);
+    }
+    return plan.rounds().size();
+  }
+
+  private static void assertAccepted(double edgeCount, double vertexCount, ClusterLimits limits) {
+    admitJob(createStatistics(edgeCount, vertexCount, true), limits);
+    admitJob(createStatistics(edgeCount, vertexCount, false), limits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1e8, 1e6, 16, 0.75",
+    "1e8, 4e6, 16, 0.75",
+    "1e8, 4e6, 64, 0.1",
+    "1e9, 1e6, 16, 0.75",
+    "1e9, 4e6, 2, 1",
+    "1e9, 4e6, 1000, 0.02",
+    "3e9, 4e6, 1000, 0.02"
+  })
+  void acceptsLargeJobsOnSmallWorkers(
+      double edgeCount, double vertexCount, int workerCount, double fraction) {
+    assertAccepted(edgeCount, vertexCount, createLimits(workerCount, WORKER_TASK_BYTES, fraction));
+    assertAccepted(edgeCount, vertexCount, createLimits(workerCount, 88 << 20, fraction));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3e10, 4e6", "3e10, 1.25e8", "3e11, 4e6", "3e11, 1.25e8", "3e11, 1e9", "1e9, 1e9"})
+  void acceptsProductionJobs(double edgeCount, double vertexCount) {
+    long taskBytes = 56L << 30;
+    for (int coreCount : new int[] {1, 8, 64}) {
+      assertAccepted(
+          edgeCount,
+          vertexCount,
+          new ClusterLimits(2000, 2000, 2000 * coreCount, taskBytes, taskBytes / coreCount, 0.01));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 0.1", "16, 0.75", "1000, 0.02", "2000, 0.006"})
+  void acceptsEverySizeAndDensityWhoseVerticesFit(int workerCount, double fraction) {
+    ClusterLimits limits = createLimits(workerCount, WORKER_TASK_BYTES, fraction);
+    for (double vertexCount = 2; vertexCount < 6e6; vertexCount *= 1.3) {
+      for (double density : new double[] {0.5, 1, 2, 3, 4, 4.1, 4.3, 5, 6, 8, 9, 13, 20, 100}) {
+        assertAccepted(density * vertexCount, vertexCount, limits);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1e8, 1e6, 16, true",
+    "1e8, 1e6, 16, false",
+    "2e6, 2e4, 16, true",
+    "1e7, 1e5, 4, true",
+    "4e6, 5e4, 8, false"
+  })
+  void addsRoundsAsMemoryFallsAndThenRefuses(
+      double edgeCount, double vertexCount, int workerCount, boolean dense) {
+    InputStatistics statistics = createStatistics(edgeCount, vertexCount, dense);
+    List<Integer> roundCounts = new ArrayList<>();
+    assertThatThrownBy(
+            () -> {
+              for (long bytes = 512 << 20; bytes > 0; bytes /= 2) {
+                roundCounts.add(
+                    admitJob(
+                        statistics,
+                        createLimits(workerCount, bytes, Math.min(1, 12.0 / workerCount))));
+              }
+            })
+        .isInstanceOf(WinnowException.class)
+        .hasMessageContaining("--task-memory");
+    assertThat(roundCounts).isSorted();
+    assertThat(roundCounts.getLast()).isGreaterThan(roundCounts.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesVertexStateThatExceedsOneTask(boolean dense) {
+    assertRefused(
+        createStatistics(1e8, 4e7, dense), WORKER_TASK_BYTES, ErrorCode.MEMORY_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void refusesMoreVerticesThanATableHolds() {
+    assertRefused(createStatistics(1e10, 3e9, true), 1L << 40, ErrorCode.INPUT_LIMIT_EXCEEDED);
+  }
+
+  private static void assertRefused(
+      InputStatistics statistics, long taskBytes, ErrorCode expectedCode) {
+    assertThatThrownBy(() -> admitJob(statistics, createLimits(16, taskBytes, 1)))
+        .isInstanceOfSatisfying(
+            WinnowException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+  }
+}

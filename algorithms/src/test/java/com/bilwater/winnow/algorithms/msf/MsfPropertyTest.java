@@ -1,0 +1,122 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.algorithms.msf.GraphShape.Ids;
+import com.bilwater.winnow.algorithms.msf.GraphShape.Weights;
+import com.bilwater.winnow.algorithms.testing.InProcessEngine;
+import com.bilwater.winnow.algorithms.testing.JobInput;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Admission;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The engine fails any job that exceeds a bound of its plan, or whose attempts differ. */
+class MsfPropertyTest {
+  private static final Pattern OPTION = Pattern.compile("--([a-z-]+) ([0-9.]+)([km]?)");
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("winnow.msf.seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void runsWithinItsBoundsOrNamesRemediesThatWork(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int edgeCount = drawLogUniform(random, seed % 4 == 0 ? 1 : 10_000, 150_000);
+    JobInput input =
+        drawElement(random, GraphShape.values())
+            .createGraph(
+                edgeCount,
+                drawLogUniform(random, 1 + edgeCount / 200, 2 * edgeCount),
+                drawElement(random, Weights.values()),
+                drawElement(random, Ids.values()),
+                seed);
+    int workerCount = drawLogUniform(random, 2, 200);
+    ClusterLimits limits =
+        createLimits(
+            workerCount,
+            drawLogUniform(random, 250_000, 3_000_000),
+            Math.min(1, random.nextDouble(4, 20) / workerCount));
+    JobSpec spec = createSpec("msf", seed, Map.of()).withMaxRounds(random.nextInt(1, 5));
+    ExpectedForest expected = ExpectedForest.computeForest(input);
+    try {
+      Admission.admitJob(new MsfAlgorithm(), spec, input.computeStatistics(), limits);
+    } catch (WinnowException refusal) {
+      assertThat(refusal).hasMessageContaining("It would fit with");
+      for (String remedy : refusal.getMessage().split("or with", -1)) {
+        runWithOptions(remedy, spec, input, limits, expected);
+      }
+      return;
+    }
+    runWithOptions("", spec, input, limits, expected);
+  }
+
+  private static void runWithOptions(
+      String options, JobSpec spec, JobInput input, ClusterLimits limits, ExpectedForest expected) {
+    for (Matcher option = OPTION.matcher(options); option.find(); ) {
+      String value = option.group(2);
+      switch (option.group(1)) {
+        case "max-rounds" -> spec = spec.withMaxRounds(Integer.parseInt(value));
+        case "task-memory" ->
+            limits =
+                limits.withTaskMemory(
+                    Long.parseLong(value) << (option.group(3).equals("m") ? 20 : 10));
+        default -> limits = limits.withInputFraction(Double.parseDouble(value));
+      }
+    }
+    expected.assertMatches(
+        InProcessEngine.runJob(new MsfAlgorithm(), spec, input, limits, spec.seed()));
+  }
+
+  /** The cost model picks few kinds of plan for inputs this small, so each kind is forced. */
+  @ParameterizedTest
+  @CsvSource({
+    "RANDOM, DENSE, 4000, 500",
+    "HUB, RANDOM, 3000, 700",
+    "ONE_PARTITION, DENSE, 9000, 400",
+    "SELF_LOOPS, NEGATIVE_EVEN, 2000, 900",
+    "CLIQUES, HIGH_BITS, 8192, 400"
+  })
+  void everyKindOfPlanGivesTheSameForest(
+      GraphShape shape, Ids ids, int vertexCount, long taskKibibytes) {
+    JobInput input = shape.createGraph(140_000, vertexCount, Weights.FEW_VALUES, ids, 1);
+    ExpectedForest expected = ExpectedForest.computeForest(input);
+    JobSpec spec = createSpec("msf", 1, Map.of()).withMaxRounds(64);
+    ClusterLimits limits = createLimits(8, taskKibibytes << 10, 1);
+    Set<List<?>> kinds = new HashSet<>();
+    for (MsfPlan plan : new MsfPlanner(spec, input.computeStatistics(), limits).listPlans()) {
+      List<Stage> stages = plan.stages();
+      if (kinds.add(
+          stages.stream()
+              .limit(3)
+              .map(stage -> List.of(stage.operation().getClass(), stage.groups().groupCount()))
+              .toList())) {
+        expected.assertMatches(
+            InProcessEngine.runJob(new MsfAlgorithm(_ -> plan), spec, input, limits, 1));
+      }
+    }
+    assertThat(kinds).hasSizeGreaterThanOrEqualTo(5);
+  }
+
+  private static int drawLogUniform(SplittableRandom random, int min, int max) {
+    return (int) (min * Math.pow((double) max / min, random.nextDouble()));
+  }
+
+  private static <T> T drawElement(SplittableRandom random, T[] values) {
+    return values[random.nextInt(values.length)];
+  }
+}
