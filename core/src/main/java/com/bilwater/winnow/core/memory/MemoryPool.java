@@ -40,7 +40,10 @@ public final class MemoryPool implements AutoCloseable {
   /** Like {@link #tryReserve(long)}, between two aligned offsets of the arena. */
   public synchronized @Nullable MemoryReservation tryReserve(
       long byteCount, long startOffset, long endOffset) {
-    long size = alignSize(Math.max(1, byteCount));
+    if (byteCount == 0) {
+      return new MemoryReservation(this, arena.asSlice(arena.byteSize()));
+    }
+    long size = alignSize(byteCount);
     long offset = startOffset;
     for (Map.Entry<Long, Long> reserved : sizesByOffset.entrySet()) {
       if (reserved.getKey() - offset >= size) {

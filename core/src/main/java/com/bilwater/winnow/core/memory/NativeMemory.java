@@ -18,6 +18,7 @@ import java.lang.invoke.MethodHandle;
 final class NativeMemory {
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
   private static final long PAGE_BYTES = 4 << 10;
+  private static final long MAX_PAGE_BYTES = 64 << 10;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
@@ -64,8 +65,13 @@ final class NativeMemory {
     adviseKernel(segment, MADV_HUGEPAGE);
   }
 
+  /** Discards the pages that lie entirely within {@code segment}. */
   static void discardPages(MemorySegment segment) {
-    adviseKernel(segment, MADV_DONTNEED);
+    long startOffset = -segment.address() & (MAX_PAGE_BYTES - 1);
+    long byteCount = (segment.byteSize() - startOffset) & -MAX_PAGE_BYTES;
+    if (byteCount > 0) {
+      adviseKernel(segment.asSlice(startOffset, byteCount), MADV_DONTNEED);
+    }
   }
 
   private static void adviseKernel(MemorySegment segment, int advice) {

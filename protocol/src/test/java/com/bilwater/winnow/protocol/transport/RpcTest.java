@@ -1,0 +1,203 @@
+package com.bilwater.winnow.protocol.transport;
+
+import static com.bilwater.winnow.protocol.transport.TransportFixture.TIMEOUT;
+import static com.bilwater.winnow.protocol.transport.TransportFixture.assertFailure;
+import static com.bilwater.winnow.protocol.transport.TransportFixture.getAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass(name = "tlsEnabled={0}")
+@ValueSource(booleans = {false, true})
+@Timeout(120)
+class RpcTest {
+  private static ClusterCredentials credentials;
+
+  private final TransportFixture fixture = new TransportFixture();
+  private final Semaphore blockedRequests = new Semaphore(0);
+  private final CountDownLatch release = new CountDownLatch(1);
+  private final TransportOptions options;
+  private final RpcClient<String> client;
+
+  RpcTest(boolean tlsEnabled) {
+    options = TransportOptions.createDefault(tlsEnabled);
+    client = fixture.createClient(credentials, options);
+  }
+
+  @BeforeAll
+  static void generateCredentials(@TempDir Path directory) throws IOException {
+    credentials = ClusterCredentials.generateWithCertificates(directory, List.of());
+  }
+
+  @AfterEach
+  void closeFixture() throws Exception {
+    release.countDown();
+    fixture.close();
+  }
+
+  @Test
+  void reusesOneConnectionForMessagesOfAnySize() throws IOException {
+    RpcServer<String> server = startServer(this::echoRequest);
+    for (int length : new int[] {0, 241, 242, 8191, 16_384, 70_000, 3_000_000}) {
+      String request = "x".repeat(length);
+      assertThat(client.call(getAddress(server), request, TIMEOUT)).isEqualTo(request);
+    }
+    assertThat(server.getConnectionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void transfersBodiesInBothDirections(@TempDir Path directory) throws IOException {
+    byte[] content = new byte[20_000_003];
+    new Random(1).nextBytes(content);
+    Path path = Files.write(directory.resolve("body"), content);
+    String address = getAddress(startServer(this::echoRequest));
+    FileChannel file = FileChannel.open(path);
+    assertBody(
+        client.exchange(address, "echo", Body.ofFile(file, 0, content.length), TIMEOUT),
+        ByteBuffer.wrap(content));
+    assertThat(file.isOpen()).isFalse();
+
+    address =
+        getAddress(
+            startServer(
+                (request, _) ->
+                    new Reply<>(
+                        request, Body.ofFile(FileChannel.open(path), 5, content.length - 5))));
+    assertBody(
+        client.exchange(address, "read", Body.of(ByteBuffer.allocate(50_000)), TIMEOUT),
+        ByteBuffer.wrap(content).position(5));
+    client.exchange(address, "abandoned", Body.EMPTY, TIMEOUT).close();
+    assertThat(client.call(address, "next", TIMEOUT)).isEqualTo("next");
+  }
+
+  @Test
+  void failsReadWhenFileIsShorterThanBody(@TempDir Path directory) throws IOException {
+    Path path = Files.write(directory.resolve("body"), new byte[1 << 20]);
+    String address =
+        getAddress(
+            startServer(
+                (request, _) ->
+                    new Reply<>(request, Body.ofFile(FileChannel.open(path), 0, 2 << 20))));
+    try (Response<String> response = client.exchange(address, "read", Body.EMPTY, TIMEOUT)) {
+      assertThatThrownBy(() -> response.readFully(ByteBuffer.allocate(2 << 20)))
+          .isInstanceOf(TransportException.class);
+    }
+  }
+
+  @Test
+  void distinguishesFailures() throws IOException {
+    RpcServer<String> server = startServer(this::echoRequest);
+    String address = getAddress(server);
+    assertFailure(Kind.REMOTE_ERROR, () -> client.call(address, "fail", TIMEOUT));
+    assertFailure(Kind.TIMEOUT, () -> client.call(address, "block", Duration.ofMillis(100)));
+    assertFailure(Kind.PROTOCOL_ERROR, () -> client.call(address, "x".repeat(9 << 20), TIMEOUT));
+    assertThat(client.call(address, "after", TIMEOUT)).isEqualTo("after");
+    server.close();
+    assertFailure(Kind.CONNECTION_REFUSED, () -> client.call(address, "closed", TIMEOUT));
+  }
+
+  @Test
+  void failsPendingCallWhenServerStops() throws Exception {
+    RpcServer<String> server = startServer(this::echoRequest);
+    CompletableFuture<String> call = client.callAsync(getAddress(server), "block", TIMEOUT);
+    blockedRequests.acquire();
+    server.close();
+    assertThatThrownBy(call::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("kind", Kind.CONNECTION_RESET);
+  }
+
+  @Test
+  void reconnectsAfterServerRestart() throws IOException {
+    RpcServer<String> server = startServer(this::echoRequest);
+    client.call(getAddress(server), "first", TIMEOUT);
+    server.close();
+    fixture.startServer(getAddress(server), credentials, options, this::echoRequest);
+    assertThat(client.call(getAddress(server), "second", TIMEOUT)).isEqualTo("second");
+  }
+
+  @Test
+  void servesRequestsWhileManyAreBlocked() throws Exception {
+    String address = getAddress(startServer(this::echoRequest));
+    List<CompletableFuture<String>> calls =
+        IntStream.range(0, 150).mapToObj(_ -> client.callAsync(address, "block", TIMEOUT)).toList();
+    blockedRequests.acquire(calls.size());
+    assertThat(calls.getFirst().cancel(true)).isTrue();
+    assertThat(client.call(address, "control", TIMEOUT)).isEqualTo("control");
+    release.countDown();
+    assertThat(calls.stream().skip(1).map(CompletableFuture::join)).containsOnly("block");
+  }
+
+  @Test
+  void cancelsCallOnInterrupt() throws Exception {
+    String address = getAddress(startServer(this::echoRequest));
+    FutureTask<String> call = new FutureTask<>(() -> client.call(address, "block", TIMEOUT));
+    Thread thread = Thread.ofPlatform().start(call);
+    blockedRequests.acquire();
+    thread.interrupt();
+    assertThatThrownBy(call::get).cause().hasFieldOrPropertyWithValue("kind", Kind.CANCELLED);
+  }
+
+  @Test
+  void recyclesConnectionsBeyondTheLimit() throws IOException {
+    RpcServer<String> server =
+        fixture.startServer(
+            "127.0.0.1:0", credentials, options.withConnectionLimits(4, 4), this::echoRequest);
+    List<RpcClient<String>> clients =
+        IntStream.range(0, 10).mapToObj(_ -> fixture.createClient(credentials, options)).toList();
+    for (int index = 0; index < 40; index++) {
+      assertThat(clients.get(index % 10).call(getAddress(server), "r" + index, TIMEOUT))
+          .isEqualTo("r" + index);
+      assertThat(server.getConnectionCount()).isLessThanOrEqualTo(4);
+    }
+  }
+
+  private RpcServer<String> startServer(RequestHandler<String> handler) throws IOException {
+    return fixture.startServer("127.0.0.1:0", credentials, options, handler);
+  }
+
+  private Reply<String> echoRequest(String request, BodyReader body) throws Exception {
+    if (request.equals("block")) {
+      blockedRequests.release();
+      release.await();
+    } else if (request.equals("fail")) {
+      throw new IOException("requested failure");
+    }
+    return new Reply<>(request, Body.of(readBody(body)));
+  }
+
+  private static ByteBuffer readBody(BodyReader body) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocateDirect((int) body.getRemainingBytes());
+    body.readFully(buffer);
+    return buffer.flip();
+  }
+
+  private static void assertBody(Response<String> response, ByteBuffer expected)
+      throws IOException {
+    try (response) {
+      assertThat(readBody(response).mismatch(expected)).isEqualTo(-1);
+    }
+  }
+}
