@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +20,7 @@ import java.util.Map;
  * @param inputRoots the directories and {@code s3://} prefixes under which jobs may read
  * @param environment the variables that configure object store access, such as {@code AWS_REGION}
  * @param warmUpEnabled whether to compile the hot paths on generated data before registering
+ * @param waitTimeout how long a job that this worker drives waits without progress before it fails
  */
 public record WorkerConfiguration(
     String id,
@@ -37,7 +39,8 @@ public record WorkerConfiguration(
     long maxDiskBytes,
     List<String> inputRoots,
     Map<String, String> environment,
-    boolean warmUpEnabled) {
+    boolean warmUpEnabled,
+    Duration waitTimeout) {
 
   /** Omits {@code environment}, which holds secrets. */
   @Override

@@ -1,0 +1,91 @@
+package com.bilwater.winnow.server.node;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/**
+ * Exclusive use of a node's data directory. Its identity file names the format version, the cluster
+ * and the node, so that a node never serves or deletes data that is not its own.
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final String IDENTITY_FILE_NAME = "identity";
+  private static final String FORMAT_LINE = "format version 1";
+
+  private final FileChannel lockFile;
+
+  private DataDirectory(FileChannel lockFile) {
+    this.lockFile = lockFile;
+  }
+
+  /**
+   * Locks {@code directory}, and creates it and its identity if they are absent.
+   *
+   * @throws WinnowException if it is in use, or has another format version, cluster or node id
+   */
+  public static DataDirectory open(Path directory, String clusterId, String nodeId)
+      throws IOException {
+    Path lockPath = Files.createDirectories(directory).resolve(IDENTITY_FILE_NAME + ".lock");
+    FileChannel lockFile =
+        FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!tryLock(lockFile)) {
+        throw new WinnowException(
+            ErrorCode.INVALID_PARAMETER,
+            "Data directory " + directory + " is in use; stop its node or choose another");
+      }
+      checkIdentity(directory, List.of(FORMAT_LINE, "cluster " + clusterId, "node " + nodeId));
+      return new DataDirectory(lockFile);
+    } catch (IOException | RuntimeException e) {
+      lockFile.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private static void checkIdentity(Path directory, List<String> expectedLines) throws IOException {
+    Path path = directory.resolve(IDENTITY_FILE_NAME);
+    if (!Files.exists(path)) {
+      Path temporaryPath = directory.resolve(IDENTITY_FILE_NAME + ".tmp");
+      syncPath(Files.write(temporaryPath, expectedLines));
+      Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+      syncPath(directory);
+      syncPath(directory.resolve(".."));
+    }
+    List<String> lines = Files.readAllLines(path);
+    if (!lines.equals(expectedLines)) {
+      throw new WinnowException(
+          lines.contains(FORMAT_LINE)
+              ? ErrorCode.INVALID_PARAMETER
+              : ErrorCode.INCOMPATIBLE_VERSION,
+          ("Data directory %s belongs to %s but this node is %s; use the matching release,"
+                  + " credentials and id, or an empty directory")
+              .formatted(directory, lines, expectedLines));
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}
