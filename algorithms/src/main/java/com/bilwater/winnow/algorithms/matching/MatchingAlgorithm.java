@@ -1,0 +1,76 @@
+package com.bilwater.winnow.algorithms.matching;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
+
+/**
+ * Maximal matching by filtering (Lattanzi, Moseley, Suri, Vassilvitskii 2011) on rank prefixes.
+ *
+ * <p>The result equals the sequential greedy matching in one edge order, which the input and the
+ * seed define: optionally the O(n) lightest edges by (weight, lower id, higher id), then all edges
+ * in {@link RankOrder}. Each round sends the live edges of the next part of that order to one task.
+ * It has at least half as many pairs as a maximum matching.
+ *
+ * <p>For m edges on n vertices: O(log(m / n)) rounds of O(m) work. Task memory is a worst-case
+ * bound. A task reads at most max(L, 4n) distinct edges, except with probability below 1e-9.
+ */
+public final class MatchingAlgorithm implements Algorithm {
+  @Override
+  public String getType() {
+    return "matching";
+  }
+
+  @Override
+  public int getVersion() {
+    return 1;
+  }
+
+  @Override
+  public InputShape getInputShape() {
+    return InputShape.EDGES;
+  }
+
+  @Override
+  public void validateSpec(JobSpec spec) {
+    MatchingOptions.parseParameters(spec.parameters(), true);
+    if (spec.sideInput() != null) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "Side input '%s' does not apply to matching; remove it".formatted(spec.sideInput()));
+    }
+  }
+
+  @Override
+  public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    return new MatchingPlan(spec, statistics, limits).computeBounds();
+  }
+
+  @Override
+  public JobProgram createProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput) {
+    return new MatchingProgram(
+        new MatchingPlan(spec, statistics, limits),
+        statistics.schema().declaredVertexCount(),
+        input);
+  }
+
+  @Override
+  public byte[] runTask(byte[] arguments, TaskContext context) {
+    return RecordCodec.decode(MatchingTask.class, arguments).runTask(context);
+  }
+}

@@ -1,0 +1,225 @@
+package com.bilwater.winnow.algorithms.matching;
+
+import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The plan of a matching job: an optional weight phase, then windows of random ranks.
+ *
+ * <p>The load limit bounds a window. Smaller windows leave less work for the one greedy task but
+ * take more scans of the input; the plan has the window count with the smallest estimated time.
+ */
+final class MatchingPlan {
+  static final String SAMPLE_ROUND = "sample weights";
+  static final String LIGHT_ROUND = "match by weight";
+  static final String RANK_ROUND = "match by rank";
+  static final String LIST_ROUND = "list unmatched";
+
+  private static final int LOAD_EDGES_PER_VERTEX = 4;
+  private static final long MIN_LIGHT_EDGE_LIMIT = 65_536;
+  private static final int MAX_WINDOW_COUNT = 64;
+  private static final long VERTEX_PARTITION_RECORDS = 1 << 20;
+  private static final int MAX_VERTEX_RUN_COUNT = 8192;
+  private static final int PAGE_HEADER_BYTES = TaskContext.getMaxPageBytes(0, 3);
+
+  // The cost model; journal/matching-rounds.md has the measurements.
+  private static final double ROUND_NANOSECONDS = 20e6;
+  private static final double SCAN_EDGE_NANOSECONDS = 5;
+  private static final double MERGE_EDGE_NANOSECONDS = 12;
+  private static final double SPARSE_VERTEX_NANOSECONDS = 25;
+
+  /** Larger clusters span machines, where the greedy task's network link limits merging. */
+  private static final int MAX_LOCAL_WORKER_COUNT = 64;
+
+  private static final double REMOTE_EDGE_NANOSECONDS = 100;
+  private static final double REMOTE_TASK_NANOSECONDS = 200e3;
+
+  private final MatchingOptions options;
+  private final MatchingGraph graph;
+  private final ClusterLimits limits;
+  private final long recordCount;
+  private final long vertexCount;
+  private final long distinctEdgeCount;
+  private final TaskSizes sizes;
+  private final RankSchedule schedule;
+
+  /** Plans a job, or refuses it. */
+  MatchingPlan(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    if (statistics.schema().getTypes().contains(ColumnType.STRING)) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "id_type is string, but matching requires integer vertex ids");
+    }
+    this.limits = limits;
+    boolean weighted = statistics.schema().weighted();
+    recordCount = statistics.recordCount();
+    // An empty input has no row that shows whether it is weighted.
+    options = MatchingOptions.parseParameters(spec.parameters(), weighted || recordCount == 0);
+    graph =
+        new MatchingGraph(
+            spec.seed(), VertexDomain.create(statistics), weighted, options.weightRange());
+    vertexCount = graph.domain().maxVertexCount();
+    distinctEdgeCount =
+        (long) Math.min((double) recordCount, vertexCount * (vertexCount - 1.0) / 2);
+    sizes = TaskSizes.chooseSizes(graph, recordCount, limits);
+
+    long loadLimit =
+        Math.max(
+            limits.taskMemoryBytes() / EdgeBuffer.getEdgeBytes(graph.getBufferDomain()),
+            LOAD_EDGES_PER_VERTEX * vertexCount);
+    long lightEdgeCount = Math.min(distinctEdgeCount, getLightEdgeLimit());
+    if (options.prefersLightEdges() && lightEdgeCount > loadLimit) {
+      throw new WinnowException(
+          ErrorCode.MEMORY_LIMIT_EXCEEDED,
+          "edge_order weight sends %d edges to one task, but the load limit is %d edges with task memory of %d bytes"
+              .formatted(lightEdgeCount, loadLimit, limits.taskMemoryBytes()));
+    }
+    RankSchedule widest = new RankSchedule(vertexCount, distinctEdgeCount, loadLimit);
+    int minRoundCount = listRoundNames(widest).size();
+    if (minRoundCount > Math.min(spec.maxRounds(), MAX_WINDOW_COUNT)) {
+      throw new WinnowException(
+          ErrorCode.ROUND_LIMIT_EXCEEDED,
+          "Matching %d edges on %d vertices takes %d rounds at the load limit of %d edges, but max_rounds is %d"
+              .formatted(recordCount, vertexCount, minRoundCount, loadLimit, spec.maxRounds()));
+    }
+    schedule =
+        IntStream.rangeClosed(1, Math.min(spec.maxRounds(), MAX_WINDOW_COUNT))
+            .mapToObj(widest::shrinkWindows)
+            .filter(candidate -> listRoundNames(candidate).size() <= spec.maxRounds())
+            .min(Comparator.comparingDouble(this::estimateNanoseconds))
+            .orElseThrow();
+  }
+
+  private double estimateNanoseconds(RankSchedule candidate) {
+    boolean remote = limits.workerCount() > MAX_LOCAL_WORKER_COUNT;
+    double roundNanoseconds =
+        ROUND_NANOSECONDS
+            + SCAN_EDGE_NANOSECONDS * recordCount / sizes.mapTaskCount()
+            + (graph.hasDenseIds() ? 0 : SPARSE_VERTEX_NANOSECONDS * vertexCount)
+            + (remote ? REMOTE_TASK_NANOSECONDS * sizes.mapTaskCount() : 0);
+    return candidate.countWindows(MAX_WINDOW_COUNT) * roundNanoseconds
+        + candidate.windowEdges() * (remote ? REMOTE_EDGE_NANOSECONDS : MERGE_EDGE_NANOSECONDS);
+  }
+
+  private List<String> listRoundNames(RankSchedule candidate) {
+    List<String> names = new ArrayList<>();
+    if (samplesWeights()) {
+      names.add(SAMPLE_ROUND);
+    }
+    if (options.prefersLightEdges()) {
+      names.add(LIGHT_ROUND);
+    }
+    if (samplesWeights() || !options.prefersLightEdges()) {
+      names.addAll(Collections.nCopies(candidate.countWindows(MAX_WINDOW_COUNT), RANK_ROUND));
+    }
+    if (options.listsUnmatched() && names.size() == 1) {
+      names.add(LIST_ROUND);
+    }
+    return names;
+  }
+
+  /**
+   * Returns the most distinct edges that the weight phase matches. It is the same on any cluster.
+   */
+  long getLightEdgeLimit() {
+    return Math.max(MIN_LIGHT_EDGE_LIMIT, LOAD_EDGES_PER_VERTEX * vertexCount);
+  }
+
+  /** Returns whether the weight phase needs a limit edge because it may not cover all edges. */
+  boolean samplesWeights() {
+    return options.prefersLightEdges() && distinctEdgeCount > getLightEdgeLimit();
+  }
+
+  MatchingOptions getOptions() {
+    return options;
+  }
+
+  TaskSizes getSizes() {
+    return sizes;
+  }
+
+  RankSchedule getSchedule() {
+    return schedule;
+  }
+
+  /** Returns the most records in the state of a vertex set. */
+  private long getStateRecords() {
+    return graph.hasDenseIds()
+        ? Math.min(vertexCount, DenseVertexSet.getRequiredBytes(graph.domain()) / Long.BYTES)
+        : vertexCount;
+  }
+
+  private long getVertexShuffleRecords() {
+    return Math.min(2 * recordCount, sizes.mapTaskCount() * getStateRecords());
+  }
+
+  /** Returns the number of tasks that count the vertices outside {@code matchedCount} others. */
+  int countVertexPartitions(long matchedCount) {
+    long shuffleRecords =
+        Math.min(getVertexShuffleRecords(), sizes.mapTaskCount() * (vertexCount - matchedCount));
+    return Math.clamp(
+        Math.ceilDiv(shuffleRecords, VERTEX_PARTITION_RECORDS),
+        1,
+        Math.clamp(limits.slotCount() - 1L, 1, MAX_VERTEX_RUN_COUNT / sizes.mapTaskCount()));
+  }
+
+  /**
+   * Returns the bounds. Any round but the sample can be the last. Record bounds count a duplicate
+   * once per sorted run, so only the input size bounds them; the load limit is on distinct edges.
+   */
+  JobPlan computeBounds() {
+    long pairCount = Math.min(distinctEdgeCount, vertexCount / 2);
+    long stateRecords = getStateRecords() + (options.listsUnmatched() ? vertexCount : 0);
+    long runCount = sizes.mapTaskCount() + recordCount / sizes.runCapacity();
+    long sampleRecords =
+        Math.min(recordCount, (long) sizes.mapTaskCount() * WeightSampleTask.SAMPLE_SIZE);
+    long maxEdgeRecords = sampleRecords;
+    List<RoundBound> rounds = new ArrayList<>();
+    for (String name : listRoundNames(schedule)) {
+      if (name.equals(SAMPLE_ROUND)) {
+        rounds.add(
+            new RoundBound(name, sizes.scanBuffer().byteCount(), sampleRecords, sampleRecords, 1));
+        continue;
+      }
+      long windowEdges = name.equals(LIGHT_ROUND) ? getLightEdgeLimit() : schedule.windowEdges();
+      long edgeRecords = (long) Math.min((double) recordCount, (double) runCount * windowEdges);
+      maxEdgeRecords = Math.max(maxEdgeRecords, edgeRecords);
+      rounds.add(
+          new RoundBound(
+              name,
+              sizes.getMaxTaskBytes(),
+              Math.max(edgeRecords, getVertexShuffleRecords()),
+              edgeRecords + getVertexShuffleRecords(),
+              pairCount + stateRecords));
+    }
+    long storedRecords = 2 * recordCount + 2 * pairCount + Math.max(maxEdgeRecords, pairCount);
+    long diskBytes =
+        storedRecords * getMaxRecordBytes()
+            + (storedRecords / sizes.resultPageRows()
+                    + maxEdgeRecords / sizes.pageRows()
+                    + runCount)
+                * PAGE_HEADER_BYTES
+            + (4 * stateRecords + getVertexShuffleRecords()) * 2 * Long.BYTES;
+    return new JobPlan(rounds, storedRecords, diskBytes);
+  }
+
+  private int getMaxRecordBytes() {
+    int idBits =
+        Long.SIZE - Long.numberOfLeadingZeros(graph.domain().maxId() - graph.domain().minId());
+    return 2 * Math.ceilDiv(idBits, Byte.SIZE) + (graph.weighted() ? Double.BYTES : 0);
+  }
+}

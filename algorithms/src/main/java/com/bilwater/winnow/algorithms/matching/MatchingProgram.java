@@ -1,0 +1,209 @@
+package com.bilwater.winnow.algorithms.matching;
+
+import com.bilwater.winnow.algorithms.graph.EdgeWriter;
+import com.bilwater.winnow.algorithms.graph.WeightSum;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultMetrics;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Plans the rounds of a matching job. Every round scans the input again, so only the pairs and the
+ * matched set are committed.
+ *
+ * <p>One round also collects the vertices that are still unmatched, which gives the vertex count.
+ * It is the last round, or the one before it if the last must list the unmatched vertices.
+ */
+final class MatchingProgram implements JobProgram {
+  private static final String UNMATCHED_TABLE = "unmatched";
+
+  private final MatchingPlan plan;
+  private final TaskSizes sizes;
+  private final MatchingGraph graph;
+  private final boolean listsUnmatched;
+  private final long declaredVertexCount;
+  private final List<List<Run>> splits;
+  private final List<Run> pairs = new ArrayList<>();
+  private BigInteger weightSum = BigInteger.ZERO;
+  private boolean sampling;
+  private EdgeWindow window = new EdgeWindow.LightEdges();
+
+  /** The current window as fractions of all ranks; the end is 1 once every edge is covered. */
+  private double windowStart;
+
+  private double windowEnd;
+  private boolean collectedVertices;
+  private boolean lastRound;
+  private long vertexCount;
+  private List<Run> unmatchedCandidates = List.of();
+
+  MatchingProgram(MatchingPlan plan, long declaredVertexCount, List<Run> input) {
+    this.plan = plan;
+    this.declaredVertexCount = declaredVertexCount;
+    sizes = plan.getSizes();
+    graph = sizes.graph();
+    listsUnmatched = plan.getOptions().listsUnmatched();
+    splits = Runs.splitEvenly(input, sizes.mapTaskCount());
+  }
+
+  @Override
+  public Step planFirstStep() {
+    sampling = plan.samplesWeights();
+    if (sampling) {
+      return new Step.Round(
+          MatchingPlan.SAMPLE_ROUND,
+          splits.stream().map(createSampleTask(false)::createPlan).toList(),
+          List.of(),
+          List.of());
+    }
+    return plan.getOptions().prefersLightEdges()
+        ? planLightRound(List.of())
+        : planRankRound(plan.getSchedule().getWindowEnd(0), List.of());
+  }
+
+  /** The limit edge is expected to follow half as many edges as the weight phase may have. */
+  private WeightSampleTask createSampleTask(boolean reduces) {
+    double sampleFraction = 2.0 * WeightSampleTask.SAMPLE_SIZE / plan.getLightEdgeLimit();
+    return new WeightSampleTask(
+        graph, RankOrder.getMaxRank(sampleFraction), reduces, sizes.scanBuffer());
+  }
+
+  private Step planLightRound(List<Run> limitEdge) {
+    windowEnd = limitEdge.isEmpty() ? 1 : 0;
+    return planFilterRound(MatchingPlan.LIGHT_ROUND, splits, limitEdge);
+  }
+
+  private Step planRankRound(double end, List<Run> matchedSet) {
+    windowStart = windowEnd;
+    windowEnd = end;
+    window =
+        new EdgeWindow.RankRange(
+            windowStart == 0 ? Long.MIN_VALUE : RankOrder.getMaxRank(windowStart) + 1,
+            RankOrder.getMaxRank(end));
+    return planFilterRound(MatchingPlan.RANK_ROUND, splits, matchedSet);
+  }
+
+  private Step planFilterRound(String name, List<List<Run>> inputs, List<Run> broadcast) {
+    lastRound = windowEnd == 1 && (collectedVertices || !listsUnmatched);
+    boolean collectsVertices =
+        !collectedVertices
+            && (windowEnd == 1
+                || (listsUnmatched && plan.getSchedule().getWindowEnd(windowEnd) == 1));
+    collectedVertices |= collectsVertices;
+    FilterTask task =
+        new FilterTask(
+            graph,
+            window,
+            countMatchedVertices(),
+            collectsVertices ? plan.countVertexPartitions(countMatchedVertices()) : 0,
+            sizes.scanBuffer(),
+            sizes.runCapacity(),
+            sizes.pageRows());
+    return new Step.Round(
+        name, inputs.stream().map(task::createPlan).toList(), broadcast, List.copyOf(pairs));
+  }
+
+  private long countMatchedVertices() {
+    return 2 * Runs.countRecords(pairs);
+  }
+
+  @Override
+  public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    List<Run> edgeRuns = mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS);
+    if (sampling) {
+      return List.of(createSampleTask(true).createPlan(edgeRuns));
+    }
+    List<TaskPlan> tasks = new ArrayList<>();
+    tasks.add(
+        new GreedyTask(
+                graph,
+                window,
+                countMatchedVertices(),
+                lastRound,
+                sizes.createMerger(edgeRuns),
+                sizes.scanBuffer(),
+                sizes.resultPageRows())
+            .createPlan(Stream.concat(edgeRuns.stream(), unmatchedCandidates.stream()).toList()));
+    VertexUnionTask unionTask =
+        new VertexUnionTask(graph, countMatchedVertices(), listsUnmatched, sizes.scanBuffer());
+    for (List<Run> partition :
+        Runs.groupByPartition(mapOutput.getRuns(OutputKind.SHUFFLE_STATE)).values()) {
+      tasks.add(unionTask.createPlan(partition));
+    }
+    return tasks;
+  }
+
+  @Override
+  public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    List<Run> stateRuns = reduceOutput.getRuns(OutputKind.ROUND_STATE);
+    if (sampling) {
+      sampling = false;
+      return planLightRound(stateRuns);
+    }
+    List<byte[]> summaries = reduceOutput.summaries();
+    if (collectedVertices && vertexCount == 0) {
+      vertexCount =
+          countMatchedVertices()
+              + summaries.stream().skip(1).mapToLong(VertexUnionTask::decodeVertexCount).sum();
+    }
+    pairs.addAll(reduceOutput.getRuns(OutputKind.ROUND_RECORDS));
+    weightSum = weightSum.add(new BigInteger(summaries.getFirst()));
+    unmatchedCandidates = stateRuns.stream().filter(run -> run.task() > 0).toList();
+    List<Run> greedyState = stateRuns.stream().filter(run -> run.task() == 0).toList();
+    if (lastRound) {
+      return finishJob(greedyState);
+    }
+    if (windowEnd == 1) {
+      window = new EdgeWindow.RankRange(0, 0);
+      return planFilterRound(MatchingPlan.LIST_ROUND, List.of(List.of()), greedyState);
+    }
+    RankSchedule schedule = plan.getSchedule();
+    boolean canFinish =
+        windowEnd > 0
+            && schedule.canFinish(
+                windowStart,
+                windowEnd,
+                Runs.countRecords(mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS)));
+    return planRankRound(canFinish ? 1 : schedule.getWindowEnd(windowEnd), greedyState);
+  }
+
+  private Step finishJob(List<Run> unmatchedIds) {
+    List<ResultTable> tables = new ArrayList<>();
+    tables.add(
+        new ResultTable(
+            ResultTable.PRIMARY_NAME, EdgeWriter.getColumns(graph.weighted()), List.copyOf(pairs)));
+    if (listsUnmatched) {
+      tables.add(
+          new ResultTable(
+              UNMATCHED_TABLE, List.of(new Column("vertex", ColumnType.INT64)), unmatchedIds));
+    }
+    long totalVertexCount = Math.max(vertexCount, declaredVertexCount);
+    Map<String, Long> counts = new TreeMap<>();
+    counts.put("vertex_count", totalVertexCount);
+    counts.put("unmatched_vertex_count", totalVertexCount - countMatchedVertices());
+    if (totalVertexCount > vertexCount) {
+      counts.put("unlisted_vertex_count", totalVertexCount - vertexCount);
+    }
+    double totalWeight =
+        graph.weighted() ? WeightSum.roundSum(weightSum) : (double) Runs.countRecords(pairs);
+    return new Step.Finish(
+        tables,
+        new ResultMetrics(
+            counts,
+            Map.of("total_weight", totalWeight),
+            Map.of("edge_order", plan.getOptions().prefersLightEdges() ? "weight" : "random")));
+  }
+}

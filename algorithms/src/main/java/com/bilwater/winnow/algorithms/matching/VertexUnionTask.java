@@ -1,0 +1,43 @@
+package com.bilwater.winnow.algorithms.matching;
+
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A reduce task that counts one partition of the vertices that were unmatched when the round began.
+ *
+ * @param writesIds whether it also commits their ids
+ */
+record VertexUnionTask(
+    MatchingGraph graph, long matchedCount, boolean writesIds, ScanBuffer scanBuffer)
+    implements MatchingTask {
+  static long decodeVertexCount(byte[] summary) {
+    return ByteBuffer.wrap(summary).getLong();
+  }
+
+  TaskPlan createPlan(List<Run> inputs) {
+    return createPlan(inputs, graph.getVertexSetBytes(getCapacity()) + scanBuffer.byteCount(), 0);
+  }
+
+  /** A partition is a range of the set's cells, so the set has the capacity of all partitions. */
+  private long getCapacity() {
+    return Math.max(0, graph.domain().maxVertexCount() - matchedCount);
+  }
+
+  @Override
+  public byte[] runTask(TaskContext context) {
+    VertexSet vertices = graph.createVertexSet(context.getMemory(), getCapacity());
+    try (RecordReader reader = scanBuffer.openInputs(context, 0)) {
+      vertices.mergeState(reader);
+    }
+    if (writesIds) {
+      vertices.writeIds(context.startRun(OutputKind.ROUND_STATE, 0));
+    }
+    return ByteBuffer.allocate(Long.BYTES).putLong(vertices.countMembers()).array();
+  }
+}
