@@ -27,6 +27,11 @@ public final class InputErrors {
     return new WinnowException(ErrorCode.INVALID_PARAMETER, problem);
   }
 
+  public static WinnowException createUnreadable(String location, Exception cause) {
+    return new WinnowException(
+        ErrorCode.INPUT_UNREADABLE, "Cannot read %s: %s".formatted(location, cause), cause);
+  }
+
   public static WinnowException createChanged(InputFile file) {
     return new WinnowException(
         ErrorCode.INPUT_CHANGED,

@@ -1,0 +1,155 @@
+package com.bilwater.winnow.formats;
+
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.schema.ColumnResolver;
+import com.bilwater.winnow.formats.schema.InputFormat;
+import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.SourceField;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.ByteSourceOpener;
+import com.bilwater.winnow.formats.source.FileSignature;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.formats.text.TextDialect;
+import com.bilwater.winnow.formats.text.TextInspector;
+import com.bilwater.winnow.formats.text.TextLayout;
+import com.bilwater.winnow.formats.text.TextSplitReader;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Inspects inputs and reads their splits. Thread-safe. Every defect of an input surfaces as a
+ * {@link WinnowException} that names the file; the exceptions of a {@link RecordWriter} pass
+ * through.
+ */
+public final class InputReader {
+  private final ByteSourceOpener opener;
+
+  public InputReader(ByteSourceOpener opener) {
+    this.opener = opener;
+  }
+
+  /** Detects the layout of an input. Opens its files in order, up to the first with a record. */
+  public InputLayout inspectInput(List<InputFile> files, InputShape shape, InputOptions options) {
+    return inspectFiles(files, new InputRequest(shape, options, null));
+  }
+
+  /**
+   * Detects the layout of points, such as a k-means result, with the coordinates of {@code
+   * mainSchema}. Its schema has those columns in the same order, and no weight.
+   */
+  public InputLayout inspectSideInput(List<InputFile> files, InputSchema mainSchema) {
+    return inspectFiles(
+        files, new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, mainSchema));
+  }
+
+  /** Writes all records of {@code files}, in order. */
+  public void readFiles(InputLayout layout, List<InputFile> files, RecordWriter writer) {
+    for (InputFile file : files) {
+      readSplit(layout, file, 0, file.sizeBytes(), writer);
+    }
+  }
+
+  /**
+   * Writes, in order, the records or Parquet row groups that start in [startByte, endByte).
+   *
+   * @return the number of records written
+   */
+  public long readSplit(
+      InputLayout layout, InputFile file, long startByte, long endByte, RecordWriter writer) {
+    long limit = Math.min(endByte, file.sizeBytes());
+    return accessFile(
+        file,
+        openFile -> startByte < limit ? readRange(layout, openFile, startByte, limit, writer) : 0L);
+  }
+
+  private static long readRange(
+      InputLayout layout, OpenFile file, long startByte, long endByte, RecordWriter writer) {
+    checkContainer(file, layout.getFormat());
+    TextLayout text = Objects.requireNonNull(layout.text());
+    return new TextSplitReader(file, layout.selection(), text)
+        .readSplit(startByte, endByte, writer);
+  }
+
+  private InputLayout inspectFiles(List<InputFile> files, InputRequest request) {
+    Optional<InputLayout> firstLayout = Optional.empty();
+    for (InputFile file : files) {
+      if (file.sizeBytes() > 0) {
+        Optional<InputLayout> layout = accessFile(file, openFile -> inspectFile(openFile, request));
+        if (layout.isPresent() && layout.get().hasRecords()) {
+          return layout.get();
+        }
+        firstLayout = firstLayout.or(() -> layout);
+      }
+    }
+    return firstLayout.orElseGet(() -> createEmptyLayout(request));
+  }
+
+  private static Optional<InputLayout> inspectFile(OpenFile file, InputRequest request) {
+    InputFormat format = InputFormat.parseOption(request.options().format());
+    if (format != null) {
+      checkContainer(file, format);
+    }
+    return Optional.ofNullable(new TextInspector(file, request).inspectFile())
+        .map(
+            inspection ->
+                new InputLayout(
+                    inspection.selection(), inspection.layout(), inspection.hasRecords()));
+  }
+
+  /** Returns the default columns, for an input that has neither a header nor a record. */
+  private static InputLayout createEmptyLayout(InputRequest request) {
+    InputSchema mainSchema = request.mainSchema();
+    int fieldCount = request.isGraph() ? 3 : 1;
+    if (mainSchema != null) {
+      fieldCount = mainSchema.columns().size() - (mainSchema.weighted() ? 1 : 0);
+    }
+    List<SourceField> fields =
+        Collections.nCopies(fieldCount, new SourceField("", SourceField.Kind.NUMBER, () -> ""));
+    InputRequest defaults = new InputRequest(request.shape(), InputOptions.DEFAULTS, mainSchema);
+    TextDialect dialect = new TextDialect(InputFormat.TEXT, ',', false, false);
+    return new InputLayout(
+        new ColumnResolver("", defaults, fields).resolveColumns(),
+        new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0),
+        false);
+  }
+
+  private static void checkContainer(OpenFile file, InputFormat format) {
+    boolean parquet = file.signature() == FileSignature.PARQUET;
+    if (parquet != (format == InputFormat.PARQUET)) {
+      throw InputErrors.createMalformed(
+          file.getLocation(),
+          "the file is %sParquet, but the input's format is %s; all parts must have that format"
+              .formatted(parquet ? "" : "not ", format.getOptionValue()));
+    }
+  }
+
+  /**
+   * Runs {@code action} on the open file. A change of the file outranks any error that it causes.
+   */
+  private <T> T accessFile(InputFile file, Function<OpenFile, T> action) {
+    try (ByteSource source = opener.openFile(file)) {
+      T result;
+      try {
+        result =
+            action.apply(new OpenFile(file, source, FileSignature.readSignature(file, source)));
+      } catch (WinnowException e) {
+        source.checkUnchanged();
+        throw e;
+      }
+      source.checkUnchanged();
+      return result;
+    } catch (IOException e) {
+      throw InputErrors.createUnreadable(file.location(), e);
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package com.bilwater.winnow.formats.result;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.StringColumn;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+
+/**
+ * Writes Parquet with required columns in checksummed, uncompressed PLAIN pages.
+ *
+ * <p>The heap holds one row group of about 1 MiB, and about 200 bytes of metadata for each column
+ * of each earlier row group.
+ */
+final class ParquetWriter implements ResultWriter {
+  private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+  private static final int ROW_GROUP_BYTES = 1024 * 1024;
+
+  private final List<Column> columns;
+  private final OutputStream output;
+  private final ByteBuffer[] pages;
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private long fileOffset;
+  private int bufferedRowCount;
+  private int bufferedBytes;
+
+  ParquetWriter(List<Column> columns, OutputStream output) {
+    this.columns = List.copyOf(columns);
+    this.output = output;
+    pages = new ByteBuffer[columns.size()];
+    Arrays.setAll(pages, _ -> allocateBuffer(Long.BYTES));
+    writeBytes(MAGIC, MAGIC.length);
+  }
+
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      for (int column = 0; column < pages.length; column++) {
+        appendValue(batch, column, row);
+      }
+      bufferedRowCount++;
+      if (bufferedBytes >= ROW_GROUP_BYTES) {
+        writeRowGroup();
+      }
+    }
+  }
+
+  private void appendValue(RecordBatch batch, int column, int row) {
+    switch (columns.get(column).type()) {
+      case INT64 -> reserveBytes(column, Long.BYTES).putLong(batch.getLongs(column)[row]);
+      case FLOAT64 -> reserveBytes(column, Double.BYTES).putDouble(batch.getDoubles(column)[row]);
+      case STRING -> {
+        StringColumn strings = batch.getStrings(column);
+        int length = strings.getLength(row);
+        reserveBytes(column, Integer.BYTES + length)
+            .putInt(length)
+            .put(strings.getBytes(), strings.getOffset(row), length);
+      }
+    }
+  }
+
+  private ByteBuffer reserveBytes(int column, int byteCount) {
+    ByteBuffer page = pages[column];
+    if (page.remaining() < byteCount) {
+      pages[column] =
+          allocateBuffer(Math.max(2 * page.capacity(), page.position() + byteCount))
+              .put(page.flip());
+    }
+    bufferedBytes += byteCount;
+    return pages[column];
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // allocateBuffer returns whole heap buffers.
+  private void writeRowGroup() {
+    long startOffset = fileOffset;
+    List<ColumnChunk> chunks = new ArrayList<>(pages.length);
+    for (int column = 0; column < pages.length; column++) {
+      ByteBuffer page = pages[column].flip();
+      CRC32 checksum = new CRC32();
+      checksum.update(page);
+      PageHeader header =
+          new PageHeader(PageType.DATA_PAGE, page.limit(), page.limit())
+              .setCrc((int) checksum.getValue())
+              .setData_page_header(
+                  new DataPageHeader(bufferedRowCount, Encoding.PLAIN, Encoding.RLE, Encoding.RLE));
+      long pageOffset = fileOffset;
+      writeStructure(buffer -> Util.writePageHeader(header, buffer));
+      writeBytes(page.array(), page.limit());
+      page.clear();
+      long chunkBytes = fileOffset - pageOffset;
+      ColumnMetaData metadata =
+          new ColumnMetaData(
+              getPhysicalType(columns.get(column)),
+              List.of(Encoding.PLAIN),
+              List.of(columns.get(column).name()),
+              CompressionCodec.UNCOMPRESSED,
+              bufferedRowCount,
+              chunkBytes,
+              chunkBytes,
+              pageOffset);
+      chunks.add(new ColumnChunk(0).setMeta_data(metadata));
+    }
+    rowGroups.add(new RowGroup(chunks, fileOffset - startOffset, bufferedRowCount));
+    bufferedRowCount = 0;
+    bufferedBytes = 0;
+  }
+
+  @Override
+  public void finish() {
+    if (bufferedRowCount > 0) {
+      writeRowGroup();
+    }
+    List<SchemaElement> schema = new ArrayList<>();
+    schema.add(new SchemaElement("schema").setNum_children(columns.size()));
+    for (Column column : columns) {
+      SchemaElement element =
+          new SchemaElement(column.name())
+              .setType(getPhysicalType(column))
+              .setRepetition_type(FieldRepetitionType.REQUIRED);
+      schema.add(
+          column.type() == ColumnType.STRING
+              ? element.setConverted_type(ConvertedType.UTF8)
+              : element);
+    }
+    long rowCount = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
+    FileMetaData footer = new FileMetaData(1, schema, rowCount, rowGroups).setCreated_by("winnow");
+    long footerOffset = fileOffset;
+    writeStructure(buffer -> Util.writeFileMetaData(footer, buffer));
+    byte[] trailer = new byte[Integer.BYTES + MAGIC.length];
+    ByteBuffer.wrap(trailer)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(Math.toIntExact(fileOffset - footerOffset))
+        .put(MAGIC);
+    writeBytes(trailer, trailer.length);
+    applyOperation(OutputStream::flush, output);
+  }
+
+  private static Type getPhysicalType(Column column) {
+    return switch (column.type()) {
+      case INT64 -> Type.INT64;
+      case FLOAT64 -> Type.DOUBLE;
+      case STRING -> Type.BYTE_ARRAY;
+    };
+  }
+
+  private static ByteBuffer allocateBuffer(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private interface StreamOperation {
+    void applyTo(OutputStream stream) throws IOException;
+  }
+
+  private void writeStructure(StreamOperation serializer) {
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    applyOperation(serializer, buffer);
+    writeBytes(buffer.toByteArray(), buffer.size());
+  }
+
+  private void writeBytes(byte[] bytes, int length) {
+    applyOperation(stream -> stream.write(bytes, 0, length), output);
+    fileOffset += length;
+  }
+
+  private static void applyOperation(StreamOperation operation, OutputStream stream) {
+    try {
+      operation.applyTo(stream);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

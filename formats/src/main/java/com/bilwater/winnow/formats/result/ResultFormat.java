@@ -1,0 +1,21 @@
+package com.bilwater.winnow.formats.result;
+
+import com.bilwater.winnow.core.data.Column;
+import java.io.OutputStream;
+import java.util.List;
+
+/** The file formats of results. */
+public enum ResultFormat {
+  CSV,
+  PARQUET;
+
+  /** Starts a file with {@code columns} on {@code output}. */
+  public ResultWriter openWriter(List<Column> columns, OutputStream output) {
+    if (this == PARQUET) {
+      return new ParquetWriter(columns, output);
+    }
+    CsvWriter writer = new CsvWriter(columns, output);
+    writer.writeHeader();
+    return writer;
+  }
+}

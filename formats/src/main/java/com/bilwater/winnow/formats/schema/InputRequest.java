@@ -1,0 +1,50 @@
+package com.bilwater.winnow.formats.schema;
+
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.source.InputErrors;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job expects of an input.
+ *
+ * @param mainSchema for a side input, the schema of the main input whose coordinates it must have
+ */
+public record InputRequest(
+    InputShape shape, InputOptions options, @Nullable InputSchema mainSchema) {
+  /** Validates the options that have a fixed set of values. */
+  public InputRequest {
+    checkChoice("--id-type", options.idType(), List.of("integer", "string"));
+    checkChoice("--metric", options.metric(), List.of("euclidean", "geographic"));
+  }
+
+  private static void checkChoice(String option, @Nullable String value, List<String> choices) {
+    if (value != null && !choices.contains(value.toLowerCase(Locale.ROOT))) {
+      throw InputErrors.createInvalidParameter(
+          "%s is %s, but must be one of %s"
+              .formatted(option, InputErrors.quoteText(value), choices));
+    }
+  }
+
+  public boolean isGraph() {
+    return shape == InputShape.EDGES;
+  }
+
+  /** Returns the values of {@code --columns}; empty if the option is absent. */
+  public List<String> getRequestedColumns() {
+    return Objects.requireNonNullElse(options.columns(), List.of());
+  }
+
+  /** Returns whether {@code names} include the requested columns or a known pair of names. */
+  public boolean isRecognizedHeader(List<String> names) {
+    List<String> requested = getRequestedColumns();
+    return ColumnRole.containsKnownPair(names)
+        || (!requested.isEmpty()
+            && requested.stream()
+                .allMatch(column -> names.stream().anyMatch(column.strip()::equalsIgnoreCase)));
+  }
+}

@@ -1,0 +1,41 @@
+package com.bilwater.winnow.formats.schema;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.job.InputSchema;
+
+/** The closed range of the valid values of a FLOAT64 column. */
+public record ValueRange(double min, double max, String description) {
+  public static final ValueRange FINITE =
+      new ValueRange(-Double.MAX_VALUE, Double.MAX_VALUE, "a finite number");
+
+  private static final ValueRange LATITUDE = new ValueRange(-90, 90, "a latitude in [-90, 90]");
+  private static final ValueRange LONGITUDE =
+      new ValueRange(-180, 180, "a longitude in [-180, 180]");
+  private static final ValueRange POINT_WEIGHT =
+      new ValueRange(0, Double.MAX_VALUE, "a finite weight of at least 0");
+
+  public static ValueRange forColumn(InputSchema schema, int column) {
+    if (schema.geographic() && column < 2) {
+      return column == 0 ? LATITUDE : LONGITUDE;
+    }
+    boolean hasPoints = schema.columns().getFirst().type() == ColumnType.FLOAT64;
+    return hasPoints && schema.weighted() && column == schema.columns().size() - 1
+        ? POINT_WEIGHT
+        : FINITE;
+  }
+
+  /** Returns false for NaN. */
+  public boolean containsValue(double value) {
+    return value >= min && value <= max;
+  }
+
+  /** Returns the first index in [start, end) whose value is invalid, or else {@code end}. */
+  public int findInvalidValue(double[] values, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (!containsValue(values[index])) {
+        return index;
+      }
+    }
+    return end;
+  }
+}

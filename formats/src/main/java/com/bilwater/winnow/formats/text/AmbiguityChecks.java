@@ -1,0 +1,154 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.text.HeaderDetector.Table;
+import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
+import com.bilwater.winnow.formats.text.TextSample.Row;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Refuses tables that parse, but that have a second plausible reading with another result. */
+final class AmbiguityChecks {
+  /** The fewest records that count as evidence about the first row. */
+  private static final int MIN_EVIDENCE_ROWS = 3;
+
+  private final TextFile text;
+  private final InputRequest request;
+  private final Table table;
+  private final boolean complete;
+  private final Row firstRecord;
+  private final List<Row> otherRecords;
+
+  /** Checks a table with at least one record; {@code complete} if it is the whole file. */
+  AmbiguityChecks(TextFile text, InputRequest request, Table table, boolean complete) {
+    this.text = text;
+    this.request = request;
+    this.table = table;
+    this.complete = complete;
+    firstRecord = table.records().getFirst();
+    otherRecords = table.records().subList(1, table.records().size());
+  }
+
+  void checkTable(int delimiter) {
+    InputOptions options = request.options();
+    boolean headerless = table.headerStyle() == HeaderStyle.NONE;
+    if (request.isGraph()) {
+      if (request.getRequestedColumns().isEmpty()
+          && (headerless ? isDenseMatrix() : isLabeledMatrix())) {
+        throw createError(
+            "has surplus columns or is a row of a dense matrix, but an edge list is expected;"
+                + " convert a matrix to source,target,weight rows, or pass --columns"
+                + " SOURCE,TARGET[,WEIGHT]");
+      }
+      if (headerless
+          && Character.isWhitespace(delimiter)
+          && options.format() == null
+          && options.header() == null
+          && isPossibleCountLine()) {
+        throw createError(
+            "may be an edge or the vertex and edge counts; pass --format counted-edges or --format"
+                + " text");
+      }
+      if (options.idType() == null
+          && firstRecord.getWidth() == 2
+          && firstRecord.countNumbers() == 0
+          && holdsForOtherRecords(Row::hasOnlyCounts)) {
+        throw createError(
+            "may be a second header row, such as units, or the only edge between string ids; remove"
+                + " the row or pass --id-type string");
+      }
+    } else if (headerless) {
+      if (options.header() == null
+          && isIndexSequence()
+          && holdsForOtherRecords(row -> row.fields().stream().noneMatch(NumberParser::isCount))) {
+        throw createError(
+            "may be a point or a header of column numbers; pass --header=true or --header=false");
+      }
+      if (delimiter == ','
+          && options.delimiter() == null
+          && table.titleCount() > 0
+          && table.records().stream().allMatch(AmbiguityChecks::isPossibleDecimal)) {
+        throw createError(
+            "may be two integers or one number with a decimal comma; pass --delimiter comma for two"
+                + " columns or --delimiter semicolon for one");
+      }
+    }
+  }
+
+  private static boolean isPossibleDecimal(Row row) {
+    return NumberParser.isNumber(String.join(",", row.fields()));
+  }
+
+  private boolean holdsForOtherRecords(Predicate<Row> condition) {
+    return otherRecords.size() >= MIN_EVIDENCE_ROWS && otherRecords.stream().allMatch(condition);
+  }
+
+  private boolean isIndexSequence() {
+    return firstRecord.getWidth() > 1
+        && IntStream.range(0, firstRecord.getWidth())
+            .allMatch(field -> firstRecord.getField(field).equals(Integer.toString(field)));
+  }
+
+  /** Three rows of three numbers count as a matrix only if it is symmetric with a zero diagonal. */
+  private boolean isDenseMatrix() {
+    int width = firstRecord.getWidth();
+    List<Row> records = table.records();
+    if (width != 3 || records.size() != width) {
+      return width > 3
+          && firstRecord.countNumbers() == width
+          && (!complete || records.size() == width);
+    }
+    for (int row = 0; row < width; row++) {
+      int next = (row + 1) % width;
+      if (!records.get(row).getField(row).matches("0(\\.0*)?")
+          || !records.get(row).getField(next).equals(records.get(next).getField(row))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the first column repeats the names of the other columns. */
+  private boolean isLabeledMatrix() {
+    List<String> names = table.names();
+    return names.size() > 2
+        && names
+            .subList(1, names.size())
+            .equals(table.records().stream().map(row -> row.getField(0)).toList());
+  }
+
+  /** Returns whether the first row "n m" is consistent with m further rows of ids up to n. */
+  private boolean isPossibleCountLine() {
+    if (firstRecord.getWidth() != 2 || !firstRecord.hasOnlyCounts() || otherRecords.isEmpty()) {
+      return false;
+    }
+    long vertexCount = Long.parseLong(firstRecord.getField(0));
+    long edgeCount = Long.parseLong(firstRecord.getField(1));
+    boolean countMatches =
+        complete
+            ? edgeCount == otherRecords.size()
+            : edgeCount >= Math.max(otherRecords.size(), vertexCount - 1);
+    return countMatches && hasIdsUpTo(otherRecords, vertexCount);
+  }
+
+  static boolean hasIdsUpTo(List<Row> edges, long maxId) {
+    return edges.stream()
+        .flatMap(row -> Stream.of(row.getField(0), row.getField(1)))
+        .allMatch(id -> NumberParser.isCount(id) && Long.parseLong(id) <= maxId);
+  }
+
+  private WinnowException createError(String problem) {
+    return InputErrors.createAmbiguous(
+        text.describeLine(firstRecord.offset()),
+        "the row %s of %d fields %s"
+            .formatted(
+                InputErrors.quoteText(String.join(",", firstRecord.fields())),
+                firstRecord.getWidth(),
+                problem));
+  }
+}

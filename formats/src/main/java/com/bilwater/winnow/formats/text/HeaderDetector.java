@@ -1,0 +1,208 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.formats.schema.ColumnRole;
+import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
+import com.bilwater.winnow.formats.text.TextSample.Row;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Separates the titles and the header of a sample from its records. A row is skipped only if it
+ * cannot be a record, so a malformed first record is reported instead of dropped.
+ */
+final class HeaderDetector {
+  private static final Pattern MISSING_VALUE =
+      Pattern.compile(
+          "|[-?]|[+-]?(nan|inf|infinity)|n/?a|null|none|\\\\n|#n/a|#.*[!?]",
+          Pattern.CASE_INSENSITIVE);
+
+  private final TextFile text;
+  private final InputRequest request;
+  private final TextDialect dialect;
+  private final List<Row> rows;
+  private final int commonWidth;
+
+  /**
+   * The structure of a sample.
+   *
+   * @param names the column names; empty without a header
+   */
+  record Table(int titleCount, HeaderStyle headerStyle, List<String> names, List<Row> records) {}
+
+  HeaderDetector(TextFile text, InputRequest request, TextDialect dialect, List<Row> rows) {
+    this.text = text;
+    this.request = request;
+    this.dialect = dialect;
+    this.rows = rows;
+    commonWidth = TextSample.findCommonWidth(rows);
+  }
+
+  /** Returns whether a line above records of {@code fieldCount} fields can only be a title. */
+  static boolean isTitle(List<String> fields, int fieldCount, TextDialect dialect) {
+    if (fields.isEmpty() || !isLabel(fields.getFirst()) || fields.size() == fieldCount) {
+      return false;
+    }
+    if (dialect.delimiter() != TextDialect.WHITESPACE) {
+      return fields.size() == 1 && Character.isLetter(fields.getFirst().codePointAt(0));
+    }
+    boolean hasOnlyLabels =
+        fields.stream().limit(Math.max(fieldCount, 3)).allMatch(HeaderDetector::isLabel);
+    return hasOnlyLabels && (fields.size() == 1 || fields.size() > fieldCount);
+  }
+
+  /** Splits the text after the marker of a comment into column names. */
+  static List<String> splitComment(String comment, TextDialect dialect) {
+    byte[] bytes = comment.replaceFirst("^\\s*[#%]+\\s*", "").getBytes(StandardCharsets.UTF_8);
+    FieldTokenizer tokenizer = new FieldTokenizer(dialect);
+    return tokenizer.splitLine(bytes, 0, bytes.length) == FieldTokenizer.Outcome.COMPLETE
+        ? tokenizer.getTexts()
+        : List.of();
+  }
+
+  /** Returns whether {@code field} is text that does not stand for a number or a missing one. */
+  static boolean isLabel(String field) {
+    return !NumberParser.isNumber(field) && !MISSING_VALUE.matcher(field).matches();
+  }
+
+  /** Detects the table; {@code lastComment} is the comment before its first row, or empty. */
+  Table detectTable(String lastComment) {
+    Boolean headerOption = request.options().header();
+    boolean headerAllowed = headerOption == null || headerOption;
+    for (int index = 0;
+        headerAllowed && index < rows.size() && !resemblesRecord(rows.get(index));
+        index++) {
+      if (isRecognizedHeader(index)) {
+        return createTableWithHeader(index);
+      }
+    }
+    int first = 0;
+    while (first < rows.size()
+        && rows.get(first).getWidth() != commonWidth
+        && !resemblesRecord(rows.get(first))) {
+      first++;
+    }
+    List<String> commentNames = splitComment(lastComment, dialect);
+    if (headerAllowed
+        && first == 0
+        && (rows.isEmpty() || commentNames.size() == commonWidth)
+        && request.isRecognizedHeader(commentNames)
+        && commentNames.stream().noneMatch(NumberParser::isNumber)) {
+      return new Table(0, HeaderStyle.COMMENT, commentNames, rows);
+    }
+    if (rows.isEmpty()) {
+      return new Table(0, HeaderStyle.NONE, List.of(), rows);
+    }
+    if (headerOption == null ? isHeader(first) : headerOption) {
+      // With --header, a row of names above wider or narrower numbers is still the header.
+      return createTableWithHeader(
+          first > 0 && resemblesRecord(rows.get(first)) ? first - 1 : first);
+    }
+    for (int index = 0; index < first; index++) {
+      Row row = rows.get(index);
+      // Above records without numbers, a title cannot be told from a malformed record.
+      if (!isTitle(row.fields(), commonWidth, dialect) || rows.get(first).countNumbers() == 0) {
+        // The reader then reports the first row whose field count differs from this one.
+        return headerAllowed && row.countNumbers() == 0
+            ? createTableWithHeader(index)
+            : createTableWithoutHeader(index);
+      }
+    }
+    return createTableWithoutHeader(first);
+  }
+
+  private Table createTableWithHeader(int index) {
+    return new Table(index, HeaderStyle.ROW, rows.get(index).fields(), getRowsAfter(index));
+  }
+
+  private Table createTableWithoutHeader(int index) {
+    return new Table(index, HeaderStyle.NONE, List.of(), getRowsAfter(index - 1));
+  }
+
+  private List<Row> getRowsAfter(int index) {
+    return rows.subList(index + 1, rows.size());
+  }
+
+  /** Returns false for titles and for metadata such as {@code Rows,4}. */
+  private boolean resemblesRecord(Row row) {
+    int numberCount = row.countNumbers();
+    int width = row.getWidth();
+    return NumberParser.isNumber(row.getField(0))
+        || (width > 2 && numberCount > 0 && (width == commonWidth || 2 * numberCount >= width));
+  }
+
+  private boolean isRecognizedHeader(int index) {
+    Row row = rows.get(index);
+    // "u,v" is also an edge of a graph whose vertices are letters.
+    return row.countNumbers() < row.getWidth()
+        && request.isRecognizedHeader(row.fields())
+        && (row.getField(0).length() != 1 || row.getWidth() != 2 || !hasRepeatedValue(index));
+  }
+
+  /** Decides by contrast: a header has text in the columns in which the other rows have numbers. */
+  private boolean isHeader(int index) {
+    Row candidate = rows.get(index);
+    List<Row> records = getRowsAfter(index);
+    if (candidate.countNumbers() > 0) {
+      // Years and other numbers may name columns beside the recognized ones.
+      return candidate.getWidth() > 3 && ColumnRole.containsKnownPair(candidate.fields());
+    }
+    boolean hasContrast = false;
+    for (int field = 0; field < candidate.getWidth(); field++) {
+      String name = candidate.getField(field);
+      if (isNumberColumn(records, field)) {
+        if (!isLabel(name) && !(field == 0 && name.isEmpty())) {
+          return false;
+        }
+        hasContrast = true;
+      }
+    }
+    if (request.isGraph() && hasRepeatedValue(index)) {
+      return false;
+    }
+    if (hasContrast || !request.isGraph() || (records.isEmpty() && candidate.getWidth() > 2)) {
+      return candidate.fields().stream().skip(1).allMatch(name -> name.isEmpty() || isLabel(name))
+          || hasContrast;
+    }
+    if (candidate.getWidth() < 2 || hasSameForm(candidate, records)) {
+      return false;
+    }
+    throw InputErrors.createAmbiguous(
+        text.describeLine(candidate.offset()),
+        "%s may be a header or an edge between string ids; pass --header=true or --header=false, or name the columns source and target"
+            .formatted(InputErrors.quoteText(String.join(",", candidate.fields()))));
+  }
+
+  private static boolean isNumberColumn(List<Row> records, int field) {
+    long numberCount =
+        records.stream().filter(row -> NumberParser.isNumber(row.getField(field))).count();
+    return numberCount > 0 && 2 * numberCount >= records.size();
+  }
+
+  /**
+   * Returns whether another row has one of the first two values of this row, but not both alike.
+   */
+  private boolean hasRepeatedValue(int index) {
+    Row candidate = rows.get(index);
+    List<String> ids = List.of(candidate.getField(0), candidate.getField(1));
+    return rows.stream()
+        .anyMatch(
+            row ->
+                !row.fields().equals(candidate.fields())
+                    && (ids.contains(row.getField(0)) || ids.contains(row.getField(1))));
+  }
+
+  /**
+   * Returns whether a record differs from {@code candidate} only in its digits, as addresses do.
+   */
+  private static boolean hasSameForm(Row candidate, List<Row> records) {
+    String form = maskDigits(candidate);
+    return form.contains("0") && records.stream().anyMatch(row -> maskDigits(row).equals(form));
+  }
+
+  private static String maskDigits(Row row) {
+    return String.join(",", row.fields()).replaceAll("[0-9]+", "0");
+  }
+}

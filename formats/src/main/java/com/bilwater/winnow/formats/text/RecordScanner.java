@@ -1,0 +1,116 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import java.io.IOException;
+
+/**
+ * Reads the records of a text range into batches, alternating between {@link RowParser} for
+ * irregular lines and {@link WindowParser} for the rows between them.
+ *
+ * <p>After an irregular line, the window shrinks to twice the bytes that were parsed from it, and
+ * repeated failures double the count of rows left to the row parser. So the work that is discarded
+ * stays proportional to the input size, however the irregular lines are spaced.
+ */
+final class RecordScanner {
+  private static final int WINDOW_BYTES_PER_FIELD = 4 * 1024;
+  private static final int NARROW_WINDOW_BYTES = 16 * 1024;
+  private static final int MIN_WINDOW_ROWS = 8;
+  private static final int MAX_BACKOFF_ROWS = 1024;
+
+  private final RowParser rowParser;
+  private final WindowParser windowParser;
+  private final RecordBatch batch;
+  private final RecordWriter writer;
+  private final boolean hasStringIds;
+  private final int maxWindowBytes;
+  private int windowBytes;
+  private long recordCount;
+
+  RecordScanner(TextDialect dialect, RowParser rowParser, RecordBatch batch, RecordWriter writer) {
+    this.rowParser = rowParser;
+    this.batch = batch;
+    this.writer = writer;
+    windowParser = new WindowParser(dialect, rowParser, batch);
+    hasStringIds = batch.getTypes().getFirst() == ColumnType.STRING;
+    maxWindowBytes =
+        hasStringIds
+            ? NARROW_WINDOW_BYTES
+            : Math.clamp(
+                (long) rowParser.getFieldCount() * WINDOW_BYTES_PER_FIELD,
+                NARROW_WINDOW_BYTES,
+                SeparatorIndex.MAX_WINDOW_BYTES);
+  }
+
+  /** Writes the records that start before {@code endOffset}, and returns their count. */
+  long scanRecords(LineBuffer lines, long endOffset) throws IOException {
+    int backoffRows = 1;
+    while (parseSingleRows(lines, endOffset, backoffRows)) {
+      int minWindowBytes =
+          Math.min(maxWindowBytes, MIN_WINDOW_ROWS * (lines.getPosition() - lines.getLineStart()));
+      long startOffset = lines.getOffset();
+      windowParser.setRowTemplate(lines);
+      boolean regular = true;
+      while (regular) {
+        windowBytes = Math.clamp(windowBytes, minWindowBytes, maxWindowBytes);
+        regular = parseWindow(lines, endOffset);
+      }
+      boolean productive = lines.getOffset() - startOffset >= minWindowBytes / 2;
+      backoffRows = productive ? 1 : Math.min(2 * backoffRows, MAX_BACKOFF_ROWS);
+    }
+    flushBatch();
+    return recordCount;
+  }
+
+  /** Parses {@code rowCount} records with the row parser; returns false if the range ends first. */
+  private boolean parseSingleRows(LineBuffer lines, long endOffset, int rowCount)
+      throws IOException {
+    int remainingRows = rowCount;
+    while (remainingRows > 0 && lines.getOffset() < endOffset && lines.readLine()) {
+      if (rowParser.parseRow(lines, batch, batch.getRowCount())) {
+        batch.setRowCount(batch.getRowCount() + 1);
+        flushBatchIfFull();
+        remainingRows--;
+      }
+    }
+    return remainingRows == 0;
+  }
+
+  /** Returns false if the next line needs the row parser. */
+  private boolean parseWindow(LineBuffer lines, long endOffset) throws IOException {
+    int length = lines.requestBytes(Math.clamp(endOffset - lines.getOffset(), 0, windowBytes));
+    int remainingRows = windowParser.openWindow(lines.getBytes(), lines.getPosition(), length);
+    boolean regular = remainingRows > 0;
+    while (regular && remainingRows > 0) {
+      int rowCount = Math.min(remainingRows, batch.getCapacity() - batch.getRowCount());
+      regular = windowParser.parseRows(rowCount);
+      remainingRows -= rowCount;
+      flushBatchIfFull();
+    }
+    lines.consumeBytes(windowParser.getParsedBytes());
+    windowBytes = 2 * windowParser.getParsedBytes();
+    return regular;
+  }
+
+  private void flushBatchIfFull() {
+    int rowCount = batch.getRowCount();
+    int stringBytes =
+        hasStringIds
+            ? Math.max(
+                batch.getStrings(0).getOffset(rowCount), batch.getStrings(1).getOffset(rowCount))
+            : 0;
+    if (rowCount == batch.getCapacity()
+        || stringBytes > RecordBatch.MAX_STRING_BYTES - NARROW_WINDOW_BYTES) {
+      flushBatch();
+    }
+  }
+
+  private void flushBatch() {
+    if (batch.getRowCount() > 0) {
+      recordCount += batch.getRowCount();
+      writer.writeBatch(batch);
+      batch.setRowCount(0);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.InputFormat;
+import com.bilwater.winnow.formats.source.InputErrors;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one line of any form that the dialect allows, and explains every defect. */
+final class RowParser {
+  private final TextDialect dialect;
+  private final FieldTokenizer tokenizer;
+  private final @Nullable FieldParser[] fieldParsers;
+  private final RecordBatch trialBatch;
+
+  RowParser(ColumnSelection selection, TextDialect dialect) {
+    this.dialect = dialect;
+    tokenizer = new FieldTokenizer(dialect);
+    int descriptorCount = dialect.format() == InputFormat.DIMACS ? 1 : 0;
+    fieldParsers = new FieldParser[descriptorCount + selection.fieldNames().size()];
+    for (int column = 0; column < selection.fieldIndexes().size(); column++) {
+      fieldParsers[descriptorCount + selection.fieldIndexes().get(column)] =
+          new FieldParser(selection, column, dialect);
+    }
+    trialBatch = new RecordBatch(selection.schema().getTypes(), 1);
+  }
+
+  /** Returns whether a field is the DIMACS line descriptor of an arc or an edge. */
+  static boolean isEdgeDescriptor(byte[] bytes, int start, int end) {
+    return end == start + 1 && (bytes[start] == 'a' || bytes[start] == 'e');
+  }
+
+  /** Returns the field count of a record, including a DIMACS line descriptor. */
+  int getFieldCount() {
+    return fieldParsers.length;
+  }
+
+  /** Returns the field count of the last record, including trailing empty fields. */
+  int getLastFieldCount() {
+    return tokenizer.getFieldCount();
+  }
+
+  /** Returns the parser of {@code field}, or null if the job does not read it. */
+  @Nullable FieldParser getFieldParser(int field) {
+    return field < fieldParsers.length ? fieldParsers[field] : null;
+  }
+
+  /** Returns whether the current line is blank or a comment; refuses one that is also a record. */
+  boolean isIgnorable(LineBuffer lines) {
+    LineKind kind = LineKind.classifyLine(lines, dialect.format());
+    if (kind == LineKind.POSSIBLE_COMMENT && isValidRecord(lines)) {
+      throw new LineException(
+          ErrorCode.INPUT_AMBIGUOUS, describeAmbiguousComment(lines.getLineText()));
+    }
+    return kind != LineKind.CONTENT;
+  }
+
+  static String describeAmbiguousComment(String line) {
+    return "%s may be a comment or a record; start a comment with \"# \", or pass --format rfc4180 to read every line as a record"
+        .formatted(InputErrors.quoteText(line));
+  }
+
+  boolean isValidRecord(LineBuffer lines) {
+    return tokenizer.splitLine(lines) == FieldTokenizer.Outcome.COMPLETE
+        && hasExpectedFields()
+        && storeFields(trialBatch, 0) == fieldParsers.length;
+  }
+
+  /** Stores the current line in {@code row}; returns false if the line has no record. */
+  boolean parseRow(LineBuffer lines, RecordBatch batch, int row) throws IOException {
+    if (isIgnorable(lines)) {
+      return false;
+    }
+    tokenizer.splitRecord(lines);
+    if (tokenizer.getUsedFieldCount() == 0) {
+      return false;
+    }
+    if (!hasExpectedFields()) {
+      throw createStructureError(InputErrors.quoteText(lines.getLineText()));
+    }
+    int invalidField = storeFields(batch, row);
+    FieldParser invalidParser = getFieldParser(invalidField);
+    if (invalidParser != null) {
+      throw invalidParser.createError(tokenizer.getText(invalidField));
+    }
+    return true;
+  }
+
+  private boolean hasExpectedFields() {
+    return tokenizer.getFieldCount() >= fieldParsers.length
+        && tokenizer.getUsedFieldCount() <= fieldParsers.length
+        && hasExpectedDescriptor();
+  }
+
+  private boolean hasExpectedDescriptor() {
+    return dialect.format() != InputFormat.DIMACS
+        || isEdgeDescriptor(tokenizer.getValues(), 0, tokenizer.getOffset(1));
+  }
+
+  /** Returns the index of the first invalid field, or else the field count. */
+  private int storeFields(RecordBatch batch, int row) {
+    for (int field = 0; field < fieldParsers.length; field++) {
+      FieldParser parser = fieldParsers[field];
+      if (parser != null
+          && !parser.storeValue(
+              tokenizer.getValues(),
+              tokenizer.getOffset(field),
+              tokenizer.getOffset(field + 1),
+              batch,
+              row)) {
+        return field;
+      }
+    }
+    return fieldParsers.length;
+  }
+
+  private LineException createStructureError(String quotedLine) {
+    if (!hasExpectedDescriptor()) {
+      return new LineException(
+          "the DIMACS line %s is not an arc (a), an edge (e) or a comment (c)"
+              .formatted(quotedLine));
+    }
+    boolean missing = tokenizer.getFieldCount() < fieldParsers.length;
+    return new LineException(
+        "the row %s has %d fields, but %d are expected; %s"
+            .formatted(
+                quotedLine,
+                tokenizer.getFieldCount(),
+                fieldParsers.length,
+                missing
+                    ? "add the missing field or remove the row"
+                    : "remove the surplus field, or quote values that contain the delimiter, and"
+                          + " write numbers without a decimal comma or thousands separator"));
+  }
+}

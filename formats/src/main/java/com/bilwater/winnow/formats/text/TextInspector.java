@@ -1,0 +1,245 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.formats.schema.ColumnResolver;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.InputFormat;
+import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.SourceField;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.formats.text.HeaderDetector.Table;
+import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
+import com.bilwater.winnow.formats.text.TextSample.Row;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Detects the layout and the columns of a text file from its first 200 rows or 32 KiB. */
+public final class TextInspector {
+  private static final Pattern DIGITS = Pattern.compile("[+-]?[0-9]+");
+
+  private final TextFile text;
+  private final InputRequest request;
+  private final String location;
+
+  /** What a file shows about its input; without records, the id type is a default. */
+  public record Inspection(ColumnSelection selection, TextLayout layout, boolean hasRecords) {}
+
+  public TextInspector(OpenFile file, InputRequest request) {
+    this.request = request;
+    text = new TextFile(file);
+    location = file.getLocation();
+  }
+
+  /** Returns null if the file has only blank lines and comments. */
+  public @Nullable Inspection inspectFile() {
+    InputFormat requestedFormat = InputFormat.parseOption(request.options().format());
+    InputFormat format = Objects.requireNonNullElse(requestedFormat, InputFormat.TEXT);
+    TextSample sample = TextSample.readSample(text, new TextDialect(format, ',', false, false));
+    if (requestedFormat == null) {
+      format = DialectDetector.detectFormat(sample);
+    }
+    TextDialect dialect =
+        new TextDialect(
+            format, DialectDetector.detectDelimiter(sample, format, request), false, false);
+    if (format == InputFormat.RFC4180
+        || (!format.isGraphFormat() && sample.hasUnclosedQuote(dialect))) {
+      dialect = new TextDialect(format, dialect.delimiter(), false, true);
+    }
+    if (dialect.multiline() || format == InputFormat.DIMACS) {
+      sample = TextSample.readSample(text, dialect);
+    }
+    List<Row> rows = sample.splitRows(dialect);
+    if (requestedFormat == null
+        && format == InputFormat.TEXT
+        && hasCountLines(rows, sample.complete())) {
+      dialect = new TextDialect(InputFormat.COUNTED_EDGES, dialect.delimiter(), false, false);
+    }
+    return dialect.format().isGraphFormat() && !rows.isEmpty()
+        ? inspectGraph(sample, dialect, rows)
+        : inspectTable(sample, dialect, rows);
+  }
+
+  /**
+   * Returns how many of the first two rows consist of counts and differ in width from the edges.
+   */
+  private static int countLeadingCountRows(List<Row> rows) {
+    int edgeWidth = Math.max(2, TextSample.findCommonWidth(rows));
+    if (rows.isEmpty()
+        || !rows.getFirst().hasOnlyCounts()
+        || rows.getFirst().getWidth() == edgeWidth) {
+      return 0;
+    }
+    return rows.size() > 1
+            && rows.get(0).getWidth() == 1
+            && rows.get(1).getWidth() == 1
+            && rows.get(1).hasOnlyCounts()
+        ? 2
+        : 1;
+  }
+
+  /** Returns whether the first rows are counts that agree with the sample, not a malformed edge. */
+  private boolean hasCountLines(List<Row> rows, boolean complete) {
+    int lineCount = countLeadingCountRows(rows);
+    if (lineCount == 0 || !request.isGraph() || Objects.equals(request.options().header(), true)) {
+      return false;
+    }
+    Row first = rows.getFirst();
+    List<Row> edges = rows.subList(lineCount, rows.size());
+    long lastCount = Long.parseLong(first.fields().getLast());
+    boolean countsEdges = complete ? lastCount == edges.size() : lastCount >= edges.size();
+    boolean countsVertices = AmbiguityChecks.hasIdsUpTo(edges, Long.parseLong(first.getField(0)));
+    return switch (first.getWidth()) {
+      case 1 -> lineCount == 2 || (!edges.isEmpty() && (countsEdges || countsVertices));
+      case 2 -> countsEdges && countsVertices;
+      case 3 -> countsEdges && countsVertices && first.getField(0).equals(first.getField(1));
+      default -> false;
+    };
+  }
+
+  private Inspection inspectGraph(TextSample sample, TextDialect dialect, List<Row> rows) {
+    InputFormat format = dialect.format();
+    List<String> banner =
+        List.of(sample.firstComment().toLowerCase(Locale.ROOT).split("[%\\s]+", 8));
+    checkGraphBanner(format, banner);
+    int countLineCount = format.hasCountLines() ? 1 : 0;
+    if (format == InputFormat.COUNTED_EDGES) {
+      countLineCount = Math.max(1, countLeadingCountRows(rows));
+    }
+    DeclaredCounts counts =
+        countLineCount == 0
+            ? DeclaredCounts.NONE
+            : DeclaredCounts.parseFields(
+                location,
+                format,
+                rows.stream().limit(countLineCount).flatMap(row -> row.fields().stream()).toList());
+    List<Row> records = rows.subList(countLineCount, rows.size());
+    int fieldCount =
+        Math.max(2, TextSample.findCommonWidth(records) - (format == InputFormat.DIMACS ? 1 : 0));
+    if (format == InputFormat.MATRIX_MARKET && banner.contains("coordinate")) {
+      fieldCount = banner.contains("pattern") ? 2 : 3;
+    }
+    // KONECT's fourth field is a timestamp.
+    int edgeFieldCount =
+        format == InputFormat.KONECT
+            ? Math.min(fieldCount, banner.contains("unweighted") ? 2 : 3)
+            : fieldCount;
+    List<SourceField> fields =
+        format == InputFormat.COUNTED_EDGES
+            ? describeFields(List.of(), fieldCount, records)
+            : describeFields(List.of(), fieldCount, List.of());
+    ColumnSelection selection =
+        new ColumnResolver(location, request, fields)
+            .resolveEdges(edgeFieldCount, counts.vertexCount());
+    return new Inspection(
+        selection, new TextLayout(dialect, HeaderStyle.NONE, countLineCount), !records.isEmpty());
+  }
+
+  private void checkGraphBanner(InputFormat format, List<String> banner) {
+    if (format == InputFormat.MATRIX_MARKET) {
+      for (String qualifier : List.of("array", "complex", "skew-symmetric")) {
+        if (banner.contains(qualifier)) {
+          throw InputErrors.createMalformed(
+              location,
+              "the Matrix Market qualifier \"%s\" is not supported; export a coordinate matrix of real, integer or pattern entries that is general or symmetric"
+                  .formatted(qualifier));
+        }
+      }
+    }
+    if (format == InputFormat.KONECT && banner.contains("bip")) {
+      throw InputErrors.createAmbiguous(
+          location,
+          "a bipartite KONECT graph numbers both sides from 1, so equal ids are different vertices;"
+              + " renumber one side and pass --format text");
+    }
+    if (!request.isGraph()) {
+      throw InputErrors.createMalformed(
+          location,
+          "the file is a graph in the %s format, but the job reads points"
+              .formatted(format.getOptionValue()));
+    }
+  }
+
+  private @Nullable Inspection inspectTable(
+      TextSample sample, TextDialect dialect, List<Row> rows) {
+    if (!rows.isEmpty()
+        && request.options().format() == null
+        && sample
+            .lines()
+            .getFirst()
+            .getText()
+            .matches("(?s)\\s*(\\[?\\s*\\{\\s*(\".*)?|\\[(\\s*\\[.*)?|<[?!a-z].*)")) {
+      throw InputErrors.createMalformed(
+          location,
+          "the file is JSON, XML or HTML; export it as CSV or Parquet, or pass --format text");
+    }
+    Table table =
+        new HeaderDetector(text, request, dialect, rows).detectTable(sample.lastComment());
+    List<Row> records = table.records();
+    TextSample.Line comment = sample.possibleRecord();
+    if (!records.isEmpty()) {
+      new AmbiguityChecks(text, request, table, sample.complete()).checkTable(dialect.delimiter());
+    } else if (comment != null
+        && !HeaderDetector.splitComment(comment.getText(), dialect).equals(table.names())) {
+      throw InputErrors.createAmbiguous(
+          text.describeLine(comment.offset()),
+          RowParser.describeAmbiguousComment(comment.getText()));
+    } else if (table.names().isEmpty()) {
+      return null;
+    }
+    int fieldCount =
+        table.names().isEmpty()
+            ? TextSample.findCommonWidth(records.reversed())
+            : table.names().size();
+    ColumnSelection selection =
+        new ColumnResolver(location, request, describeFields(table.names(), fieldCount, records))
+            .resolveColumns();
+    List<Integer> numberFields =
+        selection.fieldIndexes().stream().skip(request.isGraph() ? 2 : 0).toList();
+    TextDialect resolvedDialect =
+        new TextDialect(
+            dialect.format(),
+            dialect.delimiter(),
+            DialectDetector.hasDecimalComma(records, numberFields),
+            dialect.multiline());
+    return new Inspection(
+        selection,
+        new TextLayout(resolvedDialect, table.headerStyle(), table.titleCount()),
+        !records.isEmpty());
+  }
+
+  private List<SourceField> describeFields(List<String> names, int fieldCount, List<Row> records) {
+    List<SourceField> fields = new ArrayList<>();
+    for (int field = 0; field < fieldCount; field++) {
+      String value = records.isEmpty() ? "" : records.getFirst().getField(field);
+      long offset = records.isEmpty() ? 0 : records.getFirst().offset();
+      fields.add(
+          new SourceField(
+              names.isEmpty() ? "" : names.get(field),
+              classifyField(value, field, records),
+              () ->
+                  "%s has the value %s"
+                      .formatted(text.describeLine(offset), InputErrors.quoteText(value))));
+    }
+    return fields;
+  }
+
+  private SourceField.Kind classifyField(String firstValue, int field, List<Row> records) {
+    if (HeaderDetector.isLabel(firstValue)) {
+      // A coordinate column with numbers has a malformed first value, which the reader reports.
+      boolean hasCoordinates =
+          !request.isGraph()
+              && records.stream().anyMatch(row -> NumberParser.isNumber(row.getField(field)));
+      return hasCoordinates ? SourceField.Kind.NUMBER : SourceField.Kind.TEXT;
+    }
+    byte[] bytes = firstValue.getBytes(StandardCharsets.UTF_8);
+    boolean overflows =
+        DIGITS.matcher(firstValue).matches()
+            && !new NumberParser((byte) '.').parseInteger(bytes, 0, bytes.length);
+    return overflows ? SourceField.Kind.LARGE_INTEGER : SourceField.Kind.NUMBER;
+  }
+}

@@ -1,0 +1,146 @@
+package com.bilwater.winnow.formats.text;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first lines of a text file, from which its layout is detected.
+ *
+ * @param lines the lines that are neither blank nor comments
+ * @param firstComment the first comment before those lines, or empty
+ * @param lastComment the last comment before those lines, or empty
+ * @param possibleRecord the last comment that may also be a record with several fields
+ * @param complete whether the sample covers the whole file
+ */
+record TextSample(
+    List<Line> lines,
+    String firstComment,
+    String lastComment,
+    @Nullable Line possibleRecord,
+    boolean complete) {
+  private static final int MAX_LINE_COUNT = 200;
+  private static final int MIN_LINE_COUNT = 4;
+  private static final int MAX_BYTES = 32 * 1024;
+  private static final Pattern DELIMITED_COMMENT =
+      Pattern.compile("\\s*+[^ ,;|\\t]++([,;|\\t]| [#%]).*", Pattern.DOTALL);
+
+  /** A line and its offset in the text. */
+  record Line(long offset, byte[] bytes) {
+    String getText() {
+      return new String(bytes, StandardCharsets.UTF_8);
+    }
+  }
+
+  /** A line's stripped fields, without trailing empty ones. */
+  record Row(long offset, List<String> fields) {
+    int getWidth() {
+      return fields.size();
+    }
+
+    /** Returns the value of {@code field}; empty if the row is too short. */
+    String getField(int field) {
+      return field < fields.size() ? fields.get(field) : "";
+    }
+
+    int countNumbers() {
+      return (int) fields.stream().filter(NumberParser::isNumber).count();
+    }
+
+    boolean hasOnlyCounts() {
+      return fields.stream().allMatch(NumberParser::isCount);
+    }
+  }
+
+  /** Reads a sample; with a multiline {@code dialect}, each of its lines is a whole record. */
+  static TextSample readSample(TextFile text, TextDialect dialect) {
+    return text.readLines(0, MAX_BYTES, buffer -> collectLines(buffer, dialect));
+  }
+
+  private static TextSample collectLines(LineBuffer buffer, TextDialect dialect)
+      throws IOException {
+    FieldTokenizer tokenizer = new FieldTokenizer(dialect);
+    List<Line> lines = new ArrayList<>();
+    String firstComment = "";
+    String lastComment = "";
+    Line possibleRecord = null;
+    int byteCount = 0;
+    boolean complete = true;
+    while (complete && buffer.readLine()) {
+      LineKind kind = LineKind.classifyLine(buffer, dialect.format());
+      if (kind == LineKind.CONTENT) {
+        if (dialect.multiline()) {
+          tokenizer.splitRecord(buffer);
+        }
+        lines.add(copyLine(buffer));
+        byteCount += lines.getLast().bytes().length;
+        complete = lines.size() < (byteCount < MAX_BYTES ? MAX_LINE_COUNT : MIN_LINE_COUNT);
+      } else if (kind != LineKind.BLANK && lines.isEmpty()) {
+        lastComment = buffer.getLineText().strip();
+        firstComment = firstComment.isEmpty() ? lastComment : firstComment;
+      }
+      if (kind == LineKind.POSSIBLE_COMMENT
+          && DELIMITED_COMMENT.matcher(buffer.getLineText()).matches()) {
+        possibleRecord = copyLine(buffer);
+      }
+    }
+    return new TextSample(lines, firstComment, lastComment, possibleRecord, complete);
+  }
+
+  private static Line copyLine(LineBuffer buffer) {
+    byte[] bytes =
+        Arrays.copyOfRange(buffer.getBytes(), buffer.getLineStart(), buffer.getLineEnd());
+    for (byte value : bytes) {
+      if (value == 0) {
+        throw new LineException(
+            "the line contains a NUL byte, so the file is binary or UTF-16; save it as UTF-8 text"
+                + " or as Parquet");
+      }
+    }
+    return new Line(buffer.getLineOffset(), bytes);
+  }
+
+  /** Splits the lines that have a field. A line with a syntax error counts as one field. */
+  List<Row> splitRows(TextDialect dialect) {
+    FieldTokenizer tokenizer = new FieldTokenizer(dialect);
+    List<Row> rows = new ArrayList<>();
+    for (Line line : lines) {
+      FieldTokenizer.Outcome outcome = tokenizer.splitLine(line.bytes(), 0, line.bytes().length);
+      if (outcome == FieldTokenizer.Outcome.UNCLOSED_QUOTE
+          || outcome == FieldTokenizer.Outcome.TEXT_AFTER_QUOTE) {
+        rows.add(new Row(line.offset(), List.of(line.getText())));
+      } else if (tokenizer.getUsedFieldCount() > 0) {
+        rows.add(new Row(line.offset(), tokenizer.getTexts()));
+      }
+    }
+    return rows;
+  }
+
+  boolean hasUnclosedQuote(TextDialect dialect) {
+    FieldTokenizer tokenizer = new FieldTokenizer(dialect);
+    return lines.stream()
+        .anyMatch(
+            line ->
+                tokenizer.splitLine(line.bytes(), 0, line.bytes().length)
+                    == FieldTokenizer.Outcome.UNCLOSED_QUOTE);
+  }
+
+  /** Returns the most frequent field count; ties go to the count that reaches it last. */
+  static int findCommonWidth(List<Row> rows) {
+    Map<Integer, Integer> frequencies = new HashMap<>();
+    int commonWidth = 0;
+    for (Row row : rows) {
+      if (frequencies.merge(row.getWidth(), 1, Integer::sum)
+          >= frequencies.getOrDefault(commonWidth, 0)) {
+        commonWidth = row.getWidth();
+      }
+    }
+    return commonWidth;
+  }
+}

@@ -1,0 +1,184 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.formats.schema.ColumnRole;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.OpenFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads the records that start in a byte range of a text file.
+ *
+ * <p>Every split first reads the start of its file, to check the header against the layout and to
+ * find the first record. The heap holds a buffer of at most 128 KiB (258 KiB for the longest line),
+ * an index of at most 120 KiB and one batch; all are smaller for a small split.
+ */
+public final class TextSplitReader {
+  private final TextFile text;
+  private final ColumnSelection selection;
+  private final TextLayout layout;
+  private final RowParser rowParser;
+  private final FieldTokenizer tokenizer;
+  private DeclaredCounts declaredCounts = DeclaredCounts.NONE;
+
+  public TextSplitReader(OpenFile file, ColumnSelection selection, TextLayout layout) {
+    this.selection = selection;
+    this.layout = layout;
+    text = new TextFile(file);
+    rowParser = new RowParser(selection, layout.dialect());
+    tokenizer = new FieldTokenizer(layout.dialect());
+  }
+
+  /**
+   * Reads [startByte, endByte) and returns its record count. The range at byte 0 owns all records
+   * of an unsplittable file.
+   */
+  public long readSplit(long startByte, long endByte, RecordWriter writer) {
+    boolean splittable = layout.isSplittable() && !text.isCompressed();
+    if (startByte == 0) {
+      long endOffset = splittable ? endByte : Long.MAX_VALUE;
+      long recordCount =
+          text.readLines(
+              0,
+              endOffset,
+              lines -> {
+                skipPreamble(lines);
+                return scanRecords(lines, endOffset, writer);
+              });
+      declaredCounts.checkRecordCount(text.file().getLocation(), recordCount);
+      return recordCount;
+    }
+    if (splittable) {
+      long firstByte = Math.max(startByte, text.readLines(0, 0, this::skipPreamble));
+      if (firstByte < endByte) {
+        return text.readLines(
+            firstByte - 1,
+            endByte - firstByte,
+            lines -> {
+              // The line that contains the previous byte belongs to an earlier split.
+              lines.readLine();
+              return scanRecords(lines, endByte, writer);
+            });
+      }
+    }
+    return 0;
+  }
+
+  private long scanRecords(LineBuffer lines, long endOffset, RecordWriter writer)
+      throws IOException {
+    List<ColumnType> types = selection.schema().getTypes();
+    long maxRowCount = (endOffset - lines.getOffset()) / (2L * types.size()) + 1;
+    RecordBatch batch =
+        new RecordBatch(
+            types, Math.clamp(maxRowCount, 1, RecordBatch.getMaxCapacity(types.size())));
+    return new RecordScanner(layout.dialect(), rowParser, batch, writer)
+        .scanRecords(lines, endOffset);
+  }
+
+  /** Consumes and checks the title, count and header lines, and returns the offset after them. */
+  private long skipPreamble(LineBuffer lines) throws IOException {
+    if (layout.dialect().format().hasCountLines()) {
+      skipCountLines(lines);
+    } else if (layout.headerStyle() == TextLayout.HeaderStyle.ROW) {
+      skipHeaderRow(lines);
+    } else {
+      skipTitles(lines);
+    }
+    return lines.getOffset();
+  }
+
+  private void skipCountLines(LineBuffer lines) throws IOException {
+    List<String> fields = new ArrayList<>();
+    for (int line = 0; line < layout.titleLineCount() && readContentLine(lines); line++) {
+      fields.addAll(tokenizer.getTexts());
+    }
+    if (fields.isEmpty()) {
+      return;
+    }
+    declaredCounts =
+        DeclaredCounts.parseFields(text.file().getLocation(), layout.dialect().format(), fields);
+    if (declaredCounts.vertexCount() != selection.schema().declaredVertexCount()) {
+      throw new LineException(
+          "the file declares %d vertices, but the first part declares %d; all parts must belong to one graph"
+              .formatted(declaredCounts.vertexCount(), selection.schema().declaredVertexCount()));
+    }
+  }
+
+  private void skipHeaderRow(LineBuffer lines) throws IOException {
+    List<String> unexpectedNames = null;
+    long unexpectedOffset = 0;
+    for (int line = 0; readContentLine(lines); line++) {
+      if (layout.dialect().multiline()) {
+        tokenizer.splitRecord(lines);
+      }
+      List<String> names = tokenizer.getTexts();
+      if (selection.hasFieldNames(names)) {
+        return;
+      }
+      if (line > layout.titleLineCount()) {
+        break;
+      }
+      unexpectedNames = names;
+      unexpectedOffset = lines.getLineOffset();
+      // A part may have one more title than the first part.
+      if (line == layout.titleLineCount()
+          && !HeaderDetector.isTitle(names, rowParser.getFieldCount(), layout.dialect())) {
+        break;
+      }
+    }
+    if (unexpectedNames != null) {
+      throw InputErrors.createMalformed(
+          text.describeLine(unexpectedOffset), selection.describeMismatch(unexpectedNames));
+    }
+  }
+
+  private void skipTitles(LineBuffer lines) throws IOException {
+    int remainingTitles = layout.titleLineCount();
+    while (lines.readLine()) {
+      if (isCommentedHeader(lines) || rowParser.isIgnorable(lines)) {
+        continue;
+      }
+      if (tokenizer.splitLine(lines) == FieldTokenizer.Outcome.COMPLETE
+          && tokenizer.getUsedFieldCount() == 0) {
+        continue;
+      }
+      if (remainingTitles-- == 0
+          || !HeaderDetector.isTitle(
+              tokenizer.getTexts(), rowParser.getFieldCount(), layout.dialect())) {
+        lines.unreadLine();
+        return;
+      }
+    }
+  }
+
+  private boolean isCommentedHeader(LineBuffer lines) {
+    if (layout.headerStyle() != TextLayout.HeaderStyle.COMMENT
+        || LineKind.classifyLine(lines, layout.dialect().format()) == LineKind.CONTENT) {
+      return false;
+    }
+    List<String> names = HeaderDetector.splitComment(lines.getLineText(), layout.dialect());
+    if (!selection.hasFieldNames(names)
+        && names.size() == rowParser.getFieldCount()
+        && ColumnRole.containsKnownPair(names)) {
+      throw new LineException(selection.describeMismatch(names));
+    }
+    return selection.hasFieldNames(names);
+  }
+
+  /** Reads and splits the next line that is neither a comment nor empty. */
+  private boolean readContentLine(LineBuffer lines) throws IOException {
+    while (lines.readLine()) {
+      if (LineKind.classifyLine(lines, layout.dialect().format()) == LineKind.CONTENT
+          && (tokenizer.splitLine(lines) != FieldTokenizer.Outcome.COMPLETE
+              || tokenizer.getUsedFieldCount() > 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
