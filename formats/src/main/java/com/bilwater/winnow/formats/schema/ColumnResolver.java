@@ -193,7 +193,9 @@ public final class ColumnResolver {
                 .subList(0, mainSchema.columns().size() - (mainSchema.weighted() ? 1 : 0)));
     List<Integer> candidates = listFields(fields.size(), ABSENT);
     int countField = names.lastIndexOf("point_count");
-    if (names.getFirst().equalsIgnoreCase("center") && fields.size() > coordinates.size()) {
+    boolean isResult =
+        names.getFirst().equalsIgnoreCase("center") && fields.size() > coordinates.size();
+    if (isResult) {
       candidates = listFields(countField == ABSENT ? fields.size() : countField, 0);
     }
     List<Integer> indexes =
@@ -204,14 +206,15 @@ public final class ColumnResolver {
         List<Integer> matches = filterFields(remaining, coordinate.name()::equalsIgnoreCase);
         if (!matches.isEmpty()) {
           indexes.add(matches.getFirst());
-          remaining.remove(matches.getFirst());
+          remaining.remove(/* element */ matches.getFirst());
         }
       }
     }
     if (indexes.isEmpty()) {
       indexes = candidates;
     }
-    if (indexes.size() != coordinates.size()) {
+    if (indexes.size() != coordinates.size()
+        || (isResult && countField != ABSENT && candidates.size() != indexes.size())) {
       throw InputErrors.createMalformed(
           location,
           "the file has %s, but must have the %d coordinates of the main input, %s"

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.formats.source;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import java.io.IOException;
@@ -35,8 +37,13 @@ public final class LocalInputStore implements InputStore {
     try {
       return new FileSource(
           file, FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS));
-    } catch (NoSuchFileException _) {
-      throw InputErrors.createChanged(file);
+    } catch (NoSuchFileException e) {
+      throw new WinnowException(
+          ErrorCode.INPUT_NOT_FOUND,
+          file.location()
+              + ": the file was deleted, or not every worker can see it; use shared storage, or"
+              + " worker:///PATH for parts on the workers' own disks",
+          e);
     }
   }
 
@@ -62,6 +69,7 @@ public final class LocalInputStore implements InputStore {
     }
   }
 
+  /** A file with an empty version, which has copies on several workers, is checked by size. */
   private record FileSource(InputFile file, FileChannel channel) implements ByteSource {
     @Override
     public int readBytes(long position, ByteBuffer target) throws IOException {
@@ -72,7 +80,8 @@ public final class LocalInputStore implements InputStore {
     public void checkUnchanged() throws IOException {
       try {
         InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
-        if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {
+        if (current.sizeBytes() != file.sizeBytes()
+            || !(file.version().isEmpty() || current.version().equals(file.version()))) {
           throw InputErrors.createChanged(file);
         }
       } catch (NoSuchFileException _) {

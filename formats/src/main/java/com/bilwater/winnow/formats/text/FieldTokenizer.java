@@ -41,6 +41,7 @@ final class FieldTokenizer {
       case COMPLETE -> {}
       case UNCLOSED_QUOTE ->
           throw new LineException(
+              dialect.multiline() ? ErrorCode.INPUT_MALFORMED : ErrorCode.INPUT_AMBIGUOUS,
               "a quote is not closed in %s%s"
                   .formatted(
                       InputErrors.quoteText(lines.getLineText()),

@@ -19,6 +19,8 @@ final class HeaderDetector {
           "|[-?]|[+-]?(nan|inf|infinity)|n/?a|null|none|\\\\n|#n/a|#.*[!?]",
           Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern VERTEX_NAME = Pattern.compile("(?i).|.*[12ab]");
+
   private final TextFile text;
   private final InputRequest request;
   private final TextDialect dialect;
@@ -135,10 +137,15 @@ final class HeaderDetector {
 
   private boolean isRecognizedHeader(int index) {
     Row row = rows.get(index);
-    // "u,v" is also an edge of a graph whose vertices are letters.
-    return row.countNumbers() < row.getWidth()
-        && request.isRecognizedHeader(row.fields())
-        && (row.getField(0).length() != 1 || row.getWidth() != 2 || !hasRepeatedValue(index));
+    return request.isRecognizedHeader(row.fields())
+        && (row.getWidth() != 2
+            || !resemblesVertexNames(row.fields())
+            || request.getRequestedColumns().contains(row.getField(0)));
+  }
+
+  /** Returns whether known column names, such as u,v or host1,host2, may also be string ids. */
+  static boolean resemblesVertexNames(List<String> fields) {
+    return VERTEX_NAME.matcher(fields.getFirst()).matches();
   }
 
   /** Decides by contrast: a header has text in the columns in which the other rows have numbers. */
@@ -159,10 +166,13 @@ final class HeaderDetector {
         hasContrast = true;
       }
     }
-    if (request.isGraph() && hasRepeatedValue(index)) {
+    if (request.isGraph() && !candidate.getField(0).isEmpty() && hasRepeatedValue(index)) {
       return false;
     }
-    if (hasContrast || !request.isGraph() || (records.isEmpty() && candidate.getWidth() > 2)) {
+    if (hasContrast
+        || !request.isGraph()
+        || (records.isEmpty()
+            && (candidate.getWidth() > 2 || request.isRecognizedHeader(candidate.fields())))) {
       return candidate.fields().stream().skip(1).allMatch(name -> name.isEmpty() || isLabel(name))
           || hasContrast;
     }

@@ -132,6 +132,6 @@ final class RowParser {
                 missing
                     ? "add the missing field or remove the row"
                     : "remove the surplus field, or quote values that contain the delimiter, and"
-                          + " write numbers without a decimal comma or thousands separator"));
+                        + " write numbers without a decimal comma or thousands separator"));
   }
 }

@@ -54,14 +54,17 @@ public final class TextSplitReader {
       return recordCount;
     }
     if (splittable) {
-      long firstByte = Math.max(startByte, text.readLines(0, 0, this::skipPreamble));
+      long preambleEnd = text.readLines(0, 0, this::skipPreamble);
+      long firstByte = Math.max(startByte - 1, preambleEnd);
       if (firstByte < endByte) {
         return text.readLines(
-            firstByte - 1,
+            firstByte,
             endByte - firstByte,
             lines -> {
               // The line that contains the previous byte belongs to an earlier split.
-              lines.readLine();
+              if (firstByte < startByte) {
+                lines.readLine();
+              }
               return scanRecords(lines, endByte, writer);
             });
       }
@@ -150,9 +153,21 @@ public final class TextSplitReader {
       if (remainingTitles-- == 0
           || !HeaderDetector.isTitle(
               tokenizer.getTexts(), rowParser.getFieldCount(), layout.dialect())) {
+        checkAbsentHeader(tokenizer.getTexts());
         lines.unreadLine();
         return;
       }
+    }
+  }
+
+  /** In a part of a headerless input, a header would be a valid edge between string ids. */
+  private static void checkAbsentHeader(List<String> fields) {
+    if (fields.size() == 2
+        && !HeaderDetector.resemblesVertexNames(fields)
+        && ColumnRole.containsKnownPair(fields)) {
+      throw new LineException(
+          "%s is a header, but the input is read without one; all parts must have the same header"
+              .formatted(InputErrors.quoteText(String.join(",", fields))));
     }
   }
 

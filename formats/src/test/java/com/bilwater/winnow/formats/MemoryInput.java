@@ -1,0 +1,146 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.source.ByteSource;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** An input whose parts are byte arrays, read through the public API. */
+final class MemoryInput {
+  private final InputShape shape;
+  private final Map<InputFile, byte[]> parts = new LinkedHashMap<>();
+  private final Map<String, String> options = new HashMap<>();
+  private final InputReader reader = new InputReader(file -> new ArraySource(parts.get(file)));
+
+  MemoryInput(InputShape shape, byte[]... contents) {
+    this.shape = shape;
+    for (byte[] content : contents) {
+      parts.put(new InputFile("part-" + parts.size(), content.length, "1"), content);
+    }
+  }
+
+  static MemoryInput createEdges(String... texts) {
+    return new MemoryInput(InputShape.EDGES, encodeTexts(texts));
+  }
+
+  static MemoryInput createPoints(String... texts) {
+    return new MemoryInput(InputShape.POINTS, encodeTexts(texts));
+  }
+
+  private static byte[][] encodeTexts(String... texts) {
+    return Stream.of(texts)
+        .map(text -> text.getBytes(StandardCharsets.UTF_8))
+        .toArray(byte[][]::new);
+  }
+
+  MemoryInput setOption(String name, String value) {
+    options.put(name, value);
+    return this;
+  }
+
+  /** Inspects the input, and passes the layout through the codec as a cluster does. */
+  InputLayout inspectInput() {
+    InputOptions inputOptions =
+        new InputOptions(
+            options.get("format"),
+            options.get("delimiter"),
+            options.containsKey("header") ? Boolean.valueOf(options.get("header")) : null,
+            options.containsKey("columns") ? List.of(options.get("columns").split(",")) : null,
+            options.get("weight-column"),
+            options.get("id-type"),
+            options.get("metric"));
+    InputLayout layout = reader.inspectInput(List.copyOf(parts.keySet()), shape, inputOptions);
+    return RecordCodec.decode(InputLayout.class, RecordCodec.encode(InputLayout.class, layout));
+  }
+
+  InputLayout inspectSideInput(MemoryInput mainInput) {
+    return reader.inspectSideInput(List.copyOf(parts.keySet()), mainInput.inspectInput().schema());
+  }
+
+  List<List<Object>> readRows() {
+    return readRows(inspectInput(), Integer.MAX_VALUE);
+  }
+
+  List<List<Object>> readRows(InputLayout layout, int splitBytes) {
+    List<List<Object>> rows = new ArrayList<>();
+    for (InputFile file : parts.keySet()) {
+      for (long start = 0; start < file.sizeBytes(); start += splitBytes) {
+        reader.readSplit(layout, file, start, start + splitBytes, createCollector(rows));
+      }
+    }
+    return rows;
+  }
+
+  static RecordWriter createCollector(List<List<Object>> rows) {
+    return batch -> {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        List<Object> values = new ArrayList<>();
+        for (int column = 0; column < batch.getTypes().size(); column++) {
+          values.add(getValue(batch, column, row));
+        }
+        rows.add(values);
+      }
+    };
+  }
+
+  private static Object getValue(RecordBatch batch, int column, int row) {
+    return switch (batch.getTypes().get(column)) {
+      case INT64 -> batch.getLongs(column)[row];
+      case FLOAT64 -> batch.getDoubles(column)[row];
+      case STRING -> {
+        StringColumn strings = batch.getStrings(column);
+        assertThat(strings.getOffset(row)).isLessThan(RecordBatch.MAX_STRING_BYTES);
+        yield new String(
+            strings.getBytes(),
+            strings.getOffset(row),
+            strings.getLength(row),
+            StandardCharsets.UTF_8);
+      }
+    };
+  }
+
+  void assertRefused(ErrorCode expectedCode, String... expectedTexts) {
+    assertThatThrownBy(this::readRows)
+        .hasMessageContainingAll(expectedTexts)
+        .isInstanceOfSatisfying(
+            WinnowException.class,
+            error -> assertThat(error.getCode()).as(error.getMessage()).isEqualTo(expectedCode));
+  }
+
+  private record ArraySource(byte[] bytes) implements ByteSource {
+    @Override
+    public int readBytes(long position, ByteBuffer target) {
+      if (position >= bytes.length) {
+        return -1;
+      }
+      // Short reads, as a network source returns.
+      int byteCount =
+          (int)
+              Math.min(
+                  Math.min(target.remaining(), bytes.length - position),
+                  1 + position * 31 % 50_021);
+      target.put(bytes, (int) position, byteCount);
+      return byteCount;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

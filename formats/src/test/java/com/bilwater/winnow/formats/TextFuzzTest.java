@@ -1,0 +1,179 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.schema.InputFormat;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Seeded random inputs. {@code -Dfuzz.scale=N} runs N times as many seeds. */
+class TextFuzzTest {
+  private static final int SCALE = Integer.getInteger("fuzz.scale", 1);
+  private static final byte[] SYNTAX_BYTES =
+      "0123456789,,,;|\t  \n\n\r\"\"#%.-+eEacp/`\u00e9\0\1".getBytes(StandardCharsets.UTF_8);
+
+  @Test
+  void parsesNumbersAsTheJdkDoes() {
+    for (int seed = 0; seed < 60 * SCALE; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      StringBuilder text = new StringBuilder("source,target,weight\n");
+      List<List<Object>> expected = new ArrayList<>();
+      for (int row = 0; row < 5000; row++) {
+        long source = random.nextLong() >> random.nextInt(64);
+        long target =
+            row % 1000 == 999
+                ? Long.MAX_VALUE + random.nextInt(2)
+                : random.nextInt(100_000_000) >> random.nextInt(27);
+        String weight = generateDecimal(random, seed % 7 == 6 ? random.nextInt(6) : seed % 7);
+        text.append(source).append(',').append(target).append(',').append(weight).append('\n');
+        expected.add(List.of(source, target, Double.parseDouble(weight) + 0.0));
+      }
+      MemoryInput input = MemoryInput.createEdges(text.toString());
+      assertRowsEqual(
+          seed, input.readRows(input.inspectInput(), random.nextInt(100, 300_000)), expected);
+    }
+  }
+
+  private static void assertRowsEqual(
+      int seed, List<List<Object>> actual, List<List<Object>> expected) {
+    assertThat(actual.size()).as("seed %d", seed).isEqualTo(expected.size());
+    int row = Math.max(0, Arrays.mismatch(actual.toArray(), expected.toArray()));
+    assertThat(actual.get(row)).as("seed %d, row %d", seed, row).isEqualTo(expected.get(row));
+  }
+
+  private static String generateDecimal(SplittableRandom random, int style) {
+    double value = random.nextDouble() * Math.pow(10, random.nextInt(-5, 9));
+    String sign = random.nextBoolean() ? "-" : "";
+    return sign
+        + switch (style) {
+          case 0 ->
+              generateDigits(random, 0, 3)
+                  + (random.nextBoolean() ? "." : "")
+                  + generateDigits(random, 1, 4);
+          case 1 -> generateDigits(random, 1, 9) + "." + generateDigits(random, 0, 9);
+          case 2 ->
+              generateDigits(random, 0, 3)
+                  + "."
+                  + "0".repeat(random.nextInt(6))
+                  + generateDigits(random, 1, 21);
+          case 3 -> Double.toString(random.nextBoolean() ? value : (float) value);
+          case 4 -> {
+            // Near the midpoint of two doubles.
+            BigDecimal midpoint = new BigDecimal(value).add(new BigDecimal(Math.ulp(value) / 2));
+            yield midpoint.round(new MathContext(random.nextInt(16, 21))).toPlainString();
+          }
+          default ->
+              generateDigits(random, 1, 2)
+                  + "."
+                  + generateDigits(random, 0, 18)
+                  + "e"
+                  + random.nextInt(-340, 300);
+        };
+  }
+
+  private static String generateDigits(SplittableRandom random, int minCount, int maxCount) {
+    return random
+        .ints(random.nextInt(minCount, maxCount + 1), 0, 10)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void readsIrregularRowsBetweenRegularOnes() {
+    for (int seed = 0; seed < 60 * SCALE; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      String delimiter = List.of(",", ";", "\t", "|", " ").get(seed % 5);
+      int period = 6 << random.nextInt(9);
+      StringBuilder text =
+          new StringBuilder(String.join(delimiter, "note", "source", "target", "weight\n"));
+      List<List<Object>> expected = new ArrayList<>();
+      for (int row = 0; row < 5000; row++) {
+        int irregularity = random.nextInt(period);
+        Object source = seed % 2 == 0 ? (Object) (long) row : "é-" + "x".repeat(random.nextInt(60));
+        Object target = seed % 2 == 0 ? (Object) random.nextLong() : "host" + row;
+        double weight = random.nextInt(100_000) / 100.0;
+        text.append(
+            irregularity == 0
+                ? String.join(delimiter, "# note", "1", "2", "3\n")
+                : irregularity == 1 ? "\n" : "");
+        text.append(
+            String.join(
+                delimiter,
+                irregularity == 2 ? "\"a\"\"" + delimiter + "1\"" : "n",
+                irregularity == 3 ? "\"" + source + "\"" : source.toString(),
+                target + (irregularity == 4 ? "  " : ""),
+                Double.toString(weight)));
+        text.append((irregularity == 5) == (seed % 3 == 0) ? "\n" : "\r\n");
+        expected.add(List.of(source, target, weight));
+      }
+      MemoryInput input = MemoryInput.createEdges(text.toString());
+      assertRowsEqual(
+          seed, input.readRows(input.inspectInput(), random.nextInt(100, 400_000)), expected);
+    }
+  }
+
+  /** One-byte splits use only the row parser, so this also compares it with the window parser. */
+  @Test
+  void givesOneOutcomeForMutatedFilesAtAnySplitSize() {
+    List<String> samples =
+        Stream.concat(
+                EdgeTextTest.listEquivalentTexts(),
+                Stream.of(
+                    "from,to\na,b\nb,c\n",
+                    "n\tfrom\tto\tw\nx\ta\tb\t1\n\tb\tc\t2\n",
+                    "n from to w\nx a b 1\ny b c 2\n",
+                    "id,lat,lon\n1,2,3\n"))
+            .toList();
+    int acceptedCount = 0;
+    for (int seed = 0; seed < 5000 * SCALE; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      String sample = samples.get(random.nextInt(samples.size()));
+      byte[] bytes =
+          (sample
+                  + sample
+                      .substring(sample.lastIndexOf('\n', sample.length() - 2) + 1)
+                      .repeat(random.nextInt(4)))
+              .getBytes(StandardCharsets.UTF_8);
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        bytes[random.nextInt(bytes.length)] = SYNTAX_BYTES[random.nextInt(SYNTAX_BYTES.length)];
+      }
+      bytes = random.nextInt(8) == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes;
+      MemoryInput input =
+          new MemoryInput(seed % 3 == 0 ? InputShape.POINTS : InputShape.EDGES, bytes);
+      if (seed % 10 == 0) {
+        input.setOption(
+            "format",
+            InputFormat.values()[random.nextInt(InputFormat.values().length)].getOptionValue());
+      } else if (seed % 10 == 1) {
+        input.setOption("header", Boolean.toString(random.nextBoolean()));
+      }
+      Object outcome = readOutcome(input, Integer.MAX_VALUE, seed);
+      assertThat(readOutcome(input, 1, seed))
+          .as("seed %d: %s", seed, new String(bytes, StandardCharsets.UTF_8))
+          .isEqualTo(outcome);
+      acceptedCount += outcome instanceof Reason ? 0 : 1;
+    }
+    assertThat(acceptedCount).isGreaterThan(500 * SCALE);
+  }
+
+  private static Object readOutcome(MemoryInput input, int splitBytes, int seed) {
+    try {
+      return input.readRows(input.inspectInput(), splitBytes);
+    } catch (WinnowException e) {
+      return e.getReason();
+    } catch (RuntimeException e) {
+      throw new AssertionError("seed " + seed, e);
+    }
+  }
+}
