@@ -126,6 +126,9 @@ final class BlockTrailer {
 
   /** Returns the pages that answer {@code request}, as {@link PageRange} defines them. */
   PageRange selectPages(ReadPages request) {
+    if (getPageCount() == 0) {
+      return new PageRange(getKind(), 0, 0, 0);
+    }
     int firstPage = findPage(Objects.checkIndex(request.firstRecord(), getRecordCount()));
     long firstRecord = getFirstRecord(firstPage);
     long offset = getOffset(firstPage);

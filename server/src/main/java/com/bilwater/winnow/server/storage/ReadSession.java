@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -104,6 +105,7 @@ public final class ReadSession implements AutoCloseable {
             new ReadPages(
                 jobId, blockId, position, end - position, pages.byteSize(), Long.MAX_VALUE);
         PageRange range = fetcher.fetchPages(request, List.of(address), pages, _ -> {});
+        Objects.checkIndex(position, range.getEndRecord());
         RawBlocks.copyPayload(
             pages.asSlice(0, range.byteCount()), range.firstRecord(), target, offset);
         position = range.getEndRecord();

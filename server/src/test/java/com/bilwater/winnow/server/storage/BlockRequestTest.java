@@ -1,0 +1,135 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
+import com.bilwater.winnow.protocol.message.BlockMessage.DeleteBlocks;
+import com.bilwater.winnow.protocol.message.BlockMessage.GetRawBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
+import com.bilwater.winnow.protocol.message.BlockMessage.PutRawBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.RawBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
+import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.Message.Ack;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlockRequestTest extends StorageFixture {
+  private static final StoreOutcome STORED = new StoreOutcome(true, List.of());
+
+  @Test
+  void concurrentRequestsShareOneIdenticalCopy() throws IOException {
+    TestNode source = startNode();
+    TestNode target = startNode();
+    BlockInfo block = writeBlocks(source, 300_000).getFirst();
+
+    List<CompletableFuture<Message>> replies =
+        Stream.generate(() -> target.sendAsync(createStoreRequest(block, source)))
+            .limit(8)
+            .toList();
+
+    assertThat(replies).extracting(CompletableFuture::join).containsOnly(STORED);
+    assertThat(target.listFiles()).hasSize(1);
+    assertThat(target.listFiles().getFirst()).hasSameBinaryContentAs(source.listFiles().getFirst());
+    assertThat(source.getRequests(ReadPages.class)).hasSize(1);
+    assertThat(target.getStorage().getStoredBytes()).isEqualTo(block.byteCount());
+  }
+
+  @Test
+  void deletionAbortsACopyAndAllowsAnother() throws Exception {
+    TestNode source = startNode();
+    TestNode target = startNode();
+    BlockInfo block = writeBlocks(source, 1000).getFirst();
+    source.pauseRequests();
+    CompletableFuture<Message> reply = target.sendAsync(createStoreRequest(block, source));
+    source.awaitPausedRequest();
+
+    assertThat(target.sendRequest(new DeleteBlocks(LEASE, List.of(block.blockId()))))
+        .isEqualTo(new Ack());
+    source.resumeRequests();
+
+    assertThat(reply.join()).isEqualTo(new StoreOutcome(false, List.of()));
+    assertThat(target.listFiles()).isEmpty();
+    assertThat(storeBlock(target, block, source)).isEqualTo(STORED);
+  }
+
+  @Test
+  void reportsAFullDiskAsAFailureOfTheTarget() throws IOException {
+    TestNode source = startNode();
+    TestNode target = startNode();
+    target.restartStorage(1 << 20);
+    BlockInfo block = writeBlocks(source, 300_000).getFirst();
+
+    assertFailure(
+        target.sendRequest(createStoreRequest(block, source)), ErrorCode.INSUFFICIENT_DISK);
+    assertThat(target.listFiles()).isEmpty();
+    assertThat(target.getStorage().getStoredBytes()).isZero();
+  }
+
+  @Test
+  void rejectsEveryChangeByAStaleLease() throws IOException {
+    TestNode node = startNode();
+    List<BlockInfo> blocks = writeBlocks(node, 10);
+    ListBlocks listing = new ListBlocks(new JobLease(LEASE.jobId(), 2));
+    node.sendRequest(listing);
+
+    for (Message request :
+        List.of(
+            new ListBlocks(LEASE),
+            new DeleteBlocks(LEASE, List.of(blocks.getFirst().blockId())),
+            createStoreRequest(blocks.getFirst()),
+            new PutRawBlock(LEASE, 1, new byte[1]),
+            new WritePages(LEASE, 2, 0, BlockKind.UNCAPPED),
+            new RelayBlock(LEASE, 3, List.of(), List.of()))) {
+      assertFailure(node.sendRequest(request), ErrorCode.STALE_EPOCH);
+    }
+    assertThat(node.sendRequest(listing)).isEqualTo(new BlockList(blocks));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 65_536, 1_000_000})
+  void storesCopiesAndReturnsRawBlocks(int byteCount) throws IOException {
+    TestNode source = startNode();
+    TestNode target = startNode();
+    byte[] content = new byte[byteCount];
+    new Random(byteCount).nextBytes(content);
+    GetRawBlock read = new GetRawBlock(LEASE.jobId(), 1);
+    assertFailure(target.sendRequest(read), ErrorCode.BLOCK_UNAVAILABLE);
+
+    assertThat(source.sendRequest(new PutRawBlock(LEASE, 1, content))).isEqualTo(new Ack());
+    assertThat(source.sendRequest(new PutRawBlock(LEASE, 1, content))).isEqualTo(new Ack());
+    BlockInfo block = source.listBlocks().getFirst();
+
+    assertThat(block.recordCount()).isZero();
+    assertThat(storeBlock(target, block, source)).isEqualTo(STORED);
+    assertThat(((RawBlock) target.sendRequest(read)).bytes()).isEqualTo(content);
+  }
+
+  @Test
+  void retirementKeepsOnlyRetainedBlocksAndOtherJobs() throws IOException {
+    TestNode node = startNode();
+    maxBlockRecords = 10;
+    BlockInfo retained = writeBlocks(node, 30).get(1);
+    node.sendRequest(new PutRawBlock(new JobLease(8, 1), 1, new byte[1]));
+
+    node.getStorage().retireJob(LEASE.jobId(), List.of(retained.blockId()));
+    assertThat(node.listBlocks()).containsExactly(retained);
+    node.getStorage().retireJob(LEASE.jobId(), List.of());
+
+    assertThat(node.getStorage().getJobIds()).containsExactly(8L);
+    assertThat(node.listFiles()).hasSize(1);
+  }
+}

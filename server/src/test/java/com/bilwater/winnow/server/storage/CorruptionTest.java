@@ -1,0 +1,156 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CorruptionTest extends StorageFixture {
+  private TestNode damaged;
+  private TestNode intact;
+  private List<BlockInfo> blocks;
+  private ReplicaFailure expectedFailure;
+
+  enum Damage {
+    DELETED,
+    EMPTY,
+    TRUNCATED,
+    EXTENDED,
+    FLIPPED_PAGE_BIT,
+    FLIPPED_PAGE_LENGTH_BIT,
+    FLIPPED_INDEX_BIT,
+    ZEROED_SECTOR,
+    SWAPPED_PAGES,
+    OTHER_BLOCK
+  }
+
+  @BeforeEach
+  void storeTwoReplicas() throws IOException {
+    damaged = startNode();
+    intact = startNode();
+    blocks = writeBlocks(intact, 200_000);
+    storeBlock(damaged, blocks.getFirst(), intact);
+    expectedFailure = new ReplicaFailure(blocks.getFirst().blockId(), damaged.getAddress(), true);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void localReaderDiscardsTheReplicaAndUsesAnother(Damage damage) throws IOException {
+    applyDamage(damage);
+
+    assertThat(readRun(damaged, locateStream(blocks, damaged, intact)))
+        .containsExactly(expectedFailure);
+    assertReplicaDiscarded();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void remoteReaderMakesTheHolderDiscardTheReplica(Damage damage) throws IOException {
+    applyDamage(damage);
+
+    assertThat(readRun(startNode(), locateStream(blocks, damaged, intact)))
+        .containsExactly(expectedFailure);
+    assertReplicaDiscarded();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copyResumesOnAnIntactSource(Damage damage) throws IOException {
+    applyDamage(damage);
+    TestNode target = startNode();
+
+    assertThat(storeBlock(target, blocks.getFirst(), damaged, intact))
+        .isEqualTo(new StoreOutcome(true, List.of(expectedFailure)));
+    assertThat(target.listFiles().getFirst()).hasSameBinaryContentAs(intact.listFiles().getFirst());
+    assertReplicaDiscarded();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restartedWorkerNeverConfirmsADamagedReplica(Damage damage) throws IOException {
+    applyDamage(damage);
+    damaged.restartStorage(Long.MAX_VALUE);
+
+    assertThat(storeBlock(damaged, blocks.getFirst()).stored()).isFalse();
+    assertThat(damaged.listBlocks()).isEmpty();
+    assertThat(storeBlock(damaged, blocks.getFirst(), intact).stored()).isTrue();
+    assertThat(readRun(damaged, locateStream(blocks, damaged))).isEmpty();
+  }
+
+  @Test
+  void restartRecoversIntactBlocksAndLeavesOtherFiles() throws IOException {
+    Path unrelatedFile = Files.writeString(intact.directory.resolve("notes.txt"), "text");
+    intact.restartStorage(Long.MAX_VALUE);
+
+    assertThat(intact.listBlocks()).isEqualTo(blocks);
+    assertThat(intact.getStorage().getStoredBytes()).isEqualTo(blocks.getFirst().byteCount());
+    assertThat(readRun(intact, locateStream(blocks, intact))).isEmpty();
+    assertThat(unrelatedFile).exists();
+  }
+
+  @Test
+  void restartRefusesAndKeepsAFileOfAnotherVersion() throws IOException {
+    Path file = damaged.listFiles().getFirst();
+    byte[] bytes = Files.readAllBytes(file);
+    MemorySegment content = MemorySegment.ofArray(bytes);
+    int trailerBytes = content.get(PageFormat.INT32, bytes.length - 16);
+    content.set(PageFormat.INT32, bytes.length - 12, 2);
+    int checksum =
+        PageFormat.computeChecksum(content.asSlice(bytes.length - trailerBytes, trailerBytes - 4));
+    content.set(PageFormat.INT32, bytes.length - 4, checksum);
+    Files.write(file, bytes);
+
+    assertThrowsCode(ErrorCode.INCOMPATIBLE_VERSION, () -> damaged.restartStorage(Long.MAX_VALUE));
+    assertThat(file).exists();
+  }
+
+  private void assertReplicaDiscarded() throws IOException {
+    assertThat(damaged.listBlocks()).isEmpty();
+    assertThat(damaged.listFiles()).isEmpty();
+    assertThat(damaged.getStorage().getDamagedJobIds()).containsExactly(LEASE.jobId());
+  }
+
+  private void applyDamage(Damage damage) throws IOException {
+    Path file = damaged.listFiles().getFirst();
+    byte[] bytes = Files.readAllBytes(file);
+    int middle = bytes.length / 2;
+    switch (damage) {
+      case DELETED -> {
+        Files.delete(file);
+        return;
+      }
+      case EMPTY -> bytes = new byte[0];
+      case TRUNCATED -> bytes = Arrays.copyOf(bytes, bytes.length - 1);
+      case EXTENDED -> bytes = Arrays.copyOf(bytes, bytes.length + 4096);
+      case FLIPPED_PAGE_BIT -> bytes[middle] ^= 1;
+      case FLIPPED_PAGE_LENGTH_BIT -> bytes[7] ^= 1;
+      case FLIPPED_INDEX_BIT -> bytes[bytes.length - 60] ^= 1;
+      case ZEROED_SECTOR -> Arrays.fill(bytes, middle, middle + 4096, (byte) 0);
+      case SWAPPED_PAGES -> {
+        int pageBytes = PageFormat.getByteCount(MemorySegment.ofArray(bytes), 0);
+        byte[] original = bytes.clone();
+        System.arraycopy(original, 0, bytes, pageBytes, pageBytes);
+        System.arraycopy(original, pageBytes, bytes, 0, pageBytes);
+      }
+      case OTHER_BLOCK -> {
+        TestNode other = startNode();
+        writeBlocks(other, 200_000);
+        bytes = Files.readAllBytes(other.listFiles().getFirst());
+      }
+    }
+    Files.write(file, bytes);
+  }
+}

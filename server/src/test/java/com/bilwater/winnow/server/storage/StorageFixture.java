@@ -1,0 +1,224 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.DriverMessage.AllocateBlock;
+import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.Message.Failure;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Storage nodes on loopback, a driver that only allocates blocks, and verifiable records. */
+abstract class StorageFixture {
+  static final JobLease LEASE = new JobLease(7, 1);
+  static final List<ColumnType> TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
+
+  private static final TransportOptions OPTIONS = TransportOptions.createDefault(false);
+
+  @TempDir Path directory;
+
+  final List<AllocateBlock> allocationRequests = new CopyOnWriteArrayList<>();
+
+  /** Sent in place of the next allocations. */
+  final LinkedBlockingQueue<Message> driverReplies = new LinkedBlockingQueue<>();
+
+  volatile long maxBlockRecords = Long.MAX_VALUE;
+  volatile int maxPageRecords = Integer.MAX_VALUE;
+
+  private final ClusterCredentials credentials = ClusterCredentials.generateInMemory();
+  private final RpcClient<Message> client = RpcClient.create(Message.class, credentials, OPTIONS);
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final AtomicLong lastBlockId = new AtomicLong(1L << 32);
+  private volatile String targetAddress = "";
+  private RpcServer<Message> driver;
+
+  @BeforeEach
+  void startDriver() throws IOException {
+    driver = bindServer();
+    driver.start(
+        (request, _) -> {
+          allocationRequests.add((AllocateBlock) request);
+          Message reply = driverReplies.poll();
+          return Reply.of(
+              reply != null
+                  ? reply
+                  : new BlockAllocation(
+                      lastBlockId.incrementAndGet(),
+                      targetAddress,
+                      maxBlockRecords,
+                      maxPageRecords));
+        });
+  }
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(TestNode::close);
+    stopDriver();
+    client.close();
+  }
+
+  void stopDriver() {
+    driver.close();
+  }
+
+  TestNode startNode() throws IOException {
+    nodes.add(new TestNode(directory.resolve("node" + nodes.size()), bindServer(), client));
+    return nodes.getLast();
+  }
+
+  TaskOutputWriter openOutput(TestNode writer, TestNode target) {
+    targetAddress = target.getAddress();
+    return writer
+        .getStorage()
+        .openOutput(LEASE, "127.0.0.1:" + driver.getPort(), 1, true, () -> {});
+  }
+
+  /** Writes records 0 to {@code recordCount} on {@code node}. */
+  List<BlockInfo> writeBlocks(TestNode node, int recordCount) {
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, recordCount, 4096);
+      return output.finishOutput(new byte[0]).streams().getFirst().blocks();
+    }
+  }
+
+  static void writeRecords(RecordWriter writer, long offset, int recordCount, int batchSize) {
+    RecordBatch batch = new RecordBatch(TYPES, batchSize);
+    for (int start = 0; start < recordCount; start += batchSize) {
+      batch.setRowCount(Math.min(batchSize, recordCount - start));
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        batch.getLongs(0)[row] = offset + start + row;
+        batch.getLongs(1)[row] = Hashing.mixBits(offset + start + row);
+      }
+      writer.writeBatch(batch);
+    }
+  }
+
+  static StoreOutcome storeBlock(TestNode target, BlockInfo block, TestNode... sources) {
+    return (StoreOutcome) target.sendRequest(createStoreRequest(block, sources));
+  }
+
+  static StoreBlock createStoreRequest(BlockInfo block, TestNode... sources) {
+    return new StoreBlock(LEASE, block.blockId(), getAddresses(sources), true);
+  }
+
+  static List<String> getAddresses(TestNode... holders) {
+    return Stream.of(holders).map(TestNode::getAddress).toList();
+  }
+
+  static LocatedRun locateRun(
+      List<BlockInfo> blocks, long offset, long count, TestNode... holders) {
+    List<BlockSlice> slices = new ArrayList<>();
+    long blockOffset = 0;
+    for (BlockInfo block : blocks) {
+      long start = Math.max(offset, blockOffset);
+      long end = Math.min(offset + count, blockOffset + block.recordCount());
+      if (start < end) {
+        slices.add(
+            new BlockSlice(
+                block.blockId(), start - blockOffset, end - start, getAddresses(holders)));
+      }
+      blockOffset += block.recordCount();
+    }
+    return new LocatedRun(new Run(1, 0, OutputKind.ROUND_STATE, offset, count, 0, 0), slices);
+  }
+
+  static LocatedRun locateStream(List<BlockInfo> blocks, TestNode... holders) {
+    return locateRun(blocks, 0, blocks.stream().mapToLong(BlockInfo::recordCount).sum(), holders);
+  }
+
+  static ReadSession openSession(TestNode node) {
+    return node.getStorage().openReadSession(LEASE.jobId(), () -> {});
+  }
+
+  static MemorySegment allocateBuffer(int byteCount) {
+    return Arena.ofAuto().allocate(byteCount);
+  }
+
+  /** Reads and checks {@code run} on {@code node}, and returns the replica failures. */
+  static List<ReplicaFailure> readRun(TestNode node, LocatedRun run) {
+    try (ReadSession session = openSession(node)) {
+      MemorySegment buffer = allocateBuffer(TaskContext.MIN_READ_BUFFER_BYTES);
+      assertRecords(session.openRuns(List.of(run), buffer, Long.MAX_VALUE), List.of(run), 4096);
+      return session.getReplicaFailures();
+    }
+  }
+
+  static void assertRecords(RecordReader reader, List<LocatedRun> runs, int batchSize) {
+    RecordBatch batch = new RecordBatch(TYPES, batchSize);
+    for (LocatedRun run : runs) {
+      long offset = run.run().offset();
+      long end = offset + run.run().recordCount();
+      while (offset < end) {
+        offset += assertNextBatch(reader, batch, offset);
+      }
+      assertThat(offset).as("end of the run").isEqualTo(end);
+    }
+    assertThat(reader.readBatch(batch)).isFalse();
+  }
+
+  /** Reads a batch, checks that it has the records from {@code offset} on, and returns its size. */
+  static int assertNextBatch(RecordReader reader, RecordBatch batch, long offset) {
+    assertThat(reader.readBatch(batch)).isTrue();
+    assertThat(reader.getBatchOffset()).isEqualTo(offset);
+    int count = batch.getRowCount();
+    long[] expected = LongStream.range(offset, offset + count).toArray();
+    assertThat(Arrays.copyOf(batch.getLongs(0), count)).isNotEmpty().isEqualTo(expected);
+    assertThat(Arrays.copyOf(batch.getLongs(1), count))
+        .isEqualTo(LongStream.of(expected).map(Hashing::mixBits).toArray());
+    return count;
+  }
+
+  static void assertFailure(Message reply, ErrorCode code) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.reason().code()).isEqualTo(code));
+  }
+
+  static void assertThrowsCode(ErrorCode code, ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            WinnowException.class, e -> assertThat(e.getCode()).isEqualTo(code));
+  }
+
+  private RpcServer<Message> bindServer() throws IOException {
+    return RpcServer.bind("127.0.0.1:0", Message.class, credentials, OPTIONS);
+  }
+}

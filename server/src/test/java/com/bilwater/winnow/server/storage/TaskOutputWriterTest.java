@@ -1,0 +1,179 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
+import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.DriverMessage.AllocationDeferred;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.Message.Failure;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+class TaskOutputWriterTest extends StorageFixture {
+  @Test
+  void dividesStreamsIntoBlocksAndNonEmptyRuns() throws IOException {
+    TestNode node = startNode();
+    maxBlockRecords = 100;
+    TaskOutput result;
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      output.startRun(OutputKind.ROUND_STATE, 0);
+      RecordWriter first = output.startRun(OutputKind.SHUFFLE_RECORDS, 5);
+      writeRecords(first, 0, 130, 64);
+      output.startRun(OutputKind.SHUFFLE_RECORDS, 6);
+      writeRecords(output.startRun(OutputKind.SHUFFLE_RECORDS, 5), 130, 70, 64);
+      assertThatThrownBy(() -> writeRecords(first, 0, 1, 1)).hasMessageContaining("already ended");
+      result = output.finishOutput(new byte[] {1});
+    }
+
+    assertThat(result.streams()).hasSize(1);
+    TaskOutput.Stream stream = result.streams().getFirst();
+    assertThat(stream.runPartitions()).containsExactly(5, 5);
+    assertThat(stream.runRecordCounts()).containsExactly(130, 70);
+    assertThat(stream.blocks()).isEqualTo(node.listBlocks()).allMatch(BlockInfo::capped);
+    assertThat(stream.blocks()).extracting(BlockInfo::recordCount).containsExactly(100L, 100L);
+    assertThat(allocationRequests.getLast().previous()).isEqualTo(stream.blocks().getFirst());
+    assertThat(BlockDirectory.listBlockFiles(node.directory))
+        .extracting(BlockDirectory.BlockFile::info)
+        .containsExactlyInAnyOrderElementsOf(stream.blocks());
+  }
+
+  @Test
+  void endsBlocksAtTheSizeAndPageLimits() throws IOException {
+    TestNode node = startNode();
+    List<BlockInfo> largeBlocks = writeBlocks(node, 1_200_000);
+    maxPageRecords = 1;
+    List<BlockInfo> finelyPagedBlocks = writeBlocks(node, 5000);
+
+    assertThat(largeBlocks.getFirst().byteCount()).isBetween(8L << 20, (8L << 20) + 300_000);
+    assertThat(finelyPagedBlocks).extracting(BlockInfo::recordCount).containsExactly(4096L, 904L);
+    assertThat(readRun(node, locateStream(largeBlocks, node))).isEmpty();
+    assertThat(readRun(node, locateStream(finelyPagedBlocks, node))).isEmpty();
+  }
+
+  @Test
+  void writesRemoteBlocksAlthoughEveryFirstReplyIsLost() throws IOException {
+    TestNode writer = startNode();
+    TestNode target = startNode();
+    Set<Message> seenRequests = ConcurrentHashMap.newKeySet();
+    target.replyFilter =
+        (request, reply) -> {
+          if (request instanceof WritePages && seenRequests.add(request)) {
+            throw new IOException("Injected loss of a reply");
+          }
+          return reply;
+        };
+    maxBlockRecords = 150_000;
+    try (TaskOutputWriter output = openOutput(writer, target)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 200_000, 4096);
+      List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
+
+      assertThat(target.listBlocks()).hasSize(2).isEqualTo(blocks);
+      assertThat(writer.listFiles()).isEmpty();
+      assertThat(readRun(writer, locateStream(blocks, target))).isEmpty();
+    }
+  }
+
+  @Test
+  void failsARemoteWriteWhoseTargetRestarts() throws IOException {
+    TestNode target = startNode();
+    try (TaskOutputWriter output = openOutput(startNode(), target)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 100_000, 4096);
+      target.restartStorage(Long.MAX_VALUE);
+
+      assertThrowsCode(ErrorCode.BLOCK_UNAVAILABLE, () -> output.finishOutput(new byte[0]));
+      assertThat(output.getReplicaFailures())
+          .extracting(ReplicaFailure::address)
+          .containsExactly(target.getAddress());
+      assertThat(target.listFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void digestDependsOnRecordsAndRunsButNotOnBoundaries() throws IOException {
+    TestNode node = startNode();
+    long expected = computeDigest(node, 0, 300, 1, 4096);
+    maxBlockRecords = 170;
+    maxPageRecords = 13;
+
+    assertThat(computeDigest(node, 0, 300, 1, 37)).isEqualTo(expected);
+    assertThat(computeDigest(node, 1, 300, 1, 37)).isNotEqualTo(expected);
+    assertThat(computeDigest(node, 0, 301, 1, 37)).isNotEqualTo(expected);
+    assertThat(computeDigest(node, 0, 300, 2, 37)).isNotEqualTo(expected);
+  }
+
+  @Test
+  void waitsForADeferredAllocationAndStopsAtARejection() throws IOException {
+    TestNode node = startNode();
+    driverReplies.addAll(Collections.nCopies(3, new AllocationDeferred()));
+    assertThat(writeBlocks(node, 10)).hasSize(1);
+
+    driverReplies.add(new Failure(new Reason(ErrorCode.STALE_EPOCH, "Injected")));
+    assertThrowsCode(ErrorCode.STALE_EPOCH, () -> writeBlocks(node, 10));
+    stopDriver();
+    assertThrowsCode(ErrorCode.CLUSTER_UNAVAILABLE, () -> writeBlocks(node, 10));
+  }
+
+  @Test
+  void hidesAnUnfinishedBlockAndDeletesItOnClose() throws IOException {
+    TestNode node = startNode();
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 100_000, 4096);
+      assertThat(node.listFiles()).hasSize(1);
+      assertThat(node.listBlocks()).isEmpty();
+    }
+
+    assertThat(node.listFiles()).isEmpty();
+    assertThat(node.getStorage().getStoredBytes()).isZero();
+  }
+
+  @Test
+  void neverPublishesABlockAfterASuccessorHasListedTheJob() throws IOException {
+    TestNode node = startNode();
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 10, 10);
+      node.sendRequest(new ListBlocks(new JobLease(LEASE.jobId(), 2)));
+
+      assertThrowsCode(ErrorCode.BLOCK_UNAVAILABLE, () -> output.finishOutput(new byte[0]));
+    }
+    assertThrowsCode(ErrorCode.STALE_EPOCH, () -> writeBlocks(node, 10));
+    assertThat(node.listFiles()).isEmpty();
+  }
+
+  @Test
+  void reportsAFullDiskAndReleasesThePartialBlock() throws IOException {
+    TestNode node = startNode();
+    node.restartStorage(1 << 20);
+
+    assertThrowsCode(ErrorCode.INSUFFICIENT_DISK, () -> writeBlocks(node, 300_000));
+    assertThat(node.listFiles()).isEmpty();
+    assertThat(node.getStorage().getFreeBytes()).isEqualTo(1 << 20);
+    assertThat(writeBlocks(node, 100_000)).hasSize(1);
+  }
+
+  private long computeDigest(
+      TestNode node, long offset, int firstRunRecords, int partition, int batchSize) {
+    try (TaskOutputWriter output = openOutput(node, node)) {
+      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), offset, firstRunRecords, batchSize);
+      writeRecords(
+          output.startRun(OutputKind.ROUND_STATE, partition),
+          offset + firstRunRecords,
+          1000 - firstRunRecords,
+          batchSize);
+      return output.finishOutput(new byte[0]).digest();
+    }
+  }
+}

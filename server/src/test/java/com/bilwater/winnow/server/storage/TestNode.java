@@ -1,0 +1,138 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockMessage.BlockList;
+import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A storage service behind a loopback server, with injectable faults. */
+final class TestNode implements StorageEnvironment, AutoCloseable {
+  final Path directory;
+  final Set<String> suspectAddresses = ConcurrentHashMap.newKeySet();
+
+  /** Replaces or delays replies. */
+  volatile ReplyFilter replyFilter = (_, reply) -> reply;
+
+  private final List<Message> requests = Collections.synchronizedList(new ArrayList<>());
+  private final Map<Long, Integer> epochs = new ConcurrentHashMap<>();
+  private final CountDownLatch resumed = new CountDownLatch(1);
+  private final Semaphore receivedRequests = new Semaphore(0);
+  private final RpcClient<Message> client;
+  private final RpcServer<Message> server;
+  private volatile boolean paused;
+  private volatile StorageService storage;
+
+  interface ReplyFilter {
+    Reply<Message> filterReply(Message request, Reply<Message> reply) throws IOException;
+  }
+
+  TestNode(Path directory, RpcServer<Message> server, RpcClient<Message> client)
+      throws IOException {
+    this.directory = directory;
+    this.server = server;
+    this.client = client;
+    storage = new StorageService(directory, Long.MAX_VALUE, 1, this, client);
+    server.start(
+        (request, body) -> {
+          requests.add(request);
+          receivedRequests.release();
+          if (paused) {
+            resumed.await();
+          }
+          return replyFilter.filterReply(
+              request, storage.handleRequest((BlockMessage) request, body));
+        });
+  }
+
+  StorageService getStorage() {
+    return storage;
+  }
+
+  void restartStorage(long maxDiskBytes) throws IOException {
+    storage.close();
+    storage = new StorageService(directory, maxDiskBytes, 1, this, client);
+  }
+
+  void pauseRequests() {
+    receivedRequests.drainPermits();
+    paused = true;
+  }
+
+  void awaitPausedRequest() throws InterruptedException {
+    assertThat(receivedRequests.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+  }
+
+  void resumeRequests() {
+    resumed.countDown();
+  }
+
+  <T> List<T> getRequests(Class<T> type) {
+    return List.copyOf(requests).stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  Message sendRequest(Message request) {
+    return sendAsync(request).join();
+  }
+
+  CompletableFuture<Message> sendAsync(Message request) {
+    return client.callAsync(getAddress(), request, Duration.ofMinutes(1));
+  }
+
+  List<BlockInfo> listBlocks() {
+    return ((BlockList) sendRequest(new ListBlocks(StorageFixture.LEASE))).blocks();
+  }
+
+  List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    }
+  }
+
+  @Override
+  public String getAddress() {
+    return "127.0.0.1:" + server.getPort();
+  }
+
+  @Override
+  public void checkLease(JobLease lease) {
+    if (epochs.merge(lease.jobId(), lease.epoch(), Math::max) > lease.epoch()) {
+      throw new WinnowException(ErrorCode.STALE_EPOCH, lease + " is fenced");
+    }
+  }
+
+  @Override
+  public boolean isSuspect(String address) {
+    return suspectAddresses.contains(address);
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    resumeRequests();
+    storage.close();
+  }
+}
