@@ -24,7 +24,7 @@ final class NumberParser {
   /** Returns whether {@code text} is a number with a decimal point or a decimal comma. */
   static boolean isNumber(String text) {
     byte[] bytes = text.replace(',', '.').getBytes(StandardCharsets.UTF_8);
-    return hasNumberSyntax(bytes, 0, bytes.length, (byte) '.');
+    return !text.endsWith(",") && hasNumberSyntax(bytes, 0, bytes.length, (byte) '.');
   }
 
   /** Returns whether {@code text} is a non-negative integer of at most 18 digits. */
