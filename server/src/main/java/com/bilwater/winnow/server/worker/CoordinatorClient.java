@@ -1,0 +1,86 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Calls the leading coordinator, following redirects and trying the others when it fails. */
+final class CoordinatorClient {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
+  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(5);
+  private static final long MIN_BACKOFF_NANOS = 10_000_000;
+  private static final long MAX_BACKOFF_NANOS = 500_000_000;
+
+  private final RpcClient<Message> client;
+  private final List<String> addresses;
+  private volatile String leaderAddress;
+
+  CoordinatorClient(RpcClient<Message> client, List<String> addresses) {
+    this.client = client;
+    this.addresses = List.copyOf(addresses);
+    this.leaderAddress = addresses.getFirst();
+  }
+
+  /** Blocks for a few seconds at most; returns {@link Message.Unreachable} if no leader answers. */
+  Message callLeader(Message request) {
+    long startNanos = System.nanoTime();
+    String address = leaderAddress;
+    int addressIndex = addresses.indexOf(address);
+    String problem = "no coordinator is the leader";
+    for (int attemptCount = 1; !Thread.currentThread().isInterrupted(); attemptCount++) {
+      long elapsedNanos = System.nanoTime() - startNanos;
+      if (elapsedNanos > TOTAL_TIMEOUT.toNanos()) {
+        LOG.warn("Cannot reach a leader among coordinators {}: {}", addresses, problem);
+        break;
+      }
+      String redirectAddress = null;
+      try {
+        // The timeout starts short to get past a paused leader, and grows for a slow one.
+        Message reply =
+            client.call(address, request, FIRST_ATTEMPT_TIMEOUT.plusNanos(elapsedNanos / 2));
+        if (!(reply instanceof MembershipMessage.NotLeader notLeader)) {
+          leaderAddress = address;
+          return reply;
+        }
+        redirectAddress = notLeader.leaderAddress();
+      } catch (TransportException e) {
+        if (e.getKind() == TransportException.Kind.CANCELLED) {
+          break;
+        }
+        problem = String.valueOf(e.getMessage());
+      }
+      if (redirectAddress == null || redirectAddress.equals(address)) {
+        addressIndex = (addressIndex + 1) % addresses.size();
+        address = addresses.get(addressIndex);
+      } else {
+        address = redirectAddress;
+      }
+      if (attemptCount % (addresses.size() + 1) == 0) {
+        LockSupport.parkNanos(Math.clamp(elapsedNanos / 8, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS));
+      }
+    }
+    // The next call continues the search, so unresponsive coordinators cannot hide the leader.
+    leaderAddress = address;
+    return new Message.Unreachable(true);
+  }
+
+  /** Returns {@code reply} as the expected type, or throws the failure that it stands for. */
+  static <T extends Message> T requireReply(Message reply, Class<T> expectedType) {
+    if (expectedType.isInstance(reply)) {
+      return expectedType.cast(reply);
+    }
+    throw reply instanceof Message.Failure failure
+        ? new WinnowException(failure.reason())
+        : new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE, "No leading coordinator answered; retry the request");
+  }
+}

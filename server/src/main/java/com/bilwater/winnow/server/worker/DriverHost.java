@@ -1,0 +1,257 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.driver.ClusterView;
+import com.bilwater.winnow.server.driver.DriverEnvironment;
+import com.bilwater.winnow.server.driver.DriverSettings;
+import com.bilwater.winnow.server.driver.JobDriver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the job drivers that the coordinators assign to this worker, on one event loop thread. */
+final class DriverHost implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverHost.class);
+  private static final long REQUEST_TIMEOUT_SECONDS = 20;
+
+  private final WorkerInfo host;
+  private final AlgorithmRegistry algorithms;
+  private final DriverSettings settings;
+  private final RpcClient<Message> client;
+  private final CoordinatorClient coordinators;
+  private final MembershipAgent membership;
+  private final EpochFences fences;
+  private final Map<JobLease, HostedDriver> drivers = new ConcurrentHashMap<>();
+  private final ScheduledThreadPoolExecutor eventLoop =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("driver").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  DriverHost(
+      WorkerInfo host,
+      AlgorithmRegistry algorithms,
+      DriverSettings settings,
+      RpcClient<Message> client,
+      CoordinatorClient coordinators,
+      MembershipAgent membership,
+      EpochFences fences) {
+    this.host = host;
+    this.algorithms = algorithms;
+    this.settings = settings;
+    this.client = client;
+    this.coordinators = coordinators;
+    this.membership = membership;
+    this.fences = fences;
+    eventLoop.setRemoveOnCancelPolicy(true);
+  }
+
+  /** Starts a driver unless its lease has already started one. */
+  Message startDriver(DriverMessage.StartDriver request) {
+    JobLease lease = request.assignment().lease();
+    if (request.workerIncarnation() != host.incarnation()) {
+      throw new WinnowException(
+          ErrorCode.STALE_EPOCH, lease + " was given to another incarnation of " + host.id());
+    }
+    fences.checkLease(lease);
+    if (fences.claimDriverEpoch(lease)) {
+      HostedDriver driver = new HostedDriver(request.assignment());
+      drivers.put(lease, driver);
+      membership.runWithFreshView(() -> driver.postEvent(driver::createDriver));
+    }
+    return new Message.Ack();
+  }
+
+  /** Passes {@code request} to its driver and waits for the reply. */
+  Message handleRequest(DriverMessage.Request request)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return eventLoop
+        .submit(() -> dispatchRequest(request))
+        .get(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Stops the job's drivers with an epoch below {@code minEpoch}. */
+  void stopStaleDrivers(long jobId, int minEpoch) {
+    drivers.forEach(
+        (lease, driver) -> {
+          if (lease.jobId() == jobId && lease.epoch() < minEpoch) {
+            driver.postEvent(driver::stopDriver);
+          }
+        });
+  }
+
+  List<DriverProgress> getProgress() {
+    List<DriverProgress> progress = new ArrayList<>();
+    for (HostedDriver driver : drivers.values()) {
+      progress.add(driver.progress);
+    }
+    return progress;
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownNow();
+  }
+
+  private Message dispatchRequest(DriverMessage.Request request) {
+    HostedDriver hosted = drivers.get(request.lease());
+    if (hosted == null || hosted.driver == null) {
+      return new Message.Failure(
+          new Reason(ErrorCode.STALE_EPOCH, host.id() + " runs no driver with " + request.lease()));
+    }
+    try {
+      return hosted.driver.handleRequest(request);
+    } catch (WinnowException e) {
+      return new Message.Failure(e.getReason());
+    } catch (RuntimeException | Error e) {
+      hosted.abortDriver(e);
+      return new Message.Failure(new Reason(ErrorCode.DRIVER_FAILED, e.toString()));
+    }
+  }
+
+  /** One driver's environment. Apart from {@code progress}, only the event loop uses its state. */
+  private final class HostedDriver implements DriverEnvironment {
+    private final JobAssignment assignment;
+    private final Map<Object, Future<?>> timers = new HashMap<>();
+    private volatile DriverProgress progress;
+    private @Nullable JobDriver driver;
+    private boolean stopped;
+
+    HostedDriver(JobAssignment assignment) {
+      this.assignment = assignment;
+      progress =
+          new DriverProgress(
+              assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters());
+    }
+
+    @Override
+    public long getTimeMillis() {
+      return System.nanoTime() / 1_000_000;
+    }
+
+    @Override
+    public void scheduleAction(long delayMillis, Runnable action) {
+      Object timerKey = new Object();
+      Runnable event =
+          () -> {
+            timers.remove(timerKey);
+            runEvent(action);
+          };
+      timers.put(timerKey, eventLoop.schedule(event, delayMillis, TimeUnit.MILLISECONDS));
+    }
+
+    @Override
+    public WorkerInfo getHost() {
+      return host;
+    }
+
+    @Override
+    public ClusterView getClusterView() {
+      return membership.getView();
+    }
+
+    @Override
+    public void callWorker(
+        WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+      var _ =
+          client
+              .callAsync(worker.address(), request, Duration.ofMillis(timeoutMillis))
+              .whenComplete(
+                  (reply, failure) -> {
+                    Message message = failure == null ? reply : convertFailure(failure);
+                    postEvent(() -> onReply.accept(message));
+                  });
+    }
+
+    @Override
+    public void callCoordinator(Message request, Consumer<Message> onReply) {
+      Thread.startVirtualThread(
+          () -> {
+            Message reply = coordinators.callLeader(request);
+            postEvent(() -> onReply.accept(reply));
+          });
+    }
+
+    @Override
+    public void reportProgress(DriverProgress newProgress) {
+      boolean clientMustAct = newProgress.uploading() && !progress.uploading();
+      progress = newProgress;
+      if (clientMustAct) {
+        membership.requestHeartbeat();
+      }
+    }
+
+    @Override
+    public void stopDriver() {
+      stopped = true;
+      drivers.remove(assignment.lease());
+      timers.values().forEach(timer -> timer.cancel(false));
+      timers.clear();
+    }
+
+    void postEvent(Runnable event) {
+      eventLoop.execute(() -> runEvent(event));
+    }
+
+    private void createDriver() {
+      JobLease lease = assignment.lease();
+      LOG.info("job={} epoch={} Starting the driver", lease.jobId(), lease.epoch());
+      driver = new JobDriver(assignment, algorithms, this, settings);
+      driver.start();
+    }
+
+    private void runEvent(Runnable event) {
+      try {
+        if (!stopped) {
+          event.run();
+        }
+      } catch (RuntimeException | Error e) {
+        abortDriver(e);
+      }
+    }
+
+    /** Discards a driver whose state is unknown; the coordinator then assigns a successor. */
+    private void abortDriver(Throwable cause) {
+      JobLease lease = assignment.lease();
+      LOG.error("job={} epoch={} The driver failed", lease.jobId(), lease.epoch(), cause);
+      stopDriver();
+    }
+
+    private Message convertFailure(Throwable failure) {
+      if (failure instanceof TransportException exception) {
+        switch (exception.getKind()) {
+          case CONNECTION_REFUSED, CONNECTION_RESET, TIMEOUT, CANCELLED -> {
+            return new Message.Unreachable(!exception.isConnectionFailure());
+          }
+          default -> {}
+        }
+      }
+      LOG.warn("job={} {}", assignment.lease().jobId(), failure.toString());
+      return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, failure.toString()));
+    }
+  }
+}

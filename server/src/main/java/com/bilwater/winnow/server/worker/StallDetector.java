@@ -1,0 +1,40 @@
+package com.bilwater.winnow.server.worker;
+
+import java.util.concurrent.locks.LockSupport;
+
+/** Measures the fraction of recent time in which this process could not run at all. */
+final class StallDetector implements AutoCloseable {
+  private static final long SAMPLE_INTERVAL_NANOS = 20_000_000;
+
+  /** Above the delays of an ordinary run queue and of minor garbage collections. */
+  private static final long MIN_STALL_NANOS = 40_000_000;
+
+  private static final double DECAY_NANOS = 700e6;
+
+  private final Thread thread =
+      Thread.ofPlatform().daemon().name("stall-detector").start(this::measureStalls);
+  private volatile double stalledFraction;
+
+  /** Returns whether the process was stalled for most of the last second or so. */
+  boolean isSlow() {
+    return stalledFraction > 0.5;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void measureStalls() {
+    long previousNanos = System.nanoTime();
+    double fraction = 0;
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
+      long elapsedNanos = System.nanoTime() - previousNanos;
+      previousNanos += elapsedNanos;
+      double sample = elapsedNanos - SAMPLE_INTERVAL_NANOS > MIN_STALL_NANOS ? 1 : 0;
+      fraction = sample + (fraction - sample) * Math.exp(-elapsedNanos / DECAY_NANOS);
+      stalledFraction = fraction;
+    }
+  }
+}

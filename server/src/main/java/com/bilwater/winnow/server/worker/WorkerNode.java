@@ -1,0 +1,256 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.Addresses;
+import com.bilwater.winnow.protocol.transport.BodyReader;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.driver.DriverSettings;
+import com.bilwater.winnow.server.http.HttpCall;
+import com.bilwater.winnow.server.http.HttpEndpoint;
+import com.bilwater.winnow.server.node.DataDirectory;
+import com.bilwater.winnow.server.storage.StorageEnvironment;
+import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.task.TaskService;
+import com.bilwater.winnow.server.worker.task.WorkExecutor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker process: the block store, the task executor, the host of job drivers, and the HTTP
+ * endpoint for uploads and downloads. This class connects them and routes requests.
+ */
+public final class WorkerNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+
+  /** Closed in the reverse order of creation. */
+  private final Deque<AutoCloseable> resources;
+
+  private final CountDownLatch termination = new CountDownLatch(1);
+  private final EpochFences fences = new EpochFences();
+  private final WorkerInfo workerInfo;
+  private final RpcServer<Message> server;
+  private final HttpEndpoint endpoint;
+  private final MembershipAgent membership;
+  private final StorageService storage;
+  private final TaskService tasks;
+  private final DriverHost drivers;
+  private final WorkerReporter reporter;
+
+  private WorkerNode(
+      WorkerConfiguration configuration,
+      AlgorithmRegistry algorithms,
+      Deque<AutoCloseable> resources)
+      throws IOException {
+    this.resources = resources;
+    int coreCount = configuration.coreCount();
+    MemoryBudget budget = MemoryBudget.create(configuration.memoryBytes(), coreCount);
+    ClusterCredentials credentials = ClusterCredentials.load(configuration.credentialsDirectory());
+    Path directory = configuration.dataDirectory();
+    addResource(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
+
+    TransportOptions options = TransportOptions.createDefault(configuration.tlsEnabled());
+    String nodeAddress = Addresses.formatAddress(configuration.bindHost(), configuration.port());
+    String httpAddress =
+        Addresses.formatAddress(configuration.bindHost(), configuration.httpPort());
+    RpcClient<Message> client = addResource(RpcClient.create(Message.class, credentials, options));
+    server = addResource(RpcServer.bind(nodeAddress, Message.class, credentials, options));
+    endpoint = addResource(HttpEndpoint.bind(httpAddress, credentials, options.tlsEnabled()));
+    String address = Addresses.formatAddress(configuration.advertisedHost(), server.getPort());
+
+    var coordinators = new CoordinatorClient(client, configuration.coordinatorAddresses());
+    membership = addResource(new MembershipAgent(coordinators));
+    storage =
+        addResource(
+            new StorageService(
+                directory.resolve("blocks"),
+                configuration.maxDiskBytes(),
+                coreCount,
+                new WorkerStorageEnvironment(address, fences, membership),
+                client));
+    workerInfo =
+        new WorkerInfo(
+            configuration.id(),
+            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            address,
+            endpoint.getUrl(configuration.advertisedHost()),
+            configuration.machineId(),
+            configuration.rack(),
+            coreCount,
+            budget.taskMemoryBytes(),
+            storage.getStoredBytes() + storage.getFreeBytes(),
+            WorkerInfo.State.UP);
+    InputStore inputs = new InputStores(configuration.inputRoots(), configuration.environment());
+    WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, coreCount);
+    tasks = addResource(new TaskService(budget, executor, fences::checkLease, client));
+    DriverSettings settings =
+        new DriverSettings(
+            configuration.waitTimeout().toMillis(),
+            DriverSettings.DEFAULTS.thirdReplicaDelayMillis());
+    drivers =
+        addResource(
+            new DriverHost(
+                workerInfo, algorithms, settings, client, coordinators, membership, fences));
+    fences.addListener(tasks::cancelStaleAttempts);
+    fences.addListener(drivers::stopStaleDrivers);
+    JobCollector collector = addResource(new JobCollector(coordinators, fences, storage));
+    reporter = addResource(new WorkerReporter(workerInfo, storage, tasks, drivers, collector));
+
+    endpoint.addRoute(
+        "PUT",
+        UploadHandler.PATH,
+        new UploadHandler(workerInfo.httpUrl(), client, membership, storage));
+    endpoint.addRoute(
+        "GET",
+        DownloadHandler.PATH,
+        new DownloadHandler(coordinators, membership, storage, coreCount));
+  }
+
+  /** Starts a worker. It registers in the background, and keeps trying until a leader answers. */
+  public static WorkerNode start(WorkerConfiguration configuration, AlgorithmRegistry algorithms)
+      throws IOException {
+    Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+    try {
+      WorkerNode node = new WorkerNode(configuration, algorithms, resources);
+      node.startServices(configuration);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  /** Returns what the worker registers, including the ports that it selected. */
+  public WorkerInfo getWorkerInfo() {
+    return workerInfo;
+  }
+
+  /** Returns whether the worker is registered and a leader accepted its last heartbeat. */
+  public boolean isReady() {
+    return membership.isConnected();
+  }
+
+  /** Blocks until the worker is closed. */
+  public void awaitTermination() throws InterruptedException {
+    termination.await();
+  }
+
+  /** Stops the worker. To its peers this is the same as a crash. */
+  @Override
+  public void close() {
+    server.close();
+    closeResources(resources);
+    termination.countDown();
+  }
+
+  private void startServices(WorkerConfiguration configuration) {
+    endpoint.addPublicRoute("GET", "/health", call -> call.sendText(200, "ok\n"));
+    endpoint.addPublicRoute("GET", "/ready", this::sendReadiness);
+    endpoint.addRoute(
+        "GET",
+        "/metrics",
+        call ->
+            reporter
+                .createMetricsPage(configuration.memoryBytes(), server.getConnectionCount())
+                .sendTo(call));
+    endpoint.start();
+    server.start(this::handleRequest);
+    LOG.info(
+        "Worker {} listens on {} and {}, with {} MiB of task memory for {} cores",
+        workerInfo.id(),
+        workerInfo.address(),
+        workerInfo.httpUrl(),
+        workerInfo.taskMemoryBytes() >> 20,
+        workerInfo.slotCount());
+    membership.start(
+        new MembershipMessage.RegisterWorker(
+            workerInfo,
+            Objects.requireNonNullElse(
+                WorkerNode.class.getPackage().getImplementationVersion(), "development"),
+            configuration.memoryBytes(),
+            ProcessHandle.current().pid(),
+            configuration.dataDirectory().toAbsolutePath().toString()),
+        reporter);
+  }
+
+  private void sendReadiness(HttpCall call) throws IOException {
+    if (isReady()) {
+      call.sendText(200, "ready\n");
+    } else {
+      call.sendText(503, "not registered with a leading coordinator\n");
+    }
+  }
+
+  private Reply<Message> handleRequest(Message request, BodyReader body) throws Exception {
+    try {
+      return switch (request) {
+        case BlockMessage message -> storage.handleRequest(message, body);
+        case TaskMessage.UpdateAttempts update -> Reply.of(tasks.updateAttempts(update));
+        case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));
+        case DriverMessage.StartDriver start -> Reply.of(drivers.startDriver(start));
+        default ->
+            throw new WinnowException(
+                ErrorCode.INVALID_PARAMETER,
+                "%s is a worker and does not serve %s"
+                    .formatted(workerInfo.address(), request.getClass().getSimpleName()));
+      };
+    } catch (WinnowException e) {
+      return Reply.of(new Message.Failure(e.getReason()));
+    }
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    for (AutoCloseable next = resources.poll(); next != null; next = resources.poll()) {
+      try {
+        next.close();
+      } catch (Exception e) {
+        LOG.warn("Cannot close {}", next.getClass().getSimpleName(), e);
+      }
+    }
+  }
+
+  private record WorkerStorageEnvironment(
+      String address, EpochFences fences, MembershipAgent membership)
+      implements StorageEnvironment {
+    @Override
+    public String getAddress() {
+      return address;
+    }
+
+    @Override
+    public void checkLease(JobLease lease) {
+      fences.checkLease(lease);
+    }
+
+    @Override
+    public boolean isSuspect(String peerAddress) {
+      return membership.isSuspect(peerAddress);
+    }
+  }
+}

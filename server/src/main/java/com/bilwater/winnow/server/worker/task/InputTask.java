@@ -1,0 +1,146 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.formats.InputLayout;
+import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.storage.ReadSession;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects, counts or loads source files, which are at their location or were uploaded. */
+final class InputTask {
+  private final AttemptContext context;
+  private final InputStore store;
+  private final ReadSession session;
+  private final MemoryReservation memory;
+  private final InputReader reader = new InputReader(this::openFile);
+
+  /** The chunks of the uploaded files that are being read, by location. */
+  private final Map<String, List<TaskWork.StoredChunk>> chunksByLocation = new HashMap<>();
+
+  private @Nullable MemorySegment uploadBuffer;
+  private long recordCount;
+
+  InputTask(
+      AttemptContext context, InputStore store, ReadSession session, MemoryReservation memory) {
+    this.context = context;
+    this.store = store;
+    this.session = session;
+    this.memory = memory;
+    if (memory.getAvailableBytes() > UploadedFileSource.BUFFER_BYTES) {
+      // Decompressors allocate their own memory; the reservation only makes room for it.
+      memory.discardFreePages();
+    }
+  }
+
+  static long getInspectionMemoryBytes(List<TaskWork.SourceFile> files) {
+    return files.stream().anyMatch(file -> file.chunks() != null)
+        ? UploadedFileSource.BUFFER_BYTES
+        : 0;
+  }
+
+  static long getReadMemoryBytes(
+      TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits) {
+    InputLayout layout = decodeLayout(inspection);
+    long memoryBytes = 0;
+    for (TaskWork.SourceSplit split : splits) {
+      long bufferBytes = split.source().chunks() == null ? 0 : UploadedFileSource.BUFFER_BYTES;
+      memoryBytes =
+          Math.max(memoryBytes, bufferBytes + layout.getNativeMemoryBytes(split.source().file()));
+    }
+    return memoryBytes;
+  }
+
+  byte[] inspectInput(TaskWork.InspectInput work) {
+    List<InputFile> files = work.files().stream().map(this::registerFile).toList();
+    InputSchema mainSchema = work.mainSchema();
+    InputLayout layout =
+        mainSchema == null
+            ? reader.inspectInput(files, work.shape(), work.options())
+            : reader.inspectSideInput(files, mainSchema);
+    return RecordCodec.encode(
+        TaskWork.Inspection.class,
+        new TaskWork.Inspection(layout.schema(), RecordCodec.encode(InputLayout.class, layout)));
+  }
+
+  byte[] countRecords(TaskWork.CountRecords work) {
+    try {
+      readSplits(
+          work.inspection(),
+          work.splits(),
+          batch -> {
+            context.checkCancellation();
+            recordCount += batch.getRowCount();
+            if (recordCount >= work.maxRecords()) {
+              throw new CountReachedException();
+            }
+          });
+    } catch (CountReachedException _) {
+      // The driver needs only a lower bound.
+    }
+    return RecordCodec.encode(TaskWork.RecordCount.class, new TaskWork.RecordCount(recordCount));
+  }
+
+  byte[] loadInput(TaskWork.LoadInput work, RecordWriter writer) {
+    InputStatisticsCollector statistics = new InputStatisticsCollector(work.inspection().schema());
+    readSplits(
+        work.inspection(),
+        work.splits(),
+        batch -> {
+          statistics.addBatch(batch);
+          writer.writeBatch(batch);
+        });
+    return statistics.encodeState();
+  }
+
+  private void readSplits(
+      TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits, RecordWriter writer) {
+    InputLayout layout = decodeLayout(inspection);
+    for (TaskWork.SourceSplit split : splits) {
+      reader.readSplit(layout, registerFile(split.source()), split.start(), split.end(), writer);
+    }
+  }
+
+  private InputFile registerFile(TaskWork.SourceFile source) {
+    List<TaskWork.StoredChunk> chunks = source.chunks();
+    if (chunks != null) {
+      chunksByLocation.put(source.file().location(), chunks);
+    }
+    return source.file();
+  }
+
+  private ByteSource openFile(InputFile file) throws IOException {
+    context.checkCancellation();
+    List<TaskWork.StoredChunk> chunks = chunksByLocation.get(file.location());
+    if (chunks == null) {
+      return store.openFile(file);
+    }
+    if (uploadBuffer == null) {
+      uploadBuffer = memory.allocateBytes("upload buffer", UploadedFileSource.BUFFER_BYTES);
+    }
+    return new UploadedFileSource(file, chunks, session, uploadBuffer);
+  }
+
+  private static InputLayout decodeLayout(TaskWork.Inspection inspection) {
+    return RecordCodec.decode(InputLayout.class, inspection.layout());
+  }
+
+  /** Ends a read early. */
+  private static final class CountReachedException extends RuntimeException {
+    CountReachedException() {
+      super(null, null, false, false);
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package com.bilwater.winnow.server.worker.task;
+
+/** The attempts on a worker at one instant, and the memory that the running ones have reserved. */
+public record TaskLoad(int runningCount, int queuedCount, long reservedBytes) {}

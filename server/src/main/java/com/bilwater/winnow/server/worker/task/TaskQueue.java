@@ -1,0 +1,160 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.MemoryPool;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next task to start and reserves all of its memory. Not thread-safe.
+ *
+ * <p>Tasks rank by job priority, then short before long, then by urgency, then by arrival. Three
+ * rules prevent starvation within a job priority:
+ *
+ * <ul>
+ *   <li>The end of the pool is a lane that only short tasks use, so they start beside a task that
+ *       holds all other memory.
+ *   <li>Lower-ranked tasks may take shared memory while the first task waits for it, but only a
+ *       fixed number of times; then the memory drains until the first task fits.
+ *   <li>After a fixed number of starts in rank order, the oldest task is first.
+ * </ul>
+ *
+ * @param <T> the task
+ */
+final class TaskQueue<T> {
+  static final int MAX_STARTS_BEFORE_OLDEST = 16;
+  private static final int MAX_SCANNED_ENTRIES = 64;
+
+  /** A task that has left the queue, and its memory. */
+  record Admission<T>(T task, MemoryReservation memory, boolean expectedShort) {}
+
+  private record Entry<T>(T task, TaskDemand demand, long sequenceNumber) {}
+
+  private final MemoryPool pool;
+  private final long sharedBytes;
+  private final int maxBypassCount;
+  private final NavigableSet<Entry<T>> entriesByRank = new TreeSet<>(TaskQueue::compareRanks);
+  private final NavigableSet<Entry<T>> laneEntries = new TreeSet<>(TaskQueue::compareRanks);
+  private final Map<T, Entry<T>> entriesByAge = new LinkedHashMap<>();
+  private long nextSequenceNumber;
+  private int bypassCount;
+  private int startCountSinceOldest;
+
+  /** Uses the first {@code sharedBytes} of {@code pool} for all tasks, and the rest as the lane. */
+  TaskQueue(MemoryPool pool, long sharedBytes, int maxBypassCount) {
+    this.pool = pool;
+    this.sharedBytes = sharedBytes;
+    this.maxBypassCount = maxBypassCount;
+  }
+
+  void addTask(T task, TaskDemand demand) {
+    if (demand.memoryBytes() < 0 || demand.memoryBytes() > sharedBytes) {
+      throw new WinnowException(
+          ErrorCode.MEMORY_LIMIT_EXCEEDED,
+          "The task needs %d bytes but this worker has %d for tasks; raise the worker's --memory"
+              .formatted(demand.memoryBytes(), sharedBytes));
+    }
+    Entry<T> entry = new Entry<>(task, demand, nextSequenceNumber++);
+    entriesByRank.add(entry);
+    entriesByAge.put(task, entry);
+    if (demand.expectedShort() && demand.memoryBytes() <= pool.getCapacityBytes() - sharedBytes) {
+      laneEntries.add(entry);
+    }
+  }
+
+  /** Returns whether {@code task} was queued. */
+  boolean removeTask(T task) {
+    Entry<T> entry = entriesByAge.remove(task);
+    if (entry != null) {
+      entriesByRank.remove(entry);
+      laneEntries.remove(entry);
+    }
+    return entry != null;
+  }
+
+  int getSize() {
+    return entriesByAge.size();
+  }
+
+  /**
+   * Removes the next task that can start, or returns null.
+   *
+   * @param coreFree whether any task may start
+   * @param shortSlotFree whether a short task may start even if no core is free
+   */
+  @Nullable Admission<T> pollTask(boolean coreFree, boolean shortSlotFree) {
+    if (entriesByAge.isEmpty() || !(coreFree || shortSlotFree)) {
+      return null;
+    }
+    Entry<T> first = findFirstEntry();
+    Admission<T> admission = tryAdmit(first, coreFree, true);
+    if (admission != null) {
+      bypassCount = 0;
+      startCountSinceOldest = (startCountSinceOldest + 1) % (MAX_STARTS_BEFORE_OLDEST + 1);
+      return admission;
+    }
+    if (shortSlotFree && !laneEntries.isEmpty()) {
+      admission = tryAdmit(laneEntries.first(), coreFree, false);
+    }
+    Iterator<Entry<T>> candidates = entriesByRank.iterator();
+    for (int count = 0;
+        admission == null && candidates.hasNext() && count < MAX_SCANNED_ENTRIES;
+        count++) {
+      Entry<T> candidate = candidates.next();
+      boolean needsMemory = candidate.demand().memoryBytes() > 0;
+      if (bypassCount < maxBypassCount || !needsMemory) {
+        admission = tryAdmit(candidate, coreFree, true);
+        bypassCount += admission != null && needsMemory ? 1 : 0;
+      }
+    }
+    return admission;
+  }
+
+  private Entry<T> findFirstEntry() {
+    Entry<T> highest = entriesByRank.first();
+    if (startCountSinceOldest == MAX_STARTS_BEFORE_OLDEST) {
+      for (Entry<T> entry : entriesByAge.values()) {
+        if (entry.demand().jobPriority() == highest.demand().jobPriority()) {
+          return entry;
+        }
+      }
+    }
+    return highest;
+  }
+
+  private @Nullable Admission<T> tryAdmit(Entry<T> entry, boolean coreFree, boolean sharedAllowed) {
+    TaskDemand demand = entry.demand();
+    if (!coreFree && !demand.expectedShort()) {
+      return null;
+    }
+    MemoryReservation memory =
+        demand.expectedShort()
+            ? pool.tryReserve(demand.memoryBytes(), sharedBytes, pool.getCapacityBytes())
+            : null;
+    if (memory == null && sharedAllowed) {
+      memory = pool.tryReserve(demand.memoryBytes(), 0, sharedBytes);
+    }
+    if (memory == null) {
+      return null;
+    }
+    removeTask(entry.task());
+    return new Admission<>(entry.task(), memory, demand.expectedShort());
+  }
+
+  private static int compareRanks(Entry<?> left, Entry<?> right) {
+    int order = Integer.compare(right.demand().jobPriority(), left.demand().jobPriority());
+    if (order == 0) {
+      order = Boolean.compare(right.demand().expectedShort(), left.demand().expectedShort());
+    }
+    if (order == 0) {
+      order = Long.compare(right.demand().urgency(), left.demand().urgency());
+    }
+    return order != 0 ? order : Long.compare(left.sequenceNumber(), right.sequenceNumber());
+  }
+}

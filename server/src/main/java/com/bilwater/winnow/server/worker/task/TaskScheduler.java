@@ -1,0 +1,162 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.core.memory.MemoryPool;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs queued tasks on platform threads, one per core.
+ *
+ * <p>While tasks are queued, a sampler checks which running tasks are blocked, as on the network or
+ * the disk; those do not occupy a core. Short tasks have slots of their own, and the kernel shares
+ * the cores between them and long tasks. One that turns out to be long gives its slot back.
+ */
+final class TaskScheduler implements AutoCloseable {
+  private static final long SAMPLE_INTERVAL_NANOS = 2_000_000;
+  private static final int MIN_BLOCKED_SAMPLES = 2;
+  private static final long MAX_SHORT_TASK_NANOS = 200_000_000;
+  private static final long STOP_TIMEOUT_SECONDS = 10;
+
+  /** Work that needs a thread and a memory reservation. Neither method may throw. */
+  interface Task {
+    void runTask(MemoryReservation memory);
+
+    /** Called after {@link #runTask}, once its memory and core are available to other tasks. */
+    void finishTask();
+  }
+
+  private static final class RunningTask {
+    private final long startNanos = System.nanoTime();
+    private final boolean expectedShort;
+    private volatile @Nullable ThreadStateProbe probe;
+    private int blockedSampleCount;
+
+    RunningTask(boolean expectedShort) {
+      this.expectedShort = expectedShort;
+    }
+  }
+
+  private final int coreCount;
+  private final MemoryPool pool;
+  private final TaskQueue<Task> queue;
+  private final List<RunningTask> runningTasks = new ArrayList<>();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
+  private final Thread samplerThread;
+
+  TaskScheduler(MemoryPool pool, long sharedBytes, int coreCount) {
+    this.coreCount = coreCount;
+    this.pool = pool;
+    this.queue = new TaskQueue<>(pool, sharedBytes, 2 * coreCount + 2);
+    samplerThread = Thread.ofPlatform().daemon().name("task-sampler").start(this::runSampler);
+  }
+
+  /** Queues {@code task}; call {@link #startTasks} after the last task of a batch. */
+  synchronized void enqueueTask(Task task, TaskDemand demand) {
+    queue.addTask(task, demand);
+  }
+
+  /** Returns whether {@code task} was still queued, and so will never run. */
+  synchronized boolean dequeueTask(Task task) {
+    return queue.removeTask(task);
+  }
+
+  /** Starts every queued task that has a core and its memory. */
+  synchronized void startTasks() {
+    for (var admission = admitTask(); admission != null; admission = admitTask()) {
+      RunningTask running = new RunningTask(admission.expectedShort());
+      runningTasks.add(running);
+      TaskQueue.Admission<Task> admitted = admission;
+      threads.execute(() -> runTask(admitted, running));
+    }
+    if (queue.getSize() > 0) {
+      notifyAll();
+    }
+  }
+
+  synchronized TaskLoad getLoad() {
+    return new TaskLoad(runningTasks.size(), queue.getSize(), pool.getReservedBytes());
+  }
+
+  /** Interrupts the running tasks and waits for them. */
+  @Override
+  public void close() {
+    samplerThread.interrupt();
+    synchronized (this) {
+      threads.shutdownNow();
+    }
+    try {
+      if (threads.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        pool.close();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private TaskQueue.@Nullable Admission<Task> admitTask() {
+    int shortCount = 0;
+    int computingCount = 0;
+    long nowNanos = System.nanoTime();
+    for (RunningTask task : runningTasks) {
+      if (task.expectedShort && nowNanos - task.startNanos < MAX_SHORT_TASK_NANOS) {
+        shortCount++;
+      } else if (task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
+        computingCount++;
+      }
+    }
+    // Each running task also uses heap and storage buffers, which these limits bound.
+    int maxLongCount = 2 * coreCount + 1;
+    int maxShortCount = coreCount + 1;
+    if (threads.isShutdown() || runningTasks.size() >= maxLongCount + maxShortCount) {
+      return null;
+    }
+    return queue.pollTask(
+        computingCount < coreCount && runningTasks.size() - shortCount < maxLongCount,
+        shortCount < maxShortCount);
+  }
+
+  private void runTask(TaskQueue.Admission<Task> admission, RunningTask running) {
+    try (MemoryReservation memory = admission.memory();
+        ThreadStateProbe probe = new ThreadStateProbe()) {
+      running.probe = probe;
+      admission.task().runTask(memory);
+    } finally {
+      synchronized (this) {
+        runningTasks.remove(running);
+        startTasks();
+      }
+      admission.task().finishTask();
+    }
+  }
+
+  private void runSampler() {
+    try {
+      while (true) {
+        Thread.sleep(Duration.ofNanos(SAMPLE_INTERVAL_NANOS));
+        sampleTasks();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void sampleTasks() throws InterruptedException {
+    while (queue.getSize() == 0) {
+      runningTasks.forEach(task -> task.blockedSampleCount = 0);
+      wait();
+    }
+    for (RunningTask task : runningTasks) {
+      ThreadStateProbe probe = task.probe;
+      boolean blocked = probe != null && !probe.isRunnable();
+      task.blockedSampleCount = blocked ? task.blockedSampleCount + 1 : 0;
+    }
+    startTasks();
+  }
+}

@@ -1,0 +1,268 @@
+package com.bilwater.winnow.server.worker.task;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.MemoryPool;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.worker.MemoryBudget;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The worker's side of {@link TaskMessage.UpdateAttempts}: it tracks each attempt from its start
+ * request until its status has been kept for some minutes or its epoch is fenced.
+ */
+public final class TaskService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
+  private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
+  private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration ORPHAN_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
+
+  private final AttemptExecutor executor;
+  private final Consumer<JobLease> leaseChecker;
+  private final RpcClient<Message> client;
+  private final TaskScheduler scheduler;
+  private final Map<JobLease, Map<Long, TrackedAttempt>> attemptsByLease = new HashMap<>();
+  private final Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
+  private final Thread expiryThread;
+
+  /** Creates the service; {@code leaseChecker} throws if a lease is stale. */
+  public TaskService(
+      MemoryBudget budget,
+      AttemptExecutor executor,
+      Consumer<JobLease> leaseChecker,
+      RpcClient<Message> client) {
+    this.executor = executor;
+    this.leaseChecker = leaseChecker;
+    this.client = client;
+    MemoryPool pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
+    scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
+    expiryThread = Thread.ofPlatform().daemon().name("task-expiry").start(this::runExpiryLoop);
+  }
+
+  /** Applies {@code request} and returns the status of each attempt that it names. */
+  public TaskMessage.AttemptStatuses updateAttempts(TaskMessage.UpdateAttempts request) {
+    Map<Long, AttemptStatus> statuses = new LinkedHashMap<>();
+    synchronized (this) {
+      // Checked under the lock, so a fence that is raised later also finds these attempts.
+      leaseChecker.accept(request.lease());
+      Map<Long, TrackedAttempt> attempts =
+          attemptsByLease.computeIfAbsent(request.lease(), _ -> new HashMap<>());
+      for (long attemptId : request.cancelledIds()) {
+        // An unknown attempt is recorded too, because its start request may arrive later.
+        TrackedAttempt tracked = attempts.computeIfAbsent(attemptId, TrackedAttempt::new);
+        tracked.cancelAttempt();
+        statuses.put(attemptId, tracked.reportStatus());
+      }
+      for (Attempt attempt : request.started()) {
+        TrackedAttempt tracked = attempts.computeIfAbsent(attempt.attemptId(), TrackedAttempt::new);
+        tracked.enqueueOnce(new AttemptContext(request.lease(), request.driverAddress(), attempt));
+        statuses.put(attempt.attemptId(), tracked.reportStatus());
+      }
+      for (long attemptId : request.queriedIds()) {
+        TrackedAttempt tracked = attempts.get(attemptId);
+        statuses.put(
+            attemptId, (tracked == null ? new TrackedAttempt(attemptId) : tracked).reportStatus());
+      }
+    }
+    scheduler.startTasks();
+    return new TaskMessage.AttemptStatuses(List.copyOf(statuses.values()));
+  }
+
+  /** Cancels and forgets the job's attempts with an epoch below {@code minEpoch}. */
+  public synchronized void cancelStaleAttempts(long jobId, int minEpoch) {
+    discardAttempts(lease -> lease.jobId() == jobId && lease.epoch() < minEpoch);
+  }
+
+  public TaskLoad getLoad() {
+    return scheduler.getLoad();
+  }
+
+  /** Returns the number of finished attempts by "SUCCEEDED" or reason code. */
+  public Map<String, Long> getOutcomeCounts() {
+    return Collections.unmodifiableMap(outcomeCounts);
+  }
+
+  @Override
+  public void close() {
+    expiryThread.interrupt();
+    discardAttempts(_ -> true);
+    scheduler.close();
+  }
+
+  /** Cancels the attempts that their driver has stopped asking about, and later forgets them. */
+  synchronized void expireAttempts(long nowNanos) {
+    for (Map<Long, TrackedAttempt> attempts : attemptsByLease.values()) {
+      attempts.values().removeIf(tracked -> tracked.expireAttempt(nowNanos));
+    }
+    attemptsByLease.values().removeIf(Map::isEmpty);
+  }
+
+  private synchronized void discardAttempts(Predicate<JobLease> selector) {
+    attemptsByLease.forEach(
+        (lease, attempts) -> {
+          if (selector.test(lease)) {
+            attempts.values().forEach(TrackedAttempt::cancelAttempt);
+          }
+        });
+    attemptsByLease.keySet().removeIf(selector);
+  }
+
+  private void runExpiryLoop() {
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(EXPIRY_INTERVAL.toNanos());
+      expireAttempts(System.nanoTime());
+    }
+  }
+
+  /** The lifecycle of one attempt. */
+  private final class TrackedAttempt implements TaskScheduler.Task {
+    private final long attemptId;
+    private AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
+    private long lastRequestNanos;
+    private long startNanos;
+
+    /** Dropped at the end, because it refers to the attempt's inputs, which can be large. */
+    private @Nullable AttemptContext context;
+
+    private @Nullable AttemptStatus finalStatus;
+    private @Nullable Thread thread;
+
+    TrackedAttempt(long attemptId) {
+      this.attemptId = attemptId;
+    }
+
+    synchronized void enqueueOnce(AttemptContext newContext) {
+      if (state != AttemptStatus.State.UNKNOWN) {
+        return;
+      }
+      Attempt attempt = newContext.getAttempt();
+      try {
+        boolean expectedShort = attempt.workBytes() < MAX_SHORT_WORK_BYTES;
+        long memoryBytes = executor.getMemoryBytes(attempt);
+        scheduler.enqueueTask(
+            this,
+            new TaskDemand(attempt.jobPriority(), attempt.urgency(), memoryBytes, expectedShort));
+        context = newContext;
+        state = AttemptStatus.State.QUEUED;
+      } catch (RuntimeException e) {
+        recordOutcome(null, describeFailure(newContext, e));
+      }
+    }
+
+    synchronized void cancelAttempt() {
+      if (context != null && !context.isCancelled()) {
+        context.cancelAttempt();
+        if (thread != null) {
+          thread.interrupt();
+        }
+      }
+      if (state == AttemptStatus.State.UNKNOWN || scheduler.dequeueTask(this)) {
+        recordOutcome(null, AttemptContext.CANCELLATION);
+        context = null;
+      }
+    }
+
+    synchronized AttemptStatus reportStatus() {
+      lastRequestNanos = System.nanoTime();
+      return finalStatus != null ? finalStatus : createStatus(state, null, null);
+    }
+
+    /** Returns whether the attempt can be forgotten. */
+    synchronized boolean expireAttempt(long nowNanos) {
+      if (finalStatus == null && nowNanos - lastRequestNanos > ORPHAN_TIMEOUT.toNanos()) {
+        LOG.warn("{} Cancelling the attempt, because its driver is silent", context);
+        cancelAttempt();
+      }
+      return finalStatus != null && nowNanos - lastRequestNanos > STATUS_RETENTION.toNanos();
+    }
+
+    @Override
+    public void runTask(MemoryReservation memory) {
+      AttemptContext running = markRunning();
+      try {
+        running.checkCancellation();
+        TaskOutput output = executor.executeAttempt(running, memory);
+        running.checkCancellation();
+        LOG.debug("{} Succeeded, using {} bytes", running, memory.getPeakAllocatedBytes());
+        recordOutcome(output, null);
+      } catch (RuntimeException | Error e) {
+        recordOutcome(null, describeFailure(running, e));
+      }
+    }
+
+    @Override
+    public synchronized void finishTask() {
+      AttemptContext finished = requireNonNull(context);
+      context = null;
+      Message notification =
+          new DriverMessage.AttemptFinished(finished.getLease(), requireNonNull(finalStatus));
+      var _ = client.callAsync(finished.getDriverAddress(), notification, NOTIFICATION_TIMEOUT);
+    }
+
+    private synchronized AttemptContext markRunning() {
+      state = AttemptStatus.State.RUNNING;
+      thread = Thread.currentThread();
+      startNanos = System.nanoTime();
+      return requireNonNull(context);
+    }
+
+    private synchronized void recordOutcome(@Nullable TaskOutput output, @Nullable Reason failure) {
+      var finalState = failure == null ? AttemptStatus.State.SUCCEEDED : AttemptStatus.State.FAILED;
+      finalStatus = createStatus(finalState, output, failure);
+      state = finalState;
+      thread = null;
+      outcomeCounts.merge(failure == null ? state.name() : failure.code().name(), 1L, Long::sum);
+    }
+
+    private AttemptStatus createStatus(
+        AttemptStatus.State reportedState, @Nullable TaskOutput output, @Nullable Reason failure) {
+      return new AttemptStatus(
+          attemptId,
+          reportedState,
+          state == AttemptStatus.State.RUNNING ? (System.nanoTime() - startNanos) / 1_000_000 : -1,
+          context == null ? 0 : context.getProgress(),
+          output,
+          failure,
+          context == null ? List.of() : context.getReplicaFailures());
+    }
+  }
+
+  private static Reason describeFailure(AttemptContext context, Throwable failure) {
+    if (context.isCancelled()) {
+      return AttemptContext.CANCELLATION;
+    }
+    if (failure instanceof WinnowException exception) {
+      // The message may quote input values, which are personal data; only the job's owner gets it.
+      LOG.info("{} Failed with {}", context, exception.getCode());
+      LOG.debug("{} Cause of the failure", context, exception);
+      return exception.getReason();
+    }
+    LOG.error("{} Failed", context, failure);
+    return new Reason(ErrorCode.TASK_FAILED, context.getAttempt().label() + " failed: " + failure);
+  }
+}

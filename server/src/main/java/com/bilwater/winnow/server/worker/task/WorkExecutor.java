@@ -1,0 +1,144 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.formats.result.ResultWriter;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.storage.ReadSession;
+import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.storage.TaskOutputWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Executes each kind of {@link TaskWork} against the worker's storage and input stores. */
+public final class WorkExecutor implements AttemptExecutor {
+  private static final int DIGEST_BUFFER_BYTES = 1 << 20;
+
+  private final AlgorithmRegistry algorithms;
+  private final StorageService storage;
+  private final InputStore inputStore;
+  private final ParallelLoops loops;
+
+  public WorkExecutor(
+      AlgorithmRegistry algorithms, StorageService storage, InputStore inputStore, int coreCount) {
+    this.algorithms = algorithms;
+    this.storage = storage;
+    this.inputStore = inputStore;
+    this.loops = new ParallelLoops(coreCount);
+  }
+
+  @Override
+  public long getMemoryBytes(Attempt attempt) {
+    return switch (attempt.work()) {
+      case TaskWork.Compute _ -> attempt.memoryBytes();
+      case TaskWork.ListInput _ -> 0;
+      case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work.files());
+      case TaskWork.CountRecords work ->
+          InputTask.getReadMemoryBytes(work.inspection(), work.splits());
+      case TaskWork.LoadInput work ->
+          InputTask.getReadMemoryBytes(work.inspection(), work.splits());
+      case TaskWork.DigestTable _ -> DIGEST_BUFFER_BYTES;
+    };
+  }
+
+  @Override
+  public TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory) {
+    Attempt attempt = context.getAttempt();
+    Runnable cancellationCheck = context::checkCancellation;
+    ReadSession session = storage.openReadSession(context.getLease().jobId(), cancellationCheck);
+    TaskOutputWriter output =
+        storage.openOutput(
+            context.getLease(),
+            context.getDriverAddress(),
+            attempt.attemptId(),
+            attempt.work() instanceof TaskWork.Compute,
+            cancellationCheck);
+    try (session;
+        output) {
+      return output.finishOutput(executeWork(context, memory, session, output));
+    } finally {
+      List<ReplicaFailure> failures = new ArrayList<>(session.getReplicaFailures());
+      failures.addAll(output.getReplicaFailures());
+      context.setReplicaFailures(failures);
+    }
+  }
+
+  /** Returns the attempt's summary. */
+  private byte[] executeWork(
+      AttemptContext context,
+      MemoryReservation memory,
+      ReadSession session,
+      TaskOutputWriter output) {
+    return switch (context.getAttempt().work()) {
+      case TaskWork.Compute work ->
+          findAlgorithm(work)
+              .runTask(
+                  work.arguments(),
+                  new ComputeContext(
+                      context,
+                      work,
+                      memory,
+                      session,
+                      output,
+                      loops,
+                      getRuns(work.inputs()),
+                      getRuns(work.broadcast())));
+      case TaskWork.ListInput work ->
+          RecordCodec.encode(
+              TaskWork.Listing.class, new TaskWork.Listing(inputStore.listFiles(work.location())));
+      case TaskWork.InspectInput work ->
+          new InputTask(context, inputStore, session, memory).inspectInput(work);
+      case TaskWork.CountRecords work ->
+          new InputTask(context, inputStore, session, memory).countRecords(work);
+      case TaskWork.LoadInput work ->
+          new InputTask(context, inputStore, session, memory)
+              .loadInput(work, output.startRun(work.kind(), 0));
+      case TaskWork.DigestTable work ->
+          digestTable(
+              work.columns(),
+              session.openRuns(
+                  work.runs(),
+                  memory.allocateBytes("input buffer", DIGEST_BUFFER_BYTES),
+                  context.getAttempt().bufferedRecords()));
+    };
+  }
+
+  private Algorithm findAlgorithm(TaskWork.Compute work) {
+    Algorithm algorithm = algorithms.getAlgorithm(work.type());
+    if (algorithm.getVersion() != work.algorithmVersion()) {
+      throw new WinnowException(
+          ErrorCode.INCOMPATIBLE_VERSION,
+          "The job uses version %d of %s but this worker has version %d; submit the job again"
+              .formatted(work.algorithmVersion(), work.type(), algorithm.getVersion()));
+    }
+    return algorithm;
+  }
+
+  private static List<Run> getRuns(List<TaskWork.LocatedRun> locatedRuns) {
+    return locatedRuns.stream().map(TaskWork.LocatedRun::run).toList();
+  }
+
+  private static byte[] digestTable(List<Column> columns, RecordReader reader) {
+    DigestSink sink = new DigestSink();
+    ResultWriter writer = ResultFormat.CSV.openWriter(columns, sink);
+    RecordBatch batch = new RecordBatch(Column.getTypes(columns));
+    while (reader.readBatch(batch)) {
+      writer.writeBatch(batch);
+    }
+    writer.finish();
+    return RecordCodec.encode(TaskWork.TableDigest.class, sink.finishDigest());
+  }
+}

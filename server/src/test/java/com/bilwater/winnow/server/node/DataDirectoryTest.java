@@ -1,0 +1,34 @@
+package com.bilwater.winnow.server.node;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir private Path directory;
+
+  @Test
+  void admitsOnlyItsOwnNodeAndOnlyOnce() throws IOException {
+    DataDirectory.open(directory, "c1", "worker-1").close();
+    assertThatThrownBy(() -> DataDirectory.open(directory, "c2", "worker-1"))
+        .hasMessageContainingAll("cluster c1", "cluster c2");
+    assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "worker-2"))
+        .hasMessageContainingAll("node worker-1", "node worker-2");
+    try (var _ = DataDirectory.open(directory, "c1", "worker-1")) {
+      assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "worker-1"))
+          .hasMessageContaining("is in use");
+    }
+  }
+
+  @Test
+  void rejectsOtherFormatVersion() throws IOException {
+    Files.writeString(directory.resolve("identity"), "format version 2\ncluster c1\nnode w\n");
+    assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "w"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE_VERSION);
+  }
+}

@@ -1,0 +1,87 @@
+package com.bilwater.winnow.server.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.memory.MemoryPool;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TaskQueueTest {
+  private static final int SHARED_BYTES = 64 * 100;
+  private static final int LANE_BYTES = 64 * 10;
+  private static final int MAX_BYPASS_COUNT = 3;
+
+  private final MemoryPool pool = new MemoryPool(SHARED_BYTES + LANE_BYTES);
+  private final TaskQueue<String> queue = new TaskQueue<>(pool, SHARED_BYTES, MAX_BYPASS_COUNT);
+
+  @Test
+  void ranksByPriorityLengthUrgencyAndArrival() {
+    queue.addTask("first", new TaskDemand(0, 1, 0, false));
+    queue.addTask("second", new TaskDemand(0, 1, 0, false));
+    queue.addTask("urgent", new TaskDemand(0, 9, 0, false));
+    queue.addTask("short", new TaskDemand(0, 0, 0, true));
+    queue.addTask("priority", new TaskDemand(1, 0, 0, false));
+    assertThat(Stream.generate(() -> queue.pollTask(true, true).task()).limit(5))
+        .containsExactly("priority", "short", "urgent", "first", "second");
+  }
+
+  @Test
+  void startsShortTaskBesideTaskThatHoldsTheCoreAndAllSharedMemory() {
+    queue.addTask("running", new TaskDemand(1, 0, SHARED_BYTES, false));
+    queue.addTask("waiting", new TaskDemand(1, 0, 0, false));
+    assertThat(queue.pollTask(true, true).task()).isEqualTo("running");
+    queue.addTask("short", new TaskDemand(0, 0, LANE_BYTES, true));
+    assertThat(queue.pollTask(false, false)).isNull();
+    assertThat(queue.pollTask(false, true).task()).isEqualTo("short");
+    assertThat(queue.pollTask(false, true)).isNull();
+  }
+
+  @Test
+  void drainsMemoryForLargeTaskAfterBoundedBypasses() {
+    queue.addTask("small", new TaskDemand(0, 0, 64, false));
+    MemoryReservation held = queue.pollTask(true, true).memory();
+    queue.addTask("large", new TaskDemand(0, 9, SHARED_BYTES, false));
+    for (int index = 0; index < 10; index++) {
+      queue.addTask("small " + index, new TaskDemand(0, 0, 64, false));
+    }
+    for (int index = 0; index < MAX_BYPASS_COUNT; index++) {
+      queue.pollTask(true, true).memory().close();
+    }
+    assertThat(queue.pollTask(true, true)).isNull();
+    held.close();
+    assertThat(queue.pollTask(true, true).task()).isEqualTo("large");
+  }
+
+  @Test
+  void startsLargeTaskDespiteEndlessOverlappingShortTasks() {
+    TaskDemand shortDemand = new TaskDemand(0, 9, 2 * LANE_BYTES, true);
+    queue.addTask("large", new TaskDemand(0, 0, SHARED_BYTES, false));
+    Deque<MemoryReservation> running = new ArrayDeque<>();
+    List<String> started = new ArrayList<>();
+    for (int step = 0; step < 2 * TaskQueue.MAX_STARTS_BEFORE_OLDEST; step++) {
+      queue.addTask("short " + step, shortDemand);
+      TaskQueue.Admission<String> admission = queue.pollTask(true, true);
+      if (admission != null) {
+        started.add(admission.task());
+        running.add(admission.memory());
+      }
+      if (admission == null || running.size() > 1) {
+        running.remove().close();
+      }
+    }
+    assertThat(started).contains("large");
+  }
+
+  @Test
+  void refusesTaskThatCanNeverFit() {
+    assertThatThrownBy(() -> queue.addTask("huge", new TaskDemand(0, 0, SHARED_BYTES + 1, true)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.MEMORY_LIMIT_EXCEEDED);
+  }
+}

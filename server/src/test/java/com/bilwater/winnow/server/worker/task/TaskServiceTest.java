@@ -1,0 +1,165 @@
+package com.bilwater.winnow.server.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.AttemptStatus.State;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.worker.MemoryBudget;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TaskServiceTest {
+  private static final JobLease LEASE = new JobLease(1, 1);
+  private static final long MEMORY_BYTES = 1 << 20;
+
+  private final BlockingQueue<Long> startedIds = new LinkedBlockingQueue<>();
+  private final BlockingQueue<AttemptStatus> notifications = new LinkedBlockingQueue<>();
+  private final Semaphore finishPermits = new Semaphore(0);
+  private RpcServer<Message> driver;
+  private RpcClient<Message> client;
+  private TaskService service;
+
+  @BeforeEach
+  void startService() throws IOException {
+    ClusterCredentials credentials = ClusterCredentials.generateInMemory();
+    TransportOptions options = TransportOptions.createDefault(false);
+    client = RpcClient.create(Message.class, credentials, options);
+    driver = RpcServer.bind("127.0.0.1:0", Message.class, credentials, options);
+    driver.start(
+        (request, _) -> {
+          notifications.add(((DriverMessage.AttemptFinished) request).status());
+          return Reply.of(new Message.Ack());
+        });
+    service =
+        new TaskService(
+            new MemoryBudget(1, 0, MEMORY_BYTES, 4096), new BlockingExecutor(), _ -> {}, client);
+  }
+
+  @AfterEach
+  void stopService() {
+    finishPermits.release(100);
+    service.close();
+    client.close();
+    driver.close();
+  }
+
+  @Test
+  void runsRepeatedAttemptOnceAndNotifiesDriver() throws InterruptedException {
+    finishPermits.release(2);
+    startAttempt(1, 64);
+    assertThat(notifications.take().state()).isEqualTo(State.SUCCEEDED);
+    AttemptStatus status = startAttempt(1, 64);
+    assertThat(status.output().digest()).isEqualTo(1);
+    assertThat(status.runMillis()).isNotNegative();
+    assertThat(startedIds).containsExactly(1L);
+    assertThat(service.getLoad()).isEqualTo(new TaskLoad(0, 0, 0));
+  }
+
+  @Test
+  void neverStartsAttemptWhoseCancellationArrivedFirst() {
+    assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
+    cancelAttempt(1);
+    assertThat(startAttempt(1, 64).failure().code()).isEqualTo(ErrorCode.CANCELLED);
+    assertThat(queryAttempt(1).runMillis()).isEqualTo(-1);
+  }
+
+  @Test
+  void reportsCancelledAttemptAsRunningUntilItStops() throws InterruptedException {
+    startAttempt(1, MEMORY_BYTES);
+    startedIds.take();
+    assertThat(startAttempt(2, 64).state()).isEqualTo(State.QUEUED);
+    assertThat(cancelAttempt(2).state()).isEqualTo(State.FAILED);
+    assertThat(cancelAttempt(1).state()).isEqualTo(State.RUNNING);
+    finishPermits.release();
+    assertThat(notifications.take().failure().code()).isEqualTo(ErrorCode.CANCELLED);
+    assertThat(startedIds).isEmpty();
+  }
+
+  @Test
+  void givesCoreOfBlockedAttemptToNextOne() throws InterruptedException {
+    startAttempt(1, 64);
+    assertThat(startedIds.take()).isEqualTo(1);
+    startAttempt(2, 64);
+    assertThat(startedIds.take()).isEqualTo(2);
+  }
+
+  @Test
+  void cancelsAndForgetsAttemptsOfFencedEpoch() throws InterruptedException {
+    startAttempt(1, 64);
+    service.cancelStaleAttempts(LEASE.jobId(), LEASE.epoch() + 1);
+    finishPermits.release();
+    assertThat(notifications.take().state()).isEqualTo(State.FAILED);
+    assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
+  }
+
+  @Test
+  void cancelsAndLaterForgetsAttemptOfSilentDriver() throws InterruptedException {
+    startAttempt(1, 64);
+    service.expireAttempts(System.nanoTime() + Duration.ofSeconds(90).toNanos());
+    finishPermits.release();
+    assertThat(notifications.take().failure().code()).isEqualTo(ErrorCode.CANCELLED);
+    service.expireAttempts(System.nanoTime() + Duration.ofMinutes(10).toNanos());
+    assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
+  }
+
+  private AttemptStatus startAttempt(long attemptId, long memoryBytes) {
+    TaskWork work = new TaskWork.ListInput("unused");
+    Attempt attempt = new Attempt(attemptId, "test", 0, 0, memoryBytes, 1 << 30, 0, 1, work);
+    return sendUpdate(List.of(attempt), List.of(), List.of());
+  }
+
+  private AttemptStatus cancelAttempt(long attemptId) {
+    return sendUpdate(List.of(), List.of(attemptId), List.of());
+  }
+
+  private AttemptStatus queryAttempt(long attemptId) {
+    return sendUpdate(List.of(), List.of(), List.of(attemptId));
+  }
+
+  private AttemptStatus sendUpdate(
+      List<Attempt> started, List<Long> cancelledIds, List<Long> queriedIds) {
+    String address = "127.0.0.1:" + driver.getPort();
+    return service
+        .updateAttempts(
+            new TaskMessage.UpdateAttempts(LEASE, address, started, cancelledIds, queriedIds))
+        .statuses()
+        .getFirst();
+  }
+
+  private final class BlockingExecutor implements AttemptExecutor {
+    @Override
+    public long getMemoryBytes(Attempt attempt) {
+      return attempt.memoryBytes();
+    }
+
+    @Override
+    public TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory) {
+      startedIds.add(context.getAttempt().attemptId());
+      finishPermits.acquireUninterruptibly();
+      return new TaskOutput(List.of(), new byte[0], context.getAttempt().attemptId());
+    }
+  }
+}
