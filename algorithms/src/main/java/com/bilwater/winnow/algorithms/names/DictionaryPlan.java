@@ -1,0 +1,110 @@
+package com.bilwater.winnow.algorithms.names;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * The sizes of the tasks that build and use the dictionary of a job's vertex names.
+ *
+ * @param partitionBits the dictionary has 2^{@code partitionBits} partitions
+ * @param readerRecords the prefetch limit of a reader, and the limit of a written page
+ */
+record DictionaryPlan(
+    NameHash hash,
+    List<ColumnType> inputTypes,
+    int mapTaskCount,
+    int partitionBits,
+    NameTable.Size tableSize,
+    int readerBytes,
+    long readerRecords) {
+  private static final long MIN_TASK_RECORDS = 100_000;
+  private static final int MAX_MAP_TASK_COUNT = 2048;
+  private static final int MAX_PARTITION_COUNT = 256;
+  private static final int MAX_SHUFFLE_RUN_COUNT = 65_536;
+  private static final int TYPICAL_NAME_BYTES = 32;
+
+  /** Returns the plan for an input with string ids, or refuses the job. */
+  static DictionaryPlan createPlan(
+      NameHash hash, InputStatistics statistics, ClusterLimits limits) {
+    long edgeCount = statistics.recordCount();
+    long nameCount = statistics.maxVertexCount();
+    long memoryBytes = Math.min(limits.slotMemoryBytes(), limits.taskMemoryBytes());
+    int readerBytes =
+        Integer.highestOneBit(
+            Math.clamp(
+                Math.min(memoryBytes / 16, edgeCount * TYPICAL_NAME_BYTES),
+                TaskContext.MIN_READ_BUFFER_BYTES,
+                TaskContext.SCAN_BUFFER_BYTES));
+    NameTable.Size tableSize = NameTable.Size.chooseSize(nameCount, memoryBytes - readerBytes);
+    int mapTaskCount =
+        Math.clamp(
+            edgeCount / MIN_TASK_RECORDS, 1, Math.min(limits.slotCount(), MAX_MAP_TASK_COUNT));
+
+    long tableCapacity = tableSize.getCapacity(TYPICAL_NAME_BYTES);
+    long shuffledNames =
+        nameCount > tableCapacity
+            ? 2 * edgeCount
+            : Math.min(2 * edgeCount, mapTaskCount * nameCount);
+    long runsPerPartition = Math.max(mapTaskCount, shuffledNames / tableCapacity);
+    int partitionCount =
+        Math.clamp(
+            Math.min(shuffledNames / MIN_TASK_RECORDS, MAX_SHUFFLE_RUN_COUNT / runsPerPartition),
+            1,
+            Math.min(limits.slotCount(), MAX_PARTITION_COUNT));
+    DictionaryPlan plan =
+        new DictionaryPlan(
+            hash,
+            statistics.schema().getTypes(),
+            mapTaskCount,
+            Integer.numberOfTrailingZeros(Integer.highestOneBit(partitionCount)),
+            tableSize,
+            readerBytes,
+            Math.min(limits.getRecordCap(edgeCount).bufferedRecords() / 4, readerBytes));
+    if (plan.getTaskBytes() > limits.taskMemoryBytes()) {
+      throw new WinnowException(
+          ErrorCode.MEMORY_LIMIT_EXCEEDED,
+          "Task memory is %d bytes, but string vertex ids need at least %d"
+              .formatted(limits.taskMemoryBytes(), plan.getTaskBytes()));
+    }
+    return plan;
+  }
+
+  long getTaskBytes() {
+    return tableSize.getRequiredBytes() + readerBytes;
+  }
+
+  TaskPlan planTask(NameTask task, List<Run> inputs) {
+    return new TaskPlan(task.encodeArguments(), inputs, getTaskBytes(), 2 * readerRecords, 1);
+  }
+
+  /**
+   * Reads a range of a task's inputs into {@code batch}, and passes each row's index in the batch
+   * to {@code visitor}. Returns false as soon as the visitor does.
+   */
+  boolean scanRows(
+      TaskContext context, int fromInput, int toInput, RecordBatch batch, IntPredicate visitor) {
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
+    try (RecordReader reader = context.openInputs(fromInput, toInput, readerBytes, readerRecords)) {
+      while (reader.readBatch(batch)) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          if (!visitor.test(row)) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } finally {
+      context.getMemory().releaseTo(allocatedBytes);
+    }
+  }
+}

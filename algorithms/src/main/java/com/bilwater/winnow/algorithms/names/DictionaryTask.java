@@ -1,0 +1,54 @@
+package com.bilwater.winnow.algorithms.names;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.nio.ByteBuffer;
+
+/**
+ * A reduce task that commits the distinct names of one partition, and separately those that share a
+ * hash. Its summary is the total length of the names.
+ */
+record DictionaryTask(DictionaryPlan plan, int partition) implements NameTask {
+  static final int ALL_NAMES = 0;
+  static final int COLLIDING_NAMES = 1;
+
+  @Override
+  public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
+    NameTable table = new NameTable(context.getMemory(), plan.tableSize());
+    NamePageWriter writer = new NamePageWriter(new RecordBatch(NameIds.NAME_TYPES), table);
+    writeHashRange(context, table, writer, partition, plan.partitionBits());
+    return ByteBuffer.allocate(Long.BYTES).putLong(writer.getTotalNameBytes()).array();
+  }
+
+  /** Writes the names whose hashes start with {@code prefix}, in halves if they do not fit. */
+  private void writeHashRange(
+      TaskContext context, NameTable table, NamePageWriter writer, long prefix, int prefixBits) {
+    table.clearEntries(prefixBits);
+    RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
+    StringColumn names = batch.getStrings(0);
+    boolean fits =
+        plan.scanRows(
+            context,
+            0,
+            context.getInputs().size(),
+            batch,
+            row -> {
+              long hash = plan.hash().hashName(names, row);
+              return hash >>> (NameHash.BIT_COUNT - prefixBits) != prefix
+                  || table.addName(hash, names, row);
+            });
+    if (fits) {
+      writer.writeNames(0, 0, _ -> true, context.startRun(OutputKind.ROUND_STATE, ALL_NAMES));
+      writer.writeNames(
+          0, 0, table::hasCollision, context.startRun(OutputKind.ROUND_STATE, COLLIDING_NAMES));
+    } else if (prefixBits == NameHash.BIT_COUNT) {
+      throw NameHash.createCollisionError();
+    } else {
+      writeHashRange(context, table, writer, 2 * prefix, prefixBits + 1);
+      writeHashRange(context, table, writer, 2 * prefix + 1, prefixBits + 1);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package com.bilwater.winnow.algorithms.names;
+
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the wrapped algorithm's program as {@link GraphTask}s, and keeps the dictionary stored. */
+final class GraphProgram implements JobProgram {
+  private final JobProgram program;
+  private final @Nullable DictionaryPlan plan;
+  private final List<Run> collidingNames;
+  private final List<Run> retained;
+  private int broadcastRunCount;
+
+  /** Wraps {@code program}. For a job with integer ids, {@code plan} is null. */
+  GraphProgram(
+      JobProgram program,
+      @Nullable DictionaryPlan plan,
+      List<Run> collidingNames,
+      List<Run> retained) {
+    this.program = program;
+    this.plan = plan;
+    this.collidingNames = collidingNames;
+    this.retained = retained;
+  }
+
+  static List<Run> concatenateRuns(List<Run> first, List<Run> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  @Override
+  public Step planFirstStep() {
+    return wrapStep(program.planFirstStep());
+  }
+
+  @Override
+  public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    return wrapTasks(program.planReduceTasks(mapOutput));
+  }
+
+  @Override
+  public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    return wrapStep(program.planNextStep(mapOutput, reduceOutput));
+  }
+
+  private Step wrapStep(Step step) {
+    if (!(step instanceof Step.Round round)) {
+      return step;
+    }
+    broadcastRunCount = round.broadcast().size();
+    return new Step.Round(
+        round.name(),
+        wrapTasks(round.mapTasks()),
+        concatenateRuns(round.broadcast(), collidingNames),
+        concatenateRuns(round.retained(), retained));
+  }
+
+  private List<TaskPlan> wrapTasks(List<TaskPlan> tasks) {
+    return tasks.stream()
+        .map(
+            task ->
+                new TaskPlan(
+                    new GraphTask(task.arguments(), plan, broadcastRunCount).encodeArguments(),
+                    task.inputs(),
+                    task.memoryBytes() + (plan == null ? 0 : GraphTask.EXTRA_MEMORY_BYTES),
+                    task.bufferedRecords(),
+                    task.maxThreadCount()))
+        .toList();
+  }
+}

@@ -1,0 +1,53 @@
+package com.bilwater.winnow.algorithms.names;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The one-to-one map from a job's vertex names to integer ids. A name's id is its hash. Names that
+ * share a hash are instead numbered -1, -2 and so on, in sorted order.
+ */
+final class NameIds {
+  static final List<ColumnType> NAME_TYPES = List.of(ColumnType.STRING);
+
+  private final NameHash hash;
+  private final List<ByteBuffer> collidingNames = new ArrayList<>();
+
+  /** Reads the colliding names: the task's broadcast runs from {@code firstRun} on. */
+  NameIds(NameHash hash, TaskContext context, int firstRun) {
+    this.hash = hash;
+    RecordBatch batch = new RecordBatch(NAME_TYPES, 1);
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
+    try (RecordReader reader =
+        context.openBroadcast(
+            firstRun, context.getBroadcast().size(), TaskContext.MIN_READ_BUFFER_BYTES)) {
+      while (reader.readBatch(batch)) {
+        StringColumn names = batch.getStrings(0);
+        collidingNames.add(ByteBuffer.wrap(Arrays.copyOf(names.getBytes(), names.getLength(0))));
+      }
+    }
+    context.getMemory().releaseTo(allocatedBytes);
+    Collections.sort(collidingNames);
+  }
+
+  long getId(StringColumn names, int row) {
+    if (!collidingNames.isEmpty()) {
+      int index =
+          Collections.binarySearch(
+              collidingNames,
+              ByteBuffer.wrap(names.getBytes(), names.getOffset(row), names.getLength(row)));
+      if (index >= 0) {
+        return -1L - index;
+      }
+    }
+    return hash.hashName(names, row);
+  }
+}

@@ -1,0 +1,208 @@
+package com.bilwater.winnow.algorithms.names;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.round.TaskMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+
+/**
+ * An off-heap multimap from id to name with a fixed capacity. Its methods return false when it is
+ * full, and callers then work in several passes, so no bound on the total name length is needed.
+ *
+ * <p>It uses linear probing on the high bits of the id, so ids with one prefix are adjacent.
+ */
+final class NameTable {
+  /** The dimensions of a table: 2^{@code slotBits} slots, of which half can be used. */
+  record Size(int slotBits, long textBytes) {
+    private static final int MIN_SLOT_BITS = 10;
+    private static final long MIN_TEXT_BYTES = 256 * 1024;
+    private static final int MIN_TEXT_BYTES_PER_SLOT = 12;
+    private static final int MAX_TEXT_BYTES_PER_SLOT = 32;
+
+    /** Returns a size for {@code nameCount} names within {@code maxBytes}, or the smallest. */
+    static Size chooseSize(long nameCount, long maxBytes) {
+      int slotBits = MIN_SLOT_BITS;
+      while (1L << slotBits < 2 * nameCount
+          && MIN_TEXT_BYTES + ((2L * (SLOT_BYTES + MIN_TEXT_BYTES_PER_SLOT)) << slotBits)
+              <= maxBytes) {
+        slotBits++;
+      }
+      return new Size(
+          slotBits,
+          Math.clamp(
+              maxBytes - new Size(slotBits, 0).getRequiredBytes(),
+              MIN_TEXT_BYTES,
+              MIN_TEXT_BYTES + ((long) MAX_TEXT_BYTES_PER_SLOT << slotBits)));
+    }
+
+    long getRequiredBytes() {
+      return ((long) SLOT_BYTES << slotBits) + textBytes + TaskMemory.ALIGNMENT_BYTES;
+    }
+
+    /** Returns how many names of {@code nameBytes} each fit. */
+    long getCapacity(long nameBytes) {
+      return Math.min(
+          1L << (slotBits - 1), (textBytes - FIRST_TEXT_OFFSET) / (nameBytes + Integer.BYTES));
+    }
+  }
+
+  private static final int SLOT_BYTES = 2 * Long.BYTES;
+
+  // A slot holds an id and the text offset of the name's length and bytes, or one of these.
+  private static final long EMPTY = 0;
+  private static final long UNNAMED = 1;
+
+  private static final long FIRST_TEXT_OFFSET = 2;
+
+  private final MemorySegment slots;
+  private final MemorySegment text;
+  private final int slotBits;
+  private final long slotMask;
+  private byte[] nameBuffer = new byte[256];
+  private int prefixBits;
+  private long entryCount;
+  private long textEnd;
+
+  /** Allocates a table, which must be cleared before use. */
+  NameTable(TaskMemory memory, Size size) {
+    slotBits = size.slotBits();
+    slotMask = (1L << slotBits) - 1;
+    slots = memory.allocateBytes("name slots", (long) SLOT_BYTES << slotBits);
+    text = memory.allocateBytes("name text", size.textBytes());
+  }
+
+  /** Removes every entry. The next ids share their first {@code sharedPrefixBits} hash bits. */
+  void clearEntries(int sharedPrefixBits) {
+    slots.fill((byte) EMPTY);
+    prefixBits = sharedPrefixBits;
+    entryCount = 0;
+    textEnd = FIRST_TEXT_OFFSET;
+  }
+
+  /** Adds the name in {@code row} under {@code id}, unless it is present. */
+  boolean addName(long id, StringColumn names, int row) {
+    long slot = findSlot(id);
+    while (getTextOffset(slot) != EMPTY) {
+      int length = copyName(slot);
+      if (Arrays.equals(
+          nameBuffer,
+          0,
+          length,
+          names.getBytes(),
+          names.getOffset(row),
+          names.getOffset(row + 1))) {
+        return true;
+      }
+      slot = probeSlots(slot + 1, id);
+    }
+    return occupySlot(slot, id) && storeName(slot, names, row);
+  }
+
+  /** Adds {@code id} without a name, unless it is present. */
+  boolean addId(long id) {
+    long slot = findSlot(id);
+    return getTextOffset(slot) != EMPTY || occupySlot(slot, id);
+  }
+
+  /** Stores the name in {@code row} if {@code id} is present without a name. */
+  boolean resolveId(long id, StringColumn names, int row) {
+    long slot = findSlot(id);
+    return getTextOffset(slot) != UNNAMED || storeName(slot, names, row);
+  }
+
+  /** Returns the first slot with {@code id}, or the empty slot where it belongs. */
+  long findSlot(long id) {
+    return probeSlots((id << (1 + prefixBits)) >>> (Long.SIZE - slotBits), id);
+  }
+
+  /** Returns whether another name has the id of {@code slot}. */
+  boolean hasCollision(long slot) {
+    long id = getId(slot);
+    return getTextOffset(probeSlots(findSlot(id) + 1, id)) != EMPTY;
+  }
+
+  /** Visits the slots of the names whose next {@code bitCount} hash bits are {@code partition}. */
+  void forEachSlot(int partition, int bitCount, LongConsumer visitor) {
+    long homeCount = 1L << (slotBits - bitCount);
+    long start = partition * homeCount;
+    int shift = NameHash.BIT_COUNT - prefixBits - bitCount;
+    for (long index = 0;
+        index <= slotMask && (index < homeCount || getTextOffset(start + index) != EMPTY);
+        index++) {
+      long slot = start + index;
+      if (getTextOffset(slot) > UNNAMED
+          && ((getId(slot) >>> shift) & ((1 << bitCount) - 1)) == partition) {
+        visitor.accept(slot);
+      }
+    }
+  }
+
+  /** Sets {@code row} of {@code names} to the name in {@code slot}. */
+  void readName(long slot, StringColumn names, int row) {
+    int length = copyName(slot);
+    names.setValue(row, nameBuffer, 0, length);
+  }
+
+  private int copyName(long slot) {
+    long offset = getTextOffset(slot);
+    if (offset <= UNNAMED) {
+      throw new IllegalStateException(
+          "Vertex id %d has no name in the dictionary".formatted(getId(slot)));
+    }
+    int length = text.get(JAVA_INT_UNALIGNED, offset);
+    if (nameBuffer.length < length) {
+      nameBuffer = new byte[length];
+    }
+    MemorySegment.copy(text, JAVA_BYTE, offset + Integer.BYTES, nameBuffer, 0, length);
+    return length;
+  }
+
+  private long probeSlots(long start, long id) {
+    long slot = start;
+    while (getTextOffset(slot) != EMPTY && getId(slot) != id) {
+      slot++;
+    }
+    return slot;
+  }
+
+  private boolean occupySlot(long slot, long id) {
+    if (entryCount > slotMask / 2) {
+      return false;
+    }
+    entryCount++;
+    slots.set(JAVA_LONG_UNALIGNED, getAddress(slot), id);
+    slots.set(JAVA_LONG_UNALIGNED, getAddress(slot) + Long.BYTES, UNNAMED);
+    return true;
+  }
+
+  private boolean storeName(long slot, StringColumn names, int row) {
+    int length = names.getLength(row);
+    if (textEnd + Integer.BYTES + length > text.byteSize()) {
+      return false;
+    }
+    slots.set(JAVA_LONG_UNALIGNED, getAddress(slot) + Long.BYTES, textEnd);
+    text.set(JAVA_INT_UNALIGNED, textEnd, length);
+    MemorySegment.copy(
+        names.getBytes(), names.getOffset(row), text, JAVA_BYTE, textEnd + Integer.BYTES, length);
+    textEnd += Integer.BYTES + length;
+    return true;
+  }
+
+  /** Slot numbers wrap around. */
+  private long getAddress(long slot) {
+    return (slot & slotMask) * SLOT_BYTES;
+  }
+
+  private long getId(long slot) {
+    return slots.get(JAVA_LONG_UNALIGNED, getAddress(slot));
+  }
+
+  private long getTextOffset(long slot) {
+    return slots.get(JAVA_LONG_UNALIGNED, getAddress(slot) + Long.BYTES);
+  }
+}
