@@ -10,15 +10,17 @@ import com.bilwater.winnow.protocol.api.RoundReport;
  * lease, and is acknowledged after it commits. Repeating an applied request is acknowledged too.
  */
 public sealed interface CatalogMessage extends Message {
-  /** Moves a job from LOADING to ACCEPTED. */
+  /** A change that a driver requests under its lease. */
+ sealed interface DriverRequest extends CatalogMessage { JobLease lease(); }
+
+/** Moves a job from LOADING to ACCEPTED. */
   record AcceptJob(
       JobLease lease,
       ManifestPointer manifest,
       InputReport input,
       JobPlan plan,
       long taskMemoryBytes,
-      JobCounters counters)
-      implements CatalogMessage {}
+      JobCounters counters) implements DriverRequest {}
 
   /** Commits the round with the 0-based {@code roundIndex}. Rounds commit in order. */
   record CommitRound(
@@ -26,15 +28,13 @@ public sealed interface CatalogMessage extends Message {
       int roundIndex,
       ManifestPointer manifest,
       RoundReport report,
-      JobCounters counters)
-      implements CatalogMessage {}
+      JobCounters counters) implements DriverRequest {}
 
   /** Moves a job to SUCCEEDED, or records the replicas after a repair, and ends the lease. */
-  record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters)
-      implements CatalogMessage {}
+  record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters) implements DriverRequest {}
 
   /** Ends the lease with a reason: REFUSED if the job is LOADING, otherwise FAILED. */
-  record FailJob(JobLease lease, Reason reason, JobCounters counters) implements CatalogMessage {}
+  record FailJob(JobLease lease, Reason reason, JobCounters counters) implements DriverRequest {}
 
   /** Asks for a published result, in order to serve a download. */
   record GetResult(long jobId) implements CatalogMessage {}

@@ -1,8 +1,9 @@
 package com.bilwater.winnow.server.coordinator;
 
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,13 +68,6 @@ public record CoordinatorConfiguration(
 
   /** Returns the id under which the cluster status lists the coordinator at {@code memberIndex}. */
   public static String getNodeId(int memberIndex) {
-    return "coordinator-" + memberIndex;
-  }
-
-  private static void requireValid(boolean valid, String name, Object value, String expected) {
-    if (!valid) {
-      throw new WinnowException(
-          ErrorCode.INVALID_PARAMETER, "%s is %s but must be %s".formatted(name, value, expected));
-    }
+    return PeerDirectory.getNodeId(memberIndex);
   }
 }

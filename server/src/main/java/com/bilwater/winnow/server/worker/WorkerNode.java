@@ -23,6 +23,7 @@ import com.bilwater.winnow.server.driver.DriverSettings;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.node.DataDirectory;
+import com.bilwater.winnow.server.node.ProcessInfo;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.task.TaskService;
@@ -31,7 +32,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -186,8 +186,7 @@ public final class WorkerNode implements AutoCloseable {
     membership.start(
         new MembershipMessage.RegisterWorker(
             workerInfo,
-            Objects.requireNonNullElse(
-                WorkerNode.class.getPackage().getImplementationVersion(), "development"),
+            ProcessInfo.getVersion(),
             configuration.memoryBytes(),
             ProcessHandle.current().pid(),
             configuration.dataDirectory().toAbsolutePath().toString()),

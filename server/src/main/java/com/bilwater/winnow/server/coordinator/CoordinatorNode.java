@@ -1,0 +1,232 @@
+package com.bilwater.winnow.server.coordinator;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.memory.ProcessMemory;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.Addresses;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.coordinator.api.CoordinatorApi;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
+import com.bilwater.winnow.server.coordinator.raft.RaftConfiguration;
+import com.bilwater.winnow.server.coordinator.raft.RaftNetwork;
+import com.bilwater.winnow.server.coordinator.raft.RatisLog;
+import com.bilwater.winnow.server.coordinator.service.CatalogStateMachine;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
+import com.bilwater.winnow.server.coordinator.service.PeerMessage;
+import com.bilwater.winnow.server.http.HttpEndpoint;
+import com.bilwater.winnow.server.node.DataDirectory;
+import com.bilwater.winnow.server.node.ProcessInfo;
+import com.bilwater.winnow.server.node.ResourceStack;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator process: one member of the replicated catalog, with its Raft, node and HTTP ports.
+ */
+public final class CoordinatorNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
+  /** Every worker keeps a connection to the leader. An idle one holds no buffer. */
+  private static final int MAX_WORKER_CONNECTIONS = 16_384;
+
+  private static final int HEAP_BYTES_PER_TLS_CONNECTION = 32 << 10;
+
+  private final CoordinatorConfiguration configuration;
+  private final ResourceStack resources;
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private final String version = ProcessInfo.getVersion();
+  private final String host;
+  private final String nodeAddress;
+  private final HttpEndpoint endpoint;
+  private final RatisLog log;
+  private final CoordinatorService service;
+  private final PeerDirectory peers;
+
+  private CoordinatorNode(
+      CoordinatorConfiguration configuration, AlgorithmRegistry algorithms, ResourceStack resources)
+      throws IOException {
+    this.configuration = configuration;
+    this.resources = resources;
+    int index = configuration.memberIndex();
+    List<String> raftAddresses = configuration.raftAddresses();
+    ClusterCredentials credentials = configuration.credentials();
+    resources.add(
+        DataDirectory.open(
+            configuration.dataDirectory(),
+            credentials.getClusterId(),
+            CoordinatorConfiguration.getNodeId(index)));
+
+    TransportOptions options = TransportOptions.createDefault(configuration.tlsEnabled());
+    InetSocketAddress raftAddress = Addresses.parseAddress(raftAddresses.get(index));
+    RpcServer<PeerMessage> raftServer =
+        resources.add(
+            RpcServer.bind(
+                getBindAddress(raftAddress.getPort()), PeerMessage.class, credentials, options));
+    RpcServer<Message> nodeServer =
+        resources.add(
+            RpcServer.bind(
+                getBindAddress(configuration.nodePort()),
+                Message.class,
+                credentials,
+                options.withConnectionLimits(
+                    options.maxIdleConnections(), getMaxWorkerConnections())));
+    endpoint =
+        resources.add(
+            HttpEndpoint.bind(
+                getBindAddress(configuration.httpPort()), credentials, options.tlsEnabled()));
+    host = raftAddress.getHostString();
+    nodeAddress = Addresses.formatAddress(host, nodeServer.getPort());
+
+    RpcClient<PeerMessage> peerClient =
+        resources.add(RpcClient.create(PeerMessage.class, credentials, options));
+    RpcClient<Message> workerClient =
+        resources.add(RpcClient.create(Message.class, credentials, options));
+    RaftNetwork network =
+        (target, request, timeout) ->
+            ((PeerMessage.RaftFrame)
+                    peerClient.call(
+                        raftAddresses.get(target), new PeerMessage.RaftFrame(request), timeout))
+                .bytes();
+    var raftConfiguration =
+        new RaftConfiguration(
+            index,
+            raftAddresses.size(),
+            configuration.dataDirectory().resolve("raft"),
+            RaftConfiguration.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+    var settings =
+        new LeaderSettings(
+            version,
+            configuration.maxInputFraction(),
+            configuration.retention().toMillis(),
+            configuration.maxRetainedJobs(),
+            configuration.workerTimeout().toMillis());
+    Catalog catalog = new Catalog();
+    log =
+        resources.add(
+            new RatisLog(
+                raftConfiguration,
+                network,
+                new CatalogStateMachine(catalog),
+                termination::completeExceptionally));
+    service =
+        resources.add(new CoordinatorService(catalog, log, settings, algorithms, workerClient));
+    peers =
+        resources.add(new PeerDirectory(raftAddresses, index, log, peerClient, this::describeNode));
+
+    new CoordinatorApi(endpoint, service, peers).addRoutes(workerClient, credentials);
+    raftServer.start((request, _) -> Reply.of(handlePeerRequest(request)));
+    nodeServer.start((request, _) -> Reply.of(handleWorkerRequest(request)));
+    endpoint.start();
+    LOG.info(
+        "Coordinator {} of {} listens on {} (Raft), {} (workers) and {}",
+        index,
+        raftAddresses.size(),
+        raftAddresses.get(index),
+        nodeAddress,
+        getHttpUrl());
+  }
+
+  /** Starts a coordinator. It serves requests once enough of its peers are running. */
+  public static CoordinatorNode start(
+      CoordinatorConfiguration configuration, AlgorithmRegistry algorithms) throws IOException {
+    ResourceStack resources = new ResourceStack();
+    try {
+      return new CoordinatorNode(configuration, algorithms, resources);
+    } catch (IOException | RuntimeException exception) {
+      resources.close();
+      throw exception;
+    }
+  }
+
+  public String getHttpUrl() {
+    return endpoint.getUrl(host);
+  }
+
+  /** Returns the "host:port" that workers call. */
+  public String getNodeAddress() {
+    return nodeAddress;
+  }
+
+  /**
+   * Blocks until the coordinator is closed.
+   *
+   * @throws IOException if its log failed; the process should then exit
+   */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      termination.get();
+    } catch (ExecutionException exception) {
+      throw new IOException(
+          "The Raft log in " + configuration.dataDirectory() + " failed: " + exception.getCause(),
+          exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+    termination.complete(true);
+  }
+
+  private PeerMessage handlePeerRequest(PeerMessage request) throws IOException {
+    return request instanceof PeerMessage.RaftFrame(byte[] bytes)
+        ? new PeerMessage.RaftFrame(log.handleMessage(bytes))
+        : describeNode();
+  }
+
+  private Message handleWorkerRequest(Message request) throws InterruptedException {
+    try {
+      if (request instanceof CatalogMessage.GetResult
+          ? log.confirmLeadership()
+          : service.isLeading()) {
+        return service.runOperation((leader, onReply) -> leader.handleRequest(request, onReply));
+      }
+    } catch (WinnowException exception) {
+      LOG.debug("Leadership ended during a request", exception);
+    }
+    return new MembershipMessage.NotLeader(
+        peers.findRemoteLeader().map(PeerMessage.NodeDescription::nodeAddress).orElse(null));
+  }
+
+  private PeerMessage.NodeDescription describeNode() {
+    Path directory = configuration.dataDirectory().toAbsolutePath();
+    return new PeerMessage.NodeDescription(
+        nodeAddress,
+        getHttpUrl(),
+        host,
+        version,
+        ProcessHandle.current().pid(),
+        directory.toString(),
+        configuration.memoryBytes(),
+        ProcessMemory.readPeakResidentBytes(),
+        directory.toFile().getUsableSpace());
+  }
+
+  private int getMaxWorkerConnections() {
+    return configuration.tlsEnabled()
+        ? Math.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TLS_CONNECTION,
+            1,
+            MAX_WORKER_CONNECTIONS)
+        : MAX_WORKER_CONNECTIONS;
+  }
+
+  private String getBindAddress(int port) {
+    return Addresses.formatAddress(configuration.bindHost(), port);
+  }
+}

@@ -1,0 +1,78 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.WorkerSelector;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
+import com.bilwater.winnow.server.http.HttpCall;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The requests that inspect the cluster and drain or remove workers. */
+final class ClusterRoutes {
+  private final CoordinatorService service;
+  private final PeerDirectory peers;
+
+  ClusterRoutes(CoordinatorService service, PeerDirectory peers) {
+    this.service = service;
+    this.peers = peers;
+  }
+
+  void getStatus(HttpCall call) throws IOException {
+    JsonBodies.sendValue(call, readStatus(peers.listCoordinators(), _ -> true));
+  }
+
+  private ClusterStatus readStatus(
+      List<ClusterStatus.Node> coordinators, Predicate<ClusterStatus.Node> workerFilter) {
+    return service.readLinearizable(
+        leader ->
+            new ClusterStatus(
+                Stream.concat(
+                        coordinators.stream(),
+                        leader.getFleet().listWorkers().stream().filter(workerFilter))
+                    .toList(),
+                leader.getCatalog().getMaxInputFraction(),
+                leader.getFleet().countUnderReplicatedBlocks()));
+  }
+
+  void setWorkerMode(HttpCall call, WorkerEntry.Mode mode) throws IOException {
+    WorkerSelector selector = JsonBodies.readBody(call, WorkerSelector.class);
+    if ((selector.workerId() == null) == (selector.rack() == null) || "".equals(selector.rack())) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "Exactly one of worker_id and rack must be set, and not be empty");
+    }
+    Predicate<ClusterStatus.Node> selected =
+        worker -> worker.id().equals(selector.workerId()) || worker.rack().equals(selector.rack());
+    ClusterStatus previousStatus = readStatus(List.of(), selected);
+    if (previousStatus.nodes().isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "No worker has %s; the cluster status lists the workers"
+              .formatted(
+                  selector.rack() == null
+                      ? "id '" + selector.workerId() + "'"
+                      : "rack '" + selector.rack() + "'"));
+    }
+    boolean removing = mode == WorkerEntry.Mode.REMOVED;
+    for (ClusterStatus.Node worker : previousStatus.nodes()) {
+      if (removing && !Set.of("DRAINED", "DOWN").contains(worker.state())) {
+        throw new WinnowException(
+            ErrorCode.INVALID_PARAMETER,
+            "Worker %s is %s but must be DRAINED or DOWN to be removed; drain it and wait"
+                .formatted(worker.id(), worker.state()));
+      }
+    }
+    service.commitRecord(
+        new CatalogRecord.SetWorkerMode(
+            previousStatus.nodes().stream().map(ClusterStatus.Node::id).toList(), mode));
+    JsonBodies.sendValue(call, removing ? previousStatus : readStatus(List.of(), selected));
+  }
+}

@@ -1,0 +1,135 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
+import com.bilwater.winnow.server.coordinator.service.PeerMessage;
+import com.bilwater.winnow.server.http.HttpCall;
+import com.bilwater.winnow.server.http.HttpEndpoint;
+import com.bilwater.winnow.server.node.ProcessInfo;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The routes of a coordinator's HTTP port. The resource {@code web/openapi.json} describes them.
+ */
+public final class CoordinatorApi {
+  private static final Map<String, String> CONTENT_TYPES =
+      Map.of(
+          "html",
+          "text/html",
+          "css",
+          "text/css",
+          "js",
+          "text/javascript",
+          "json",
+          "application/json");
+  private static final List<String> STATIC_FILES =
+      List.of(
+          "openapi.json", "style.css", "page.js", "elements.js", "jobs.js", "job.js", "fleet.js");
+
+  private final HttpEndpoint endpoint;
+  private final CoordinatorService service;
+  private final PeerDirectory peers;
+
+  public CoordinatorApi(HttpEndpoint endpoint, CoordinatorService service, PeerDirectory peers) {
+    this.endpoint = endpoint;
+    this.service = service;
+    this.peers = peers;
+  }
+
+  /** Adds every route to the endpoint. */
+  public void addRoutes(RpcClient<Message> workerClient, ClusterCredentials credentials) {
+    JobRoutes jobs = new JobRoutes(service, workerClient);
+    addLeaderRoute("POST", "/v1/jobs", jobs::submitJob);
+    addLeaderRoute("GET", "/v1/jobs", jobs::listJobs);
+    addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
+    addLeaderRoute("DELETE", "/v1/jobs/{job}", jobs::deleteJob);
+    addLeaderRoute("POST", "/v1/jobs/{job}/cancel", jobs::cancelJob);
+    addLeaderRoute("GET", "/v1/jobs/{job}/events", jobs::listEvents);
+    addLeaderRoute("GET", "/v1/jobs/{job}/uploads", jobs::listUploads);
+
+    ResultRoutes results = new ResultRoutes(service, credentials);
+    addLeaderRoute("GET", "/v1/jobs/{job}/result", results::redirectDownload);
+    addLeaderRoute("GET", "/v1/jobs/{job}/centers", results::relayCenters);
+
+    ClusterRoutes cluster = new ClusterRoutes(service, peers);
+    addLeaderRoute("GET", "/v1/cluster", cluster::getStatus);
+    addLeaderRoute(
+        "POST",
+        "/v1/workers/drain",
+        call -> cluster.setWorkerMode(call, WorkerEntry.Mode.DRAINING));
+    addLeaderRoute(
+        "POST",
+        "/v1/workers/undrain",
+        call -> cluster.setWorkerMode(call, WorkerEntry.Mode.ACTIVE));
+    addLeaderRoute(
+        "POST",
+        "/v1/workers/remove",
+        call -> cluster.setWorkerMode(call, WorkerEntry.Mode.REMOVED));
+
+    MonitoringRoutes monitoring = new MonitoringRoutes(service, peers);
+    endpoint.addRoute("GET", "/metrics", monitoring::getMetrics);
+    endpoint.addPublicRoute("GET", "/ready", monitoring::getReadiness);
+    endpoint.addPublicRoute("GET", "/health", call -> call.sendText(200, "ok\n"));
+
+    STATIC_FILES.forEach(
+        name -> endpoint.addPublicRoute("GET", "/" + name, call -> sendStaticFile(call, name)));
+    endpoint.addPublicRoute("GET", "/", this::sendPage);
+  }
+
+  private void addLeaderRoute(String method, String path, HttpEndpoint.Handler handler) {
+    endpoint.addRoute(
+        method,
+        path,
+        call -> {
+          if (service.isLeading()) {
+            handler.handleCall(call);
+          } else if (!redirectToLeader(call)) {
+            throw new WinnowException(
+                ErrorCode.CLUSTER_UNAVAILABLE,
+                "This coordinator knows no leader. Retry; if this persists, start the coordinators"
+                    + " that are down");
+          }
+        });
+  }
+
+  /** A browser drops the token on a redirect to another origin, so the page runs on the leader. */
+  private void sendPage(HttpCall call) throws IOException {
+    if (!redirectToLeader(call)) {
+      sendStaticFile(call, "index.html");
+    }
+  }
+
+  private boolean redirectToLeader(HttpCall call) throws IOException {
+    // A client that is still sending its body would see a reset connection instead of the answer.
+    JsonBodies.discardBody(call);
+    Optional<PeerMessage.NodeDescription> leader = peers.findRemoteLeader();
+    if (leader.isPresent()) {
+      URI uri = call.getExchange().getRequestURI();
+      call.sendRedirect(
+          leader.get().httpUrl()
+              + uri.getRawPath()
+              + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
+    }
+    return leader.isPresent();
+  }
+
+  private static void sendStaticFile(HttpCall call, String name) throws IOException {
+    call.setHeader(
+        "Content-Security-Policy",
+        "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'");
+    call.sendBytes(
+        200,
+        CONTENT_TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8",
+        ProcessInfo.readResource("/web/" + name));
+  }
+}

@@ -1,0 +1,218 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.api.JobEventList;
+import com.bilwater.winnow.protocol.api.JobList;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadChunk;
+import com.bilwater.winnow.protocol.api.UploadList;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.leader.Leader;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.http.HttpCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that create, inspect and end jobs. Every answer is linearizable. */
+final class JobRoutes {
+  private static final long MAX_WAIT_MILLIS = 60_000;
+  private static final Duration DRIVER_TIMEOUT = Duration.ofSeconds(3);
+
+  private final CoordinatorService service;
+  private final RpcClient<Message> workerClient;
+
+  JobRoutes(CoordinatorService service, RpcClient<Message> workerClient) {
+    this.service = service;
+    this.workerClient = workerClient;
+  }
+
+  static long getJobId(HttpCall call) {
+    String text = call.getPathParameter("job");
+    if (!text.matches("[0-9]{1,18}")) {
+      throw new WinnowException(
+          ErrorCode.JOB_NOT_FOUND,
+          "Job '%s' does not exist; a job id is a decimal number".formatted(text));
+    }
+    return Long.parseLong(text);
+  }
+
+  void submitJob(HttpCall call) throws IOException {
+    SubmitRequest request = completeRequest(JsonBodies.readBody(call, SubmitRequest.class));
+    service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
+    JsonBodies.sendValue(
+        call,
+        service.callLeader(
+            leader -> {
+              JobEntry job = leader.getCatalog().findJobByRequestId(request.requestId());
+              if (job == null) {
+                throw new WinnowException(
+                    ErrorCode.JOB_NOT_FOUND,
+                    "The job of request id '%s' was just deleted".formatted(request.requestId()));
+              }
+              return leader.getJobStatus(job);
+            }));
+  }
+
+  /** Replaces or rejects the nulls that Gson gives to absent members. */
+  private static SubmitRequest completeRequest(SubmitRequest request) {
+    requireValid(request.job() != null, "job", "absent", "an object");
+    request
+        .job()
+        .parameters()
+        .forEach(
+            (name, value) ->
+                requireValid(value != null, "Parameter " + name, null, "a string or number"));
+    UploadOffer offer = request.upload();
+    return new SubmitRequest(
+        Objects.requireNonNullElseGet(request.requestId(), () -> UUID.randomUUID().toString()),
+        request.job(),
+        offer == null
+            ? null
+            : new UploadOffer(
+                completeFiles(offer.files()), completeFiles(offer.sideFiles()), offer.forced()));
+  }
+
+  private static List<InputFile> completeFiles(@Nullable List<InputFile> files) {
+    List<InputFile> presentFiles = Objects.requireNonNullElse(files, List.of());
+    for (InputFile file : presentFiles) {
+      requireValid(
+          file != null
+              && file.location() != null
+              && file.version() != null
+              && file.sizeBytes() >= 0,
+          "A file in upload",
+          file,
+          "an object with location, version and a size_bytes of at least 0");
+    }
+    return presentFiles;
+  }
+
+  void listJobs(HttpCall call) throws IOException {
+    long limit = call.getLongQueryParameter("limit", Integer.MAX_VALUE);
+    requireValid(limit >= 0, "limit", limit, "at least 0");
+    JsonBodies.sendValue(
+        call,
+        service.readLinearizable(
+            leader -> {
+              Collection<JobEntry> jobs = leader.getCatalog().getJobs();
+              return new JobList(
+                  jobs.stream()
+                      .skip(Math.max(0, jobs.size() - limit))
+                      .map(leader::getJobStatus)
+                      .toList());
+            }));
+  }
+
+  void getStatus(HttpCall call) throws IOException {
+    long jobId = getJobId(call);
+    String until = Objects.requireNonNullElse(call.getQueryParameter("until"), "finished");
+    long waitMillis = call.getLongQueryParameter("wait_millis", 0);
+    requireValid(
+        until.equals("accepted") || until.equals("finished"),
+        "until",
+        "'" + until + "'",
+        "accepted or finished");
+    requireValid(waitMillis >= 0, "wait_millis", waitMillis, "at least 0");
+    if (waitMillis > 0) {
+      service.waitUntil(
+          leader -> isWaitOver(leader, jobId, until.equals("accepted")),
+          Duration.ofMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)));
+    }
+    sendStatus(call, jobId);
+  }
+
+  private static boolean isWaitOver(Leader leader, long jobId, boolean untilAccepted) {
+    JobEntry job = leader.getCatalog().findJob(jobId);
+    if (job == null || job.isFinished()) {
+      return true;
+    }
+    if (job.getState() != JobState.LOADING) {
+      return untilAccepted;
+    }
+    JobStatus.Progress progress = leader.getJobStatus(job).progress();
+    return progress != null && progress.uploadRequired();
+  }
+
+  private void sendStatus(HttpCall call, long jobId) throws IOException {
+    JsonBodies.sendValue(
+        call,
+        service.readLinearizable(leader -> leader.getJobStatus(leader.getCatalog().getJob(jobId))));
+  }
+
+  private JobEntry readJob(HttpCall call) {
+    long jobId = getJobId(call);
+    return service.readLinearizable(leader -> leader.getCatalog().getJob(jobId));
+  }
+
+  void listEvents(HttpCall call) throws IOException {
+    JsonBodies.sendValue(call, new JobEventList(readJob(call).events()));
+  }
+
+  void listUploads(HttpCall call) throws IOException {
+    JsonBodies.sendValue(call, new UploadList(fetchPendingChunks(readJob(call))));
+  }
+
+  /**
+   * Returns no chunks while no driver answers; the client asks again, and a successor has new ones.
+   */
+  private List<UploadChunk> fetchPendingChunks(JobEntry job) {
+    Optional<WorkerEntry> host =
+        service.callLeader(
+            leader ->
+                Optional.ofNullable(job.driver().host())
+                    .map(leader.getCatalog().getWorkers()::findLiveWorker));
+    if (host.isEmpty() || job.getState() != JobState.LOADING) {
+      return List.of();
+    }
+    try {
+      Message reply =
+          workerClient.call(
+              host.get().getInfo().address(),
+              new DriverMessage.ListUploads(job.getLease()),
+              DRIVER_TIMEOUT);
+      return reply instanceof DriverMessage.PendingUploads pending ? pending.chunks() : List.of();
+    } catch (TransportException _) {
+      return List.of();
+    }
+  }
+
+  void cancelJob(HttpCall call) throws IOException {
+    long jobId = readJob(call).id();
+    service.commitRecord(
+        new CatalogRecord.EndJob(
+            jobId, new Reason(ErrorCode.CANCELLED, "A client cancelled the job")));
+    sendStatus(call, jobId);
+  }
+
+  void deleteJob(HttpCall call) throws IOException {
+    JobEntry job = readJob(call);
+    if (!job.isFinished()) {
+      throw new WinnowException(
+          ErrorCode.JOB_NOT_FINISHED,
+          "Job %d is %s; cancel it or wait for it before deleting it"
+              .formatted(job.id(), job.getState()));
+    }
+    service.commitRecord(new CatalogRecord.DeleteJobs(List.of(job.id())));
+    call.sendText(204, "");
+  }
+}

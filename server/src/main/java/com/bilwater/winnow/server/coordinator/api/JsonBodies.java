@@ -1,0 +1,112 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.server.http.HttpCall;
+import com.google.gson.JsonIOException;
+import com.google.gson.JsonParseException;
+import com.google.gson.reflect.TypeToken;
+import com.google.gson.stream.MalformedJsonException;
+import java.io.BufferedWriter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStreamWriter;
+import java.io.SequenceInputStream;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Reads and writes the JSON bodies of the API. */
+final class JsonBodies {
+  private static final int MAX_REQUEST_BYTES = 8 << 20;
+  private static final int SMALL_REQUEST_BYTES = 16 << 10;
+  private static final long PERMIT_TIMEOUT_SECONDS = 20;
+
+  /** Large requests are parsed one at a time, which bounds their total memory. */
+  private static final Semaphore LARGE_REQUEST_PERMIT = new Semaphore(1, true);
+
+  private JsonBodies() {}
+
+  static <T> T readBody(HttpCall call, Class<T> type) throws IOException {
+    InputStream input = call.openRequestBody();
+    byte[] prefix = input.readNBytes(SMALL_REQUEST_BYTES);
+    if (prefix.length < SMALL_REQUEST_BYTES) {
+      return parseJson(new ByteArrayInputStream(prefix), type);
+    }
+    acquireLargeRequestPermit();
+    try {
+      byte[] remainder = input.readNBytes(MAX_REQUEST_BYTES - prefix.length);
+      if (input.read() >= 0) {
+        throw new WinnowException(
+            ErrorCode.INPUT_LIMIT_EXCEEDED,
+            "The request body exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
+      }
+      return parseJson(
+          new SequenceInputStream(
+              new ByteArrayInputStream(prefix), new ByteArrayInputStream(remainder)),
+          type);
+    } finally {
+      LARGE_REQUEST_PERMIT.release();
+    }
+  }
+
+  static void discardBody(HttpCall call) throws IOException {
+    InputStream input = call.openRequestBody();
+    byte[] buffer = new byte[SMALL_REQUEST_BYTES];
+    int byteCount = 0;
+    while (byteCount < MAX_REQUEST_BYTES && input.readNBytes(buffer, 0, buffer.length) > 0) {
+      byteCount += buffer.length;
+    }
+  }
+
+  private static void acquireLargeRequestPermit() throws IOException {
+    try {
+      if (!LARGE_REQUEST_PERMIT.tryAcquire(PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new WinnowException(
+            ErrorCode.CLUSTER_UNAVAILABLE, "Too many large requests are in progress; retry later");
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private static <T> T parseJson(InputStream input, Class<T> type) throws IOException {
+    try (BoundedJsonReader reader = new BoundedJsonReader(input)) {
+      T value = ApiJson.GSON.fromJson(reader, TypeToken.get(type));
+      if (value == null || reader.hasNext()) {
+        throw new JsonParseException("Expected exactly one JSON object");
+      }
+      return value;
+    } catch (JsonParseException | MalformedJsonException exception) {
+      // Gson wraps the cause, appends a link and, for a syntax error, advice meant for programmers.
+      String cause =
+          String.valueOf(Objects.requireNonNullElse(exception.getCause(), exception).getMessage())
+              .lines()
+              .findFirst()
+              .orElse("")
+              .replaceFirst("^Use JsonReader.* to accept ", "");
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER, "The request body is invalid: " + cause, exception);
+    }
+  }
+
+  /** Streams {@code value}, so a long list of jobs or workers is never held as text. */
+  static void sendValue(HttpCall call, Object value) throws IOException {
+    Writer writer =
+        new BufferedWriter(
+            new OutputStreamWriter(
+                call.startResponse(200, "application/json", -1), StandardCharsets.UTF_8));
+    try {
+      ApiJson.GSON.toJson(value, writer);
+    } catch (JsonIOException exception) {
+      throw new IOException(exception);
+    }
+    writer.append('\n').flush();
+  }
+}

@@ -1,0 +1,104 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import com.bilwater.winnow.core.memory.ProcessMemory;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.server.coordinator.leader.Leader;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
+import com.bilwater.winnow.server.http.HttpCall;
+import com.bilwater.winnow.server.http.MetricsPage;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Readiness and Prometheus metrics. Every coordinator answers; the leader adds the cluster's
+ * figures.
+ */
+final class MonitoringRoutes {
+  private final CoordinatorService service;
+  private final PeerDirectory peers;
+
+  MonitoringRoutes(CoordinatorService service, PeerDirectory peers) {
+    this.service = service;
+    this.peers = peers;
+  }
+
+  void getReadiness(HttpCall call) throws IOException {
+    if (isReady()) {
+      call.sendText(200, "ready\n");
+    } else {
+      call.sendText(503, "catching up, or no leader is reachable\n");
+    }
+  }
+
+  private boolean isReady() {
+    return service.isLeading() || peers.isReadyFollower();
+  }
+
+  void getMetrics(HttpCall call) throws IOException {
+    boolean leading = service.isLeading();
+    MetricsPage page =
+        leading ? service.callLeader(MonitoringRoutes::createClusterMetrics) : new MetricsPage();
+    page.addGauge("winnow_coordinator_leader", "1 if this coordinator leads.", leading ? 1 : 0);
+    page.addGauge(
+        "winnow_coordinator_ready",
+        "1 if this coordinator has caught up and knows a leader.",
+        isReady() ? 1 : 0);
+    page.addGauge(
+        "winnow_coordinator_peak_resident_bytes",
+        "Peak resident memory of this process.",
+        (double) ProcessMemory.readPeakResidentBytes());
+    page.sendTo(call);
+  }
+
+  private static MetricsPage createClusterMetrics(Leader leader) {
+    MetricsPage page = new MetricsPage();
+    List<JobStatus> jobs =
+        leader.getCatalog().getJobs().stream().map(leader::getJobStatus).toList();
+    page.addCounter(
+        "winnow_jobs_submitted_total",
+        "Jobs submitted since the cluster was created.",
+        (double) leader.getCatalog().getLastJobId());
+    for (JobState state : JobState.values()) {
+      page.addGauge(
+          "winnow_jobs",
+          "Retained jobs by state.",
+          countMatches(jobs, job -> job.state() == state),
+          "state",
+          state.name());
+    }
+    page.addGauge(
+        "winnow_jobs_waiting",
+        "Unfinished jobs that cannot proceed.",
+        countMatches(jobs, job -> job.progress() != null && job.progress().waitingFor() != null));
+    page.addGauge(
+        "winnow_rerun_tasks",
+        "Rerun tasks of the retained jobs.",
+        (double) jobs.stream().mapToLong(JobStatus::rerunTaskCount).sum());
+    List<ClusterStatus.Node> workers = leader.getFleet().listWorkers();
+    for (String state : List.of("UP", "DRAINING", "DRAINED", "DOWN")) {
+      page.addGauge(
+          "winnow_workers",
+          "Workers by state.",
+          countMatches(workers, worker -> worker.state().equals(state)),
+          "state",
+          state);
+    }
+    page.addGauge(
+        "winnow_max_heartbeat_age_seconds",
+        "The longest silence of a worker that is not down.",
+        workers.stream().mapToDouble(ClusterStatus.Node::heartbeatAgeSeconds).reduce(0, Math::max));
+    page.addGauge(
+        "winnow_under_replicated_blocks",
+        "Blocks with too few replicas on workers that are up.",
+        (double) leader.getFleet().countUnderReplicatedBlocks());
+    return page;
+  }
+
+  private static <T> double countMatches(List<T> values, Predicate<T> predicate) {
+    return (double) values.stream().filter(predicate).count();
+  }
+}

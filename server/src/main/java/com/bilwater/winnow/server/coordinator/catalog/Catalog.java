@@ -1,0 +1,297 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicated state of a cluster: its jobs and workers. It changes only in {@link #applyRecord},
+ * which reads no clock, so replaying the log reproduces it. Not thread-safe.
+ */
+public final class Catalog {
+  /** The state that belongs to no job or worker. */
+  record Header(
+      double maxInputFraction,
+      long lastJobId,
+      long retirementVersion,
+      long clusterMillis,
+      int workerCount,
+      int jobCount) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+  private final WorkerTable workers = new WorkerTable();
+  private final Map<Long, JobEntry> jobs = new TreeMap<>();
+  private final Map<String, Long> jobIdsByRequestId = new HashMap<>();
+  private double maxInputFraction;
+  private long lastJobId;
+  private long retirementVersion;
+  private long clusterMillis;
+
+  /**
+   * Applies a committed record. Returns null, or why the record was rejected and changed nothing.
+   */
+  public @Nullable Reason applyRecord(CatalogRecord record, LogTime time) {
+    clusterMillis = Math.max(clusterMillis, time.clusterMillis());
+    try {
+      dispatchRecord(record, time);
+      return null;
+    } catch (WinnowException rejection) {
+      return rejection.getReason();
+    }
+  }
+
+  private void dispatchRecord(CatalogRecord record, LogTime time) {
+    switch (record) {
+      case CatalogRecord.InitializeCluster(double fraction) ->
+          maxInputFraction = isInitialized() ? maxInputFraction : fraction;
+      case CatalogRecord.AdvanceClock _ -> {}
+      case CatalogRecord.AddWorker(var registration) -> {
+        if (workers.addWorker(registration)) {
+          requestRepairs(List.of(registration.worker().id()), true);
+        }
+      }
+      case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
+        if (workers.markDown(process)) {
+          requestRepairs(List.of(process.workerId()), false);
+        }
+      }
+      case CatalogRecord.SetWorkerMode(List<String> workerIds, WorkerEntry.Mode mode) -> {
+        workerIds.forEach(workerId -> workers.setMode(workerId, mode, lastJobId));
+        requestRepairs(workerIds, mode == WorkerEntry.Mode.ACTIVE);
+      }
+      case CatalogRecord.SubmitJob submit -> submitJob(submit, time);
+      case CatalogRecord.AssignDriver assign ->
+          updateJob(assign.lease().jobId(), job -> JobTransitions.assignDriver(job, assign, time));
+      case CatalogRecord.ApplyDriverRequest(var request) -> {
+        long jobId = request.lease().jobId();
+        if (!jobs.containsKey(jobId)) {
+          throw new WinnowException(ErrorCode.STALE_EPOCH, "Job " + jobId + " was deleted");
+        }
+        updateJob(jobId, job -> JobTransitions.applyDriverRequest(job, request, time));
+      }
+      case CatalogRecord.MarkJobRunning(long jobId) ->
+          updateJob(jobId, JobTransitions::markRunning);
+      case CatalogRecord.EndJob(long jobId, Reason reason) ->
+          updateJob(jobId, job -> JobTransitions.endJob(job, reason, time));
+      case CatalogRecord.RequestRepair(List<Long> jobIds) ->
+          jobIds.forEach(jobId -> updateJob(jobId, job -> job.withRepairRequested(true)));
+      case CatalogRecord.DeleteJobs(List<Long> jobIds) -> jobIds.forEach(this::deleteJob);
+    }
+  }
+
+  private void submitJob(CatalogRecord.SubmitJob submit, LogTime time) {
+    JobEntry existing = findJobByRequestId(submit.request().requestId());
+    if (existing == null) {
+      JobEntry job = JobTransitions.createJob(++lastJobId, submit, maxInputFraction, time);
+      putJob(job);
+      job.events().forEach(event -> logEvent(job, event));
+    } else if (!existing.submission().spec().equals(submit.request().job())) {
+      throw new WinnowException(
+          ErrorCode.REQUEST_ID_CONFLICT,
+          "Request id '%s' belongs to job %d, which has other parameters; use a new request id"
+              .formatted(submit.request().requestId(), existing.id()));
+    }
+  }
+
+  private void updateJob(long jobId, UnaryOperator<JobEntry> transition) {
+    JobEntry previous = jobs.get(jobId);
+    if (previous == null) {
+      return;
+    }
+    JobEntry job = transition.apply(previous);
+    jobs.put(jobId, job);
+    if (isRetired(job) && !isRetired(previous)) {
+      retirementVersion++;
+    }
+    if (!job.events().equals(previous.events())) {
+      logEvent(job, job.events().getLast());
+    }
+  }
+
+  private static void logEvent(JobEntry job, JobEvent event) {
+    LOG.info(
+        "job={} epoch={} {}: {}",
+        job.id(),
+        job.driver().epoch(),
+        event.type(),
+        event.message().replaceAll("\\p{Cntrl}", " "));
+  }
+
+  private void deleteJob(long jobId) {
+    JobEntry job = jobs.get(jobId);
+    if (job != null && job.isFinished()) {
+      jobs.remove(jobId);
+      jobIdsByRequestId.remove(job.submission().requestId());
+      retirementVersion++;
+    }
+  }
+
+  /**
+   * Flags the results that a change of {@code workerIds} may affect. That includes every accepted
+   * job, whose driver may be about to publish replicas that no longer exist.
+   */
+  private void requestRepairs(List<String> workerIds, boolean capacityAdded) {
+    jobs.replaceAll(
+        (_, job) -> {
+          StoredResult result = job.getResult();
+          boolean affected =
+              result == null
+                  ? !job.isFinished() && job.getState() != JobState.LOADING
+                  : workerIds.stream().anyMatch(result::isHeldBy)
+                      || (capacityAdded
+                          && (result.minReplicaCount() < StoredResult.TARGET_REPLICA_COUNT
+                              || job.getReason() != null));
+          return affected && !job.driver().repairRequested() ? job.withRepairRequested(true) : job;
+        });
+  }
+
+  private static boolean isRetired(JobEntry job) {
+    return job.isFinished() && job.driver().host() == null;
+  }
+
+  /**
+   * Returns what workers may delete of a job, or null. The answer is safe on a deposed leader too:
+   * a finished job stays finished, and repair never changes the ids of a result's blocks.
+   */
+  public MembershipMessage.@Nullable RetiredJob findRetirement(long jobId) {
+    JobEntry job = jobs.get(jobId);
+    if (job == null) {
+      return jobId <= lastJobId
+          ? new MembershipMessage.RetiredJob(jobId, Integer.MAX_VALUE, List.of())
+          : null;
+    }
+    if (!isRetired(job)) {
+      return null;
+    }
+    StoredResult result = job.getResult();
+    return new MembershipMessage.RetiredJob(
+        jobId,
+        job.driver().epoch(),
+        result == null
+            ? List.of()
+            : result.decodeManifest().blocks().stream()
+                .map(replicas -> replicas.block().blockId())
+                .toList());
+  }
+
+  /**
+   * Returns whether {@code lease} is known to have ended. A lease from a later log entry has not.
+   */
+  public boolean isRevoked(JobLease lease) {
+    JobEntry job = jobs.get(lease.jobId());
+    if (job == null) {
+      return lease.jobId() <= lastJobId;
+    }
+    return lease.epoch() < job.driver().epoch()
+        || (lease.epoch() == job.driver().epoch() && job.driver().host() == null);
+  }
+
+  public @Nullable JobEntry findJob(long jobId) {
+    return jobs.get(jobId);
+  }
+
+  /** Returns a job, or throws {@code JOB_NOT_FOUND}. */
+  public JobEntry getJob(long jobId) {
+    JobEntry job = jobs.get(jobId);
+    if (job == null) {
+      throw new WinnowException(
+          ErrorCode.JOB_NOT_FOUND,
+          "Job "
+              + jobId
+              + (jobId > 0 && jobId <= lastJobId
+                  ? " was deleted, or its retention period ended"
+                  : " does not exist"));
+    }
+    return job;
+  }
+
+  /** Returns a job's published result, or throws the reason why there is none. */
+  public StoredResult getResult(long jobId) {
+    JobEntry job = getJob(jobId);
+    StoredResult result = job.getResult();
+    if (result == null) {
+      Reason reason = job.getReason();
+      String prefix = "Job %d is %s and has no result".formatted(jobId, job.getState());
+      throw reason == null
+          ? new WinnowException(ErrorCode.JOB_NOT_FINISHED, prefix + " yet")
+          : new WinnowException(reason.code(), prefix + ": " + reason.message());
+    }
+    return result;
+  }
+
+  public @Nullable JobEntry findJobByRequestId(String requestId) {
+    Long jobId = jobIdsByRequestId.get(requestId);
+    return jobId == null ? null : jobs.get(jobId);
+  }
+
+  /** Returns a view of the jobs in submission order. */
+  public Collection<JobEntry> getJobs() {
+    return Collections.unmodifiableCollection(jobs.values());
+  }
+
+  public WorkerTable getWorkers() {
+    return workers;
+  }
+
+  public boolean isInitialized() {
+    return maxInputFraction > 0;
+  }
+
+  public double getMaxInputFraction() {
+    return maxInputFraction;
+  }
+
+  public long getLastJobId() {
+    return lastJobId;
+  }
+
+  public long getRetirementVersion() {
+    return retirementVersion;
+  }
+
+  /** Returns the latest {@link LogTime#clusterMillis} of any record. */
+  public long getClusterMillis() {
+    return clusterMillis;
+  }
+
+  Header createHeader() {
+    return new Header(
+        maxInputFraction,
+        lastJobId,
+        retirementVersion,
+        clusterMillis,
+        workers.getEntries().size(),
+        jobs.size());
+  }
+
+  /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
+  void resetState(Header header) {
+    maxInputFraction = header.maxInputFraction();
+    lastJobId = header.lastJobId();
+    retirementVersion = header.retirementVersion();
+    clusterMillis = header.clusterMillis();
+    workers.clear();
+    jobs.clear();
+    jobIdsByRequestId.clear();
+  }
+
+  void putJob(JobEntry job) {
+    jobs.put(job.id(), job);
+    jobIdsByRequestId.put(job.submission().requestId(), job.id());
+  }
+}

@@ -1,0 +1,58 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of the {@link Catalog}. Applying a record again changes no job's outcome. */
+public sealed interface CatalogRecord {
+  /** Fixes the cluster's input fraction, unless an earlier record did. */
+  record InitializeCluster(double maxInputFraction) implements CatalogRecord {}
+
+  /** Only records the time, so that a failover loses little of it. */
+  record AdvanceClock() implements CatalogRecord {}
+
+  /** Adds a worker, or replaces its previous process. */
+  record AddWorker(MembershipMessage.RegisterWorker registration) implements CatalogRecord {}
+
+  /** Declares a process down. */
+  record MarkWorkerDown(WorkerProcess process) implements CatalogRecord {}
+
+  /** Applies an operator's drain, undrain or remove request. */
+  record SetWorkerMode(List<String> workerIds, WorkerEntry.Mode mode) implements CatalogRecord {}
+
+  /**
+   * Creates a job, unless its request id is known.
+   *
+   * @param refusal set if the job is refused before loading
+   * @param driverHost the host of the first driver, if one is available; this saves a log entry
+   */
+  record SubmitJob(
+      SubmitRequest request,
+      int algorithmVersion,
+      @Nullable Reason refusal,
+      @Nullable WorkerProcess driverHost)
+      implements CatalogRecord {}
+
+  /** Grants {@code lease} if it is the job's next epoch, which fences the previous driver. */
+  record AssignDriver(JobLease lease, WorkerProcess host, String cause) implements CatalogRecord {}
+
+  /** Applies a driver's request if its lease is current. */
+  record ApplyDriverRequest(CatalogMessage.DriverRequest request) implements CatalogRecord {}
+
+  /** Moves a job from ACCEPTED to RUNNING. */
+  record MarkJobRunning(long jobId) implements CatalogRecord {}
+
+  /** Cancels, refuses or fails a job that has not finished. */
+  record EndJob(long jobId, Reason reason) implements CatalogRecord {}
+
+  /** Asks for the replicas of the jobs' results to be checked and restored. */
+  record RequestRepair(List<Long> jobIds) implements CatalogRecord {}
+
+  /** Deletes finished jobs and their results. */
+  record DeleteJobs(List<Long> jobIds) implements CatalogRecord {}
+}

@@ -1,0 +1,144 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.InputReport;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.RoundReport;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed state of one job.
+ *
+ * @param outcome null until the job finishes
+ */
+public record JobEntry(
+    long id,
+    Submission submission,
+    Execution execution,
+    DriverSlot driver,
+    @Nullable Outcome outcome,
+    List<JobEvent> events) {
+  private static final int MAX_EVENT_COUNT = 48;
+
+  /** What is fixed at submission. */
+  public record Submission(
+      String requestId,
+      JobSpec spec,
+      int algorithmVersion,
+      double maxInputFraction,
+      LogTime time) {}
+
+  /** What is fixed at acceptance. */
+  public record Acceptance(
+      InputReport input, int plannedRounds, long taskMemoryBytes, LogTime time) {}
+
+  /** What the drivers have committed. The upload offer and manifests are dropped once unneeded. */
+  public record Execution(
+      @Nullable UploadOffer upload,
+      @Nullable Acceptance acceptance,
+      boolean running,
+      List<ManifestPointer> manifests,
+      List<RoundReport> rounds,
+      JobCounters counters) {}
+
+  /**
+   * The job's latest lease.
+   *
+   * @param host null if the lease has ended, or none was granted yet
+   * @param attemptCount the leases granted since a driver last committed anything
+   * @param repairRequested whether the result's replicas must be checked once there is a result
+   */
+  public record DriverSlot(
+      int epoch, @Nullable WorkerProcess host, int attemptCount, boolean repairRequested) {}
+
+  /** How the job finished. A SUCCEEDED job has a reason while its latest repair has failed. */
+  public record Outcome(
+      JobState state, @Nullable Reason reason, @Nullable StoredResult result, LogTime time) {}
+
+  public JobState getState() {
+    if (outcome != null) {
+      return outcome.state();
+    }
+    if (execution.acceptance() == null) {
+      return JobState.LOADING;
+    }
+    return execution.running() ? JobState.RUNNING : JobState.ACCEPTED;
+  }
+
+  public boolean isFinished() {
+    return outcome != null;
+  }
+
+  public JobLease getLease() {
+    return new JobLease(id, driver.epoch());
+  }
+
+  public @Nullable StoredResult getResult() {
+    return outcome == null ? null : outcome.result();
+  }
+
+  public @Nullable Reason getReason() {
+    return outcome == null ? null : outcome.reason();
+  }
+
+  /** Returns what the holder of the current lease needs in order to start. */
+  public JobAssignment createAssignment() {
+    StoredResult result = getResult();
+    return new JobAssignment(
+        getLease(),
+        submission.spec(),
+        submission.algorithmVersion(),
+        submission.maxInputFraction(),
+        execution.upload(),
+        execution.manifests(),
+        result == null ? null : result.decodeManifest(),
+        execution.counters());
+  }
+
+  JobEntry withExecution(Execution newExecution) {
+    return new JobEntry(id, submission, newExecution, driver, outcome, events);
+  }
+
+  JobEntry withDriver(int epoch, @Nullable WorkerProcess host, int attemptCount) {
+    return new JobEntry(
+        id,
+        submission,
+        execution,
+        new DriverSlot(epoch, host, attemptCount, driver.repairRequested()),
+        outcome,
+        events);
+  }
+
+  JobEntry withRepairRequested(boolean requested) {
+    return new JobEntry(
+        id,
+        submission,
+        execution,
+        new DriverSlot(driver.epoch(), driver.host(), driver.attemptCount(), requested),
+        outcome,
+        events);
+  }
+
+  JobEntry withOutcome(Outcome newOutcome) {
+    return new JobEntry(id, submission, execution, driver, newOutcome, events);
+  }
+
+  /** Appends an event. A full history keeps its oldest and its newest half. */
+  JobEntry withEvent(LogTime time, String type, String message) {
+    List<JobEvent> newEvents = new ArrayList<>(events);
+    if (newEvents.size() == MAX_EVENT_COUNT) {
+      newEvents.remove(MAX_EVENT_COUNT / 2);
+    }
+    newEvents.add(new JobEvent(time.wallMillis(), type, message));
+    return new JobEntry(id, submission, execution, driver, outcome, List.copyOf(newEvents));
+  }
+}

@@ -1,0 +1,239 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.RoundReport;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry.Execution;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry.Outcome;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The life cycle of a job, as pure functions from one {@link JobEntry} to the next. */
+final class JobTransitions {
+  private JobTransitions() {}
+
+  static JobEntry createJob(
+      long jobId, CatalogRecord.SubmitJob submit, double clusterFraction, LogTime time) {
+    SubmitRequest request = submit.request();
+    JobSpec spec = request.job();
+    double fraction = Objects.requireNonNullElse(spec.maxInputFraction(), clusterFraction);
+    JobEntry job =
+        new JobEntry(
+                jobId,
+                new JobEntry.Submission(
+                    request.requestId(), spec, submit.algorithmVersion(), fraction, time),
+                new Execution(
+                    request.upload(), null, false, List.of(), List.of(), JobCounters.ZERO),
+                new JobEntry.DriverSlot(0, null, 0, false),
+                null,
+                List.of())
+            .withEvent(time, "SUBMITTED", spec.type() + " job with input " + spec.input());
+    if (submit.refusal() != null) {
+      return endJob(job, submit.refusal(), time);
+    }
+    return submit.driverHost() == null
+        ? job
+        : assignDriver(
+            job,
+            new CatalogRecord.AssignDriver(
+                new JobLease(jobId, 1), submit.driverHost(), "first driver"),
+            time);
+  }
+
+  static JobEntry assignDriver(JobEntry job, CatalogRecord.AssignDriver assign, LogTime time) {
+    int epoch = assign.lease().epoch();
+    boolean repairing = job.getResult() != null;
+    if (epoch != job.driver().epoch() + 1 || (job.isFinished() && !repairing)) {
+      return job;
+    }
+    return (repairing ? job.withRepairRequested(false) : job)
+        .withDriver(epoch, assign.host(), job.driver().attemptCount() + 1)
+        .withEvent(
+            time,
+            "DRIVER_ASSIGNED",
+            "Epoch " + epoch + " on " + assign.host().workerId() + ": " + assign.cause());
+  }
+
+  /**
+   * Returns the job after a driver's request, which is the same job if the request is a repetition.
+   *
+   * @throws WinnowException if the lease is stale or the request is out of order
+   */
+  static JobEntry applyDriverRequest(
+      JobEntry job, CatalogMessage.DriverRequest request, LogTime time) {
+    boolean currentEpoch = request.lease().equals(job.getLease());
+    if (currentEpoch && job.driver().host() != null) {
+      return switch (request) {
+        case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
+        case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
+        case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
+        case CatalogMessage.FailJob fail -> failJob(job, fail, time);
+      };
+    }
+    boolean repeated =
+        (request instanceof CatalogMessage.PublishResult && job.getResult() != null)
+            || (request instanceof CatalogMessage.FailJob fail
+                && fail.reason().equals(job.getReason()));
+    if (currentEpoch && repeated) {
+      return job;
+    }
+    throw new WinnowException(
+        ErrorCode.STALE_EPOCH,
+        "The lease with epoch %d has ended; job %d is %s at epoch %d"
+            .formatted(request.lease().epoch(), job.id(), job.getState(), job.driver().epoch()));
+  }
+
+  private static JobEntry acceptJob(JobEntry job, CatalogMessage.AcceptJob accept, LogTime time) {
+    if (job.getState() != JobState.LOADING) {
+      return job;
+    }
+    var acceptance =
+        new JobEntry.Acceptance(
+            accept.input(), accept.plan().rounds().size(), accept.taskMemoryBytes(), time);
+    return resetAttempts(job)
+        .withExecution(
+            new Execution(
+                null, acceptance, false, List.of(accept.manifest()), List.of(), accept.counters()))
+        .withEvent(
+            time,
+            "ACCEPTED",
+            accept.input().recordCount()
+                + " records stored; planned rounds: "
+                + acceptance.plannedRounds());
+  }
+
+  static JobEntry markRunning(JobEntry job) {
+    Execution execution = job.execution();
+    return job.getState() != JobState.ACCEPTED
+        ? job
+        : job.withExecution(
+            new Execution(
+                null,
+                execution.acceptance(),
+                true,
+                execution.manifests(),
+                execution.rounds(),
+                execution.counters()));
+  }
+
+  private static JobEntry commitRound(
+      JobEntry job, CatalogMessage.CommitRound commit, LogTime time) {
+    Execution execution = job.execution();
+    if (commit.roundIndex() < execution.rounds().size()) {
+      return job;
+    }
+    requireInOrder(
+        job,
+        execution.acceptance() != null
+            && !job.isFinished()
+            && commit.roundIndex() == execution.rounds().size(),
+        "commit the round with index " + commit.roundIndex());
+    RoundReport report = commit.report();
+    return resetAttempts(job)
+        .withExecution(
+            new Execution(
+                null,
+                execution.acceptance(),
+                true,
+                appendElement(execution.manifests(), commit.manifest()),
+                appendElement(execution.rounds(), report),
+                commit.counters()))
+        .withEvent(
+            time,
+            "ROUND_COMMITTED",
+            "Round %s (%s): %s records in, %s out"
+                .formatted(
+                    commit.roundIndex() + 1,
+                    report.name(),
+                    report.inputRecords(),
+                    report.outputRecords()));
+  }
+
+  private static JobEntry publishResult(
+      JobEntry job, CatalogMessage.PublishResult publish, LogTime time) {
+    requireInOrder(
+        job,
+        job.execution().acceptance() != null && !publish.manifest().tables().isEmpty(),
+        "publish " + publish.manifest().tables().size() + " tables");
+    StoredResult result = StoredResult.fromManifest(publish.manifest());
+    JobEntry released = endLease(job, publish.counters());
+    Outcome outcome = job.outcome();
+    if (outcome == null || outcome.result() == null) {
+      return released
+          .withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time))
+          .withEvent(time, "SUCCEEDED", result.summary().recordCount() + " records published");
+    }
+    requireInOrder(
+        job,
+        result.summary().tables().equals(outcome.result().summary().tables()),
+        "change its published tables");
+    return released
+        .withOutcome(new Outcome(JobState.SUCCEEDED, null, result, outcome.time()))
+        .withEvent(
+            time,
+            "RESULT_REPAIRED",
+            "Replicas of each block: at least " + result.minReplicaCount());
+  }
+
+  private static JobEntry failJob(JobEntry job, CatalogMessage.FailJob fail, LogTime time) {
+    JobEntry released = endLease(job, fail.counters());
+    Outcome outcome = job.outcome();
+    if (outcome == null) {
+      return endJob(released, fail.reason(), time);
+    }
+    // A failed repair keeps the result: retiring it would delete the replicas of workers that
+    // return.
+    return released
+        .withOutcome(new Outcome(outcome.state(), fail.reason(), outcome.result(), outcome.time()))
+        .withEvent(time, "REPAIR_FAILED", fail.reason().code() + ": " + fail.reason().message());
+  }
+
+  static JobEntry endJob(JobEntry job, Reason reason, LogTime time) {
+    if (job.isFinished()) {
+      return job;
+    }
+    JobState failedState = job.getState() == JobState.LOADING ? JobState.REFUSED : JobState.FAILED;
+    JobState state = reason.code() == ErrorCode.CANCELLED ? JobState.CANCELLED : failedState;
+    return endLease(job, job.execution().counters())
+        .withOutcome(new Outcome(state, reason, null, time))
+        .withEvent(time, state.name(), reason.code() + ": " + reason.message());
+  }
+
+  private static JobEntry endLease(JobEntry job, JobCounters counters) {
+    Execution execution = job.execution();
+    return job.withDriver(job.driver().epoch(), null, 0)
+        .withExecution(
+            new Execution(
+                null,
+                execution.acceptance(),
+                false,
+                List.of(),
+                execution.rounds(),
+                job.isFinished() ? execution.counters() : counters));
+  }
+
+  private static JobEntry resetAttempts(JobEntry job) {
+    return job.withDriver(job.driver().epoch(), job.driver().host(), 1);
+  }
+
+  private static void requireInOrder(JobEntry job, boolean inOrder, String action) {
+    if (!inOrder) {
+      throw new WinnowException(
+          ErrorCode.INTERNAL_ERROR,
+          "Job %d is %s with %d committed rounds, so it cannot %s"
+              .formatted(job.id(), job.getState(), job.execution().rounds().size(), action));
+    }
+  }
+
+  private static <T> List<T> appendElement(List<T> list, T element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+}

@@ -1,0 +1,65 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A published result. The manifest stays compressed, because thousands are retained and few are
+ * read.
+ *
+ * @param holderIds the workers that hold a replica of any block, in ascending order
+ * @param minReplicaCount the fewest replicas that any block has
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record StoredResult(
+    JobStatus.Result summary,
+    byte[] compressedManifest,
+    List<String> holderIds,
+    int minReplicaCount) {
+  public static final int TARGET_REPLICA_COUNT = 3;
+
+  public StoredResult {
+    holderIds = holderIds.stream().map(String::intern).toList();
+  }
+
+  static StoredResult fromManifest(ResultManifest manifest) {
+    List<JobStatus.Table> tables =
+        manifest.tables().stream()
+            .map(
+                table ->
+                    new JobStatus.Table(
+                        table.name(), table.recordCount(), table.csvBytes(), table.digest()))
+            .toList();
+    return new StoredResult(
+        new JobStatus.Result(
+            tables.getFirst().recordCount(),
+            tables.getFirst().digest(),
+            tables,
+            manifest.metrics()),
+        CatalogFormat.encodeValue(ResultManifest.class, manifest),
+        manifest.blocks().stream()
+            .flatMap(block -> block.workerIds().stream())
+            .distinct()
+            .sorted()
+            .toList(),
+        manifest.blocks().stream()
+            .mapToInt(block -> block.workerIds().size())
+            .min()
+            .orElse(TARGET_REPLICA_COUNT));
+  }
+
+  public ResultManifest decodeManifest() {
+    return CatalogFormat.decodeValue(ResultManifest.class, compressedManifest);
+  }
+
+  public boolean isHeldBy(String workerId) {
+    return Collections.binarySearch(holderIds, workerId) >= 0;
+  }
+
+  /** Returns whether some block may have too few replicas on workers that are up. */
+  public boolean isDegraded(WorkerTable workers) {
+    return minReplicaCount < TARGET_REPLICA_COUNT || !holderIds.stream().allMatch(workers::isUp);
+  }
+}

@@ -1,0 +1,59 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+
+/**
+ * A worker in the catalog.
+ *
+ * @param drainJobId the last job submitted before the drain began; later jobs never use the worker
+ * @param membershipVersion the version of the entry's latest change
+ */
+public record WorkerEntry(
+    MembershipMessage.RegisterWorker registration,
+    boolean down,
+    Mode mode,
+    long drainJobId,
+    long membershipVersion) {
+  /**
+   * What the operator has requested. A removed worker stays as a tombstone, so views learn of it.
+   */
+  public enum Mode {
+    ACTIVE,
+    DRAINING,
+    REMOVED
+  }
+
+  public String getId() {
+    return registration.worker().id();
+  }
+
+  public WorkerProcess getProcess() {
+    return new WorkerProcess(getId(), registration.worker().incarnation());
+  }
+
+  public WorkerInfo.State getState() {
+    if (down) {
+      return WorkerInfo.State.DOWN;
+    }
+    return mode == Mode.ACTIVE ? WorkerInfo.State.UP : WorkerInfo.State.DRAINING;
+  }
+
+  /** Returns the registered description with the current state. */
+  public WorkerInfo getInfo() {
+    WorkerInfo info = registration.worker();
+    return info.state() == getState()
+        ? info
+        : new WorkerInfo(
+            info.id(),
+            info.incarnation(),
+            info.address(),
+            info.httpUrl(),
+            info.machineId(),
+            info.rack(),
+            info.slotCount(),
+            info.taskMemoryBytes(),
+            info.diskBytes(),
+            getState());
+  }
+}

@@ -1,0 +1,106 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The registered workers, indexed by id and by the version of their latest change. */
+public final class WorkerTable {
+  private final Map<String, WorkerEntry> entriesById = new HashMap<>();
+  private final TreeMap<Long, WorkerEntry> entriesByVersion = new TreeMap<>();
+
+  /** Returns a number that increases with every change. */
+  public long getVersion() {
+    return entriesByVersion.isEmpty() ? 0 : entriesByVersion.lastKey();
+  }
+
+  public @Nullable WorkerEntry findWorker(String workerId) {
+    return entriesById.get(workerId);
+  }
+
+  /** Returns the worker of {@code process}, or null if that process is down or was replaced. */
+  public @Nullable WorkerEntry findLiveWorker(WorkerProcess process) {
+    WorkerEntry entry = entriesById.get(process.workerId());
+    return entry != null && !entry.down() && entry.getProcess().equals(process) ? entry : null;
+  }
+
+  /** Returns whether the worker is registered, and neither down nor draining. */
+  public boolean isUp(String workerId) {
+    WorkerEntry entry = entriesById.get(workerId);
+    return entry != null && entry.getState() == WorkerInfo.State.UP;
+  }
+
+  public boolean hasWorkerUp() {
+    return entriesByVersion.values().stream()
+        .anyMatch(entry -> entry.getState() == WorkerInfo.State.UP);
+  }
+
+  /** Returns every entry, tombstones included, in version order. */
+  public Collection<WorkerEntry> getEntries() {
+    return Collections.unmodifiableCollection(entriesByVersion.values());
+  }
+
+  public Collection<WorkerEntry> getChangesSince(long version) {
+    return Collections.unmodifiableCollection(entriesByVersion.tailMap(version, false).values());
+  }
+
+  /** Returns whether the table changed. A restart keeps a drain, but undoes a removal. */
+  boolean addWorker(MembershipMessage.RegisterWorker registration) {
+    WorkerEntry previous = entriesById.get(registration.worker().id());
+    if (previous != null
+        && previous.getProcess().incarnation() == registration.worker().incarnation()
+        && (!previous.down() || previous.mode() == WorkerEntry.Mode.REMOVED)) {
+      return false;
+    }
+    if (previous != null && previous.mode() == WorkerEntry.Mode.DRAINING) {
+      putEntry(
+          new WorkerEntry(
+              registration, false, previous.mode(), previous.drainJobId(), getVersion() + 1));
+    } else {
+      putEntry(new WorkerEntry(registration, false, WorkerEntry.Mode.ACTIVE, 0, getVersion() + 1));
+    }
+    return true;
+  }
+
+  /** Returns whether the table changed. */
+  boolean markDown(WorkerProcess process) {
+    WorkerEntry entry = findLiveWorker(process);
+    if (entry != null) {
+      putEntry(
+          new WorkerEntry(
+              entry.registration(), true, entry.mode(), entry.drainJobId(), getVersion() + 1));
+    }
+    return entry != null;
+  }
+
+  void setMode(String workerId, WorkerEntry.Mode mode, long lastJobId) {
+    WorkerEntry entry = entriesById.get(workerId);
+    if (entry != null && entry.mode() != mode && entry.mode() != WorkerEntry.Mode.REMOVED) {
+      putEntry(
+          new WorkerEntry(
+              entry.registration(),
+              entry.down() || mode == WorkerEntry.Mode.REMOVED,
+              mode,
+              lastJobId,
+              getVersion() + 1));
+    }
+  }
+
+  void putEntry(WorkerEntry entry) {
+    WorkerEntry previous = entriesById.put(entry.getId(), entry);
+    if (previous != null) {
+      entriesByVersion.remove(previous.membershipVersion());
+    }
+    entriesByVersion.put(entry.membershipVersion(), entry);
+  }
+
+  void clear() {
+    entriesById.clear();
+    entriesByVersion.clear();
+  }
+}

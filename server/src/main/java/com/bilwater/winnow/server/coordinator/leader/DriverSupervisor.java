@@ -1,0 +1,241 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one driver running for each unfinished job and for each result that needs repair.
+ *
+ * <p>Every decision is derived from the catalog, so a new leader continues without a handover: it
+ * repeats StartDriver for each lease, which is idempotent. Replacing a driver is always safe,
+ * because the next epoch fences it. Repairs get slots first, but only a few at once; then jobs, by
+ * priority and age.
+ */
+final class DriverSupervisor {
+  static final int MAX_ATTEMPT_COUNT = 20;
+
+  private static final long START_TIMEOUT_MILLIS = 5_000;
+  private static final long RETRY_DELAY_MILLIS = 250;
+  private static final long SILENCE_PER_ATTEMPT_MILLIS = 1_000;
+  private static final int MAX_FAILED_START_COUNT = 3;
+  private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
+  private static final int MIN_CONCURRENT_REPAIRS = 4;
+  private static final int WORKERS_PER_REPAIR = 32;
+  private static final Comparator<JobEntry> QUEUE_ORDER =
+      Comparator.comparing(JobEntry::isFinished)
+          .thenComparingInt(job -> job.submission().spec().priority())
+          .reversed()
+          .thenComparingLong(JobEntry::id);
+
+  /** What this leader has observed of the driver that holds one lease. */
+  private static final class DriverState {
+    long nextStartMillis = Long.MIN_VALUE;
+    boolean started;
+    int failedStartCount;
+    int missedHeartbeatCount;
+    long observedMillis;
+    @Nullable String failure;
+    @Nullable DriverProgress progress;
+  }
+
+  private final Catalog catalog;
+  private final LeaderEnvironment environment;
+  private final RecordAppender appender;
+  private final FailureDetector detector;
+  private final DriverPlacement placement;
+  private final Map<WorkerProcess, Map<JobLease, DriverState>> statesByHost = new HashMap<>();
+  private final Set<Long> assigningJobIds = new HashSet<>();
+
+  DriverSupervisor(
+      Catalog catalog,
+      LeaderEnvironment environment,
+      RecordAppender appender,
+      FailureDetector detector,
+      DriverPlacement placement) {
+    this.catalog = catalog;
+    this.environment = environment;
+    this.appender = appender;
+    this.detector = detector;
+    this.placement = placement;
+  }
+
+  void checkDrivers() {
+    statesByHost.values().forEach(states -> states.keySet().removeIf(catalog::isRevoked));
+    statesByHost.values().removeIf(Map::isEmpty);
+    Map<JobEntry, String> causesByJob = new TreeMap<>(QUEUE_ORDER);
+    int freeRepairCount =
+        MIN_CONCURRENT_REPAIRS + catalog.getWorkers().getEntries().size() / WORKERS_PER_REPAIR;
+    for (JobEntry job : catalog.getJobs()) {
+      boolean assigning = assigningJobIds.contains(job.id());
+      if (job.isFinished() && (assigning || job.driver().host() != null)) {
+        freeRepairCount--;
+      }
+      String cause = assigning ? null : findAssignmentCause(job);
+      if (cause != null) {
+        causesByJob.put(job, cause);
+      } else if (!assigning) {
+        startDriver(job.id());
+      }
+    }
+    for (Map.Entry<JobEntry, String> entry : causesByJob.entrySet()) {
+      JobEntry job = entry.getKey();
+      boolean deferred = job.isFinished() && job.driver().host() == null && freeRepairCount-- <= 0;
+      if (!deferred && !assignDriver(job, entry.getValue())) {
+        return;
+      }
+    }
+  }
+
+  /** Returns why {@code job} needs a new driver now, or null. */
+  private @Nullable String findAssignmentCause(JobEntry job) {
+    WorkerProcess host = job.driver().host();
+    if (host == null) {
+      if (!job.isFinished()) {
+        return "first driver";
+      }
+      return job.getResult() != null && job.driver().repairRequested() ? "result repair" : null;
+    }
+    WorkerEntry worker = catalog.getWorkers().findLiveWorker(host);
+    if (worker == null) {
+      return host.workerId() + " went down or restarted";
+    }
+    // Both delays grow with each attempt, so an overloaded cluster cannot exhaust the attempts
+    // quickly.
+    int attemptCount = job.driver().attemptCount();
+    if (detector.isUnresponsive(worker)
+        && detector.getSilenceMillis(worker) > attemptCount * SILENCE_PER_ATTEMPT_MILLIS) {
+      return host.workerId() + " is unresponsive";
+    }
+    DriverState state = getState(host, job.getLease());
+    return environment.getTimeMillis() - state.observedMillis
+            >= (attemptCount - 1) * RETRY_DELAY_MILLIS
+        ? state.failure
+        : null;
+  }
+
+  /** Returns false if no driver slot is free. */
+  private boolean assignDriver(JobEntry job, String cause) {
+    if (job.driver().attemptCount() >= MAX_ATTEMPT_COUNT) {
+      Reason reason =
+          new Reason(
+              ErrorCode.DRIVER_FAILED,
+              "%d consecutive drivers committed nothing; the last cause: %s. See the workers' logs for job=%d"
+                  .formatted(MAX_ATTEMPT_COUNT, cause, job.id()));
+      appender.proposeRecord(
+          new CatalogRecord.ApplyDriverRequest(
+              new CatalogMessage.FailJob(job.getLease(), reason, job.execution().counters())));
+      return true;
+    }
+    WorkerProcess host = placement.reserveHost(job.driver().host());
+    if (host == null) {
+      return false;
+    }
+    assigningJobIds.add(job.id());
+    appender.appendRecord(
+        new CatalogRecord.AssignDriver(
+            new JobLease(job.id(), job.driver().epoch() + 1), host, cause),
+        _ -> {
+          assigningJobIds.remove(job.id());
+          placement.releaseHost(host);
+          startDriver(job.id());
+        });
+    return true;
+  }
+
+  /** Sends a job's committed assignment to its host, unless that is done or in progress. */
+  void startDriver(long jobId) {
+    JobEntry job = catalog.findJob(jobId);
+    if (job == null || job.driver().host() == null) {
+      return;
+    }
+    WorkerProcess host = job.driver().host();
+    WorkerEntry worker = catalog.getWorkers().findLiveWorker(host);
+    DriverState state = getState(host, job.getLease());
+    if (worker != null && !state.started && environment.getTimeMillis() >= state.nextStartMillis) {
+      state.nextStartMillis = Long.MAX_VALUE;
+      environment.callWorker(
+          worker.getInfo(),
+          new DriverMessage.StartDriver(job.createAssignment(), host.incarnation()),
+          START_TIMEOUT_MILLIS,
+          reply -> handleStartReply(host, state, reply));
+    }
+  }
+
+  private void handleStartReply(WorkerProcess host, DriverState state, Message reply) {
+    if (state.started) {
+      return;
+    }
+    state.observedMillis = environment.getTimeMillis();
+    if (reply instanceof Message.Failure(Reason reason)) {
+      state.failure = host.workerId() + " rejected the driver: " + reason.message();
+    } else if (!(reply instanceof Message.Unreachable)) {
+      state.started = true;
+    } else if (++state.failedStartCount < MAX_FAILED_START_COUNT) {
+      state.nextStartMillis = state.observedMillis + RETRY_DELAY_MILLIS;
+    } else {
+      state.failure = host.workerId() + " is unreachable from the leading coordinator";
+    }
+  }
+
+  /** Records the drivers in a heartbeat, and notices those that are missing from it. */
+  void recordProgress(WorkerProcess host, List<DriverProgress> drivers) {
+    long nowMillis = environment.getTimeMillis();
+    Map<JobLease, DriverState> states = statesByHost.getOrDefault(host, Map.of());
+    states.values().forEach(state -> state.missedHeartbeatCount += state.started ? 1 : 0);
+    for (DriverProgress progress : drivers) {
+      DriverState state = states.get(progress.lease());
+      JobEntry job = catalog.findJob(progress.lease().jobId());
+      if (state != null && job != null) {
+        state.started = true;
+        state.missedHeartbeatCount = 0;
+        state.observedMillis = nowMillis;
+        state.failure = null;
+        state.progress = progress;
+        if (job.getState() == JobState.ACCEPTED && progress.waitingFor() == null) {
+          appender.proposeRecord(new CatalogRecord.MarkJobRunning(job.id()));
+        }
+      }
+    }
+    for (DriverState state : states.values()) {
+      if (state.missedHeartbeatCount >= MAX_MISSED_HEARTBEAT_COUNT
+          && nowMillis - state.observedMillis >= RETRY_DELAY_MILLIS) {
+        state.failure = "the driver on " + host.workerId() + " stopped";
+      }
+    }
+  }
+
+  /** Returns the latest report of the job's current driver, or null. */
+  @Nullable DriverProgress findProgress(JobEntry job) {
+    WorkerProcess host = job.driver().host();
+    return host == null ? null : getState(host, job.getLease()).progress;
+  }
+
+  boolean isDriverHost(WorkerProcess process) {
+    return statesByHost.containsKey(process);
+  }
+
+  private DriverState getState(WorkerProcess host, JobLease lease) {
+    return statesByHost
+        .computeIfAbsent(host, _ -> new HashMap<>())
+        .computeIfAbsent(lease, _ -> new DriverState());
+  }
+}

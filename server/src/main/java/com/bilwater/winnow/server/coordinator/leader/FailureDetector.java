@@ -1,0 +1,214 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The liveness of the workers, which only the leader tracks.
+ *
+ * <p>A worker with a late heartbeat is suspect, and is probed. A refused connection declares it
+ * down at once, a probe timeout marks it unresponsive so that its drivers move, and silence for the
+ * whole worker timeout declares it down. A new leader starts every timer afresh, and a leader that
+ * was itself paused does not count the pause, so neither declares a live worker down.
+ */
+final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+  private static final int MIN_INTERVAL_MILLIS = 100;
+  private static final int MAX_HEARTBEATS_PER_SECOND = 2_000;
+  private static final long LATENESS_MARGIN_MILLIS = 300;
+  private static final long FAILOVER_GRACE_MILLIS = 1_000;
+  private static final long LEADER_PAUSE_MILLIS = 250;
+  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_CONCURRENT_PROBES = 32;
+  private static final int MAX_SUSPECT_IDS = 256;
+  private static final int MAX_IDLE_IDS = 32;
+
+  /** What this leader has observed of one worker process. */
+  private static final class Liveness {
+    long heartbeatMillis;
+    long nextProbeMillis = Long.MIN_VALUE;
+    boolean probing;
+    boolean unresponsive;
+    boolean declaringDown;
+    MembershipMessage.@Nullable Heartbeat heartbeat;
+  }
+
+  private final WorkerTable workers;
+  private final LeaderEnvironment environment;
+  private final RecordAppender appender;
+  private final long workerTimeoutMillis;
+  private final long startMillis;
+  private final Map<WorkerProcess, Liveness> livenessByProcess = new HashMap<>();
+  private List<String> suspectIds = List.of();
+  private List<String> idleIds = List.of();
+  private int nextIdleIndex;
+  private int probeCount;
+  private long checkMillis;
+
+  FailureDetector(
+      WorkerTable workers,
+      LeaderEnvironment environment,
+      RecordAppender appender,
+      long workerTimeoutMillis) {
+    this.workers = workers;
+    this.environment = environment;
+    this.appender = appender;
+    this.workerTimeoutMillis = workerTimeoutMillis;
+    startMillis = environment.getTimeMillis();
+    checkMillis = startMillis;
+  }
+
+  void recordHeartbeat(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
+    Liveness liveness = getLiveness(worker);
+    liveness.heartbeatMillis = environment.getTimeMillis();
+    liveness.heartbeat = heartbeat;
+    liveness.unresponsive = false;
+  }
+
+  /** Probes late workers, hosts of drivers without limit, and declares silent ones down. */
+  void checkWorkers(Predicate<WorkerProcess> isDriverHost) {
+    long nowMillis = environment.getTimeMillis();
+    long pauseMillis = nowMillis - checkMillis > LEADER_PAUSE_MILLIS ? nowMillis - checkMillis : 0;
+    checkMillis = nowMillis;
+    livenessByProcess.keySet().removeIf(process -> workers.findLiveWorker(process) == null);
+    List<String> newSuspectIds = new ArrayList<>();
+    List<String> newIdleIds = new ArrayList<>();
+    for (WorkerEntry worker : workers.getEntries()) {
+      if (worker.down()) {
+        continue;
+      }
+      Liveness liveness = getLiveness(worker);
+      liveness.heartbeatMillis = Math.min(nowMillis, liveness.heartbeatMillis + pauseMillis);
+      long silenceMillis = nowMillis - liveness.heartbeatMillis;
+      if (silenceMillis > getTimeoutMillis(liveness)) {
+        declareDown(worker, liveness, "no heartbeat for " + silenceMillis + " ms");
+      } else if (isLate(liveness)
+          && !liveness.probing
+          && nowMillis >= liveness.nextProbeMillis
+          && (probeCount < MAX_CONCURRENT_PROBES || isDriverHost.test(worker.getProcess()))) {
+        probeWorker(worker, liveness);
+      }
+      if (isSuspect(liveness)) {
+        newSuspectIds.add(worker.getId());
+      } else if (liveness.heartbeat != null
+          && liveness.heartbeat.idle()
+          && worker.getState() == WorkerInfo.State.UP) {
+        newIdleIds.add(worker.getId());
+      }
+    }
+    suspectIds =
+        List.copyOf(newSuspectIds.subList(0, Math.min(newSuspectIds.size(), MAX_SUSPECT_IDS)));
+    idleIds = newIdleIds;
+  }
+
+  /** A first heartbeat may take longer: after a failover, the whole fleet connects at once. */
+  private long getTimeoutMillis(Liveness liveness) {
+    return Math.max(
+        workerTimeoutMillis, (liveness.heartbeat == null ? 60L : 5L) * getIntervalMillis());
+  }
+
+  private void probeWorker(WorkerEntry worker, Liveness liveness) {
+    liveness.probing = true;
+    liveness.nextProbeMillis = checkMillis + PROBE_TIMEOUT_MILLIS;
+    probeCount++;
+    environment.callWorker(
+        worker.getInfo(),
+        new Message.Ack(),
+        PROBE_TIMEOUT_MILLIS,
+        reply -> {
+          liveness.probing = false;
+          probeCount--;
+          liveness.unresponsive = reply instanceof Message.Unreachable && isLate(liveness);
+          if (liveness.unresponsive && reply.equals(new Message.Unreachable(false))) {
+            declareDown(worker, liveness, "its port refused a connection");
+          }
+        });
+  }
+
+  private void declareDown(WorkerEntry worker, Liveness liveness, String cause) {
+    if (!liveness.declaringDown) {
+      liveness.declaringDown = true;
+      LOG.warn("worker={} is down: {}", worker.getId(), cause);
+      appender.appendRecord(
+          new CatalogRecord.MarkWorkerDown(worker.getProcess()),
+          _ -> livenessByProcess.remove(worker.getProcess(), liveness));
+    }
+  }
+
+  private Liveness getLiveness(WorkerEntry worker) {
+    return livenessByProcess.computeIfAbsent(
+        worker.getProcess(),
+        _ -> {
+          Liveness liveness = new Liveness();
+          liveness.heartbeatMillis = environment.getTimeMillis();
+          return liveness;
+        });
+  }
+
+  private boolean isLate(Liveness liveness) {
+    long sinceMillis =
+        liveness.heartbeat == null
+            ? Math.max(liveness.heartbeatMillis, startMillis + FAILOVER_GRACE_MILLIS)
+            : liveness.heartbeatMillis;
+    return checkMillis - sinceMillis > 2L * getIntervalMillis() + LATENESS_MARGIN_MILLIS;
+  }
+
+  boolean isLate(WorkerEntry worker) {
+    return isLate(getLiveness(worker));
+  }
+
+  private boolean isSuspect(Liveness liveness) {
+    return isLate(liveness) || (liveness.heartbeat != null && liveness.heartbeat.slow());
+  }
+
+  /** Returns whether a live worker is late or reports that it is slow. */
+  boolean isSuspect(WorkerEntry worker) {
+    return isSuspect(getLiveness(worker));
+  }
+
+  /** Returns whether a live worker neither sends heartbeats nor answers probes. */
+  boolean isUnresponsive(WorkerEntry worker) {
+    return getLiveness(worker).unresponsive;
+  }
+
+  /** Returns the time since a live worker's last heartbeat, or since this leader first saw it. */
+  long getSilenceMillis(WorkerEntry worker) {
+    return Math.max(0, environment.getTimeMillis() - getLiveness(worker).heartbeatMillis);
+  }
+
+  MembershipMessage.@Nullable Heartbeat findHeartbeat(WorkerEntry worker) {
+    return worker.down() ? null : getLiveness(worker).heartbeat;
+  }
+
+  int getIntervalMillis() {
+    return Math.max(
+        MIN_INTERVAL_MILLIS, livenessByProcess.size() * 1_000 / MAX_HEARTBEATS_PER_SECOND);
+  }
+
+  List<String> getSuspectIds() {
+    return suspectIds;
+  }
+
+  /** Returns some idle workers; consecutive calls return different ones in a large fleet. */
+  List<String> sampleIdleIds() {
+    List<String> sample = new ArrayList<>();
+    while (sample.size() < Math.min(MAX_IDLE_IDS, idleIds.size())) {
+      nextIdleIndex = (nextIdleIndex + 1) % idleIds.size();
+      sample.add(idleIds.get(nextIdleIndex));
+    }
+    return sample;
+  }
+}

@@ -1,0 +1,155 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The workers as an operator sees them: the catalog's entries with their liveness and usage. */
+public final class FleetView {
+  private static final MembershipMessage.WorkerUsage UNKNOWN_USAGE =
+      new MembershipMessage.WorkerUsage(0, 0, 0, 0, 0);
+
+  /** Orders "worker-2" before "worker-10". */
+  private static final Comparator<WorkerEntry> ID_ORDER =
+      Comparator.comparing(
+          WorkerEntry::getId,
+          Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+
+  private final Catalog catalog;
+  private final FailureDetector detector;
+  private final DriverSupervisor supervisor;
+  private long countedCatalogVersion = -1;
+  private long underReplicatedResultBlockCount;
+  private int downloadRotation;
+
+  FleetView(Catalog catalog, FailureDetector detector, DriverSupervisor supervisor) {
+    this.catalog = catalog;
+    this.detector = detector;
+    this.supervisor = supervisor;
+  }
+
+  /** Returns every worker that has not been removed. */
+  public List<ClusterStatus.Node> listWorkers() {
+    return catalog.getWorkers().getEntries().stream()
+        .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+        .sorted(ID_ORDER)
+        .map(this::describeWorker)
+        .toList();
+  }
+
+  private ClusterStatus.Node describeWorker(WorkerEntry worker) {
+    MembershipMessage.RegisterWorker registration = worker.registration();
+    MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
+    MembershipMessage.WorkerUsage usage = heartbeat == null ? UNKNOWN_USAGE : heartbeat.usage();
+    WorkerInfo info = worker.getInfo();
+    boolean drained =
+        info.state() == WorkerInfo.State.DRAINING && heartbeat != null && isUnused(worker, usage);
+    return new ClusterStatus.Node(
+        info.id(),
+        "worker",
+        drained ? "DRAINED" : info.state().name(),
+        false,
+        registration.pid(),
+        registration.dataDirectory(),
+        info.address(),
+        info.machineId(),
+        info.rack(),
+        registration.version(),
+        registration.memoryBytes(),
+        usage.peakResidentBytes(),
+        usage.storedBytes(),
+        usage.freeDiskBytes(),
+        worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3);
+  }
+
+  /**
+   * Returns whether no task, driver, published result or unfinished job depends on {@code worker}.
+   */
+  private boolean isUnused(WorkerEntry worker, MembershipMessage.WorkerUsage usage) {
+    for (JobEntry job : catalog.getJobs()) {
+      StoredResult result = job.getResult();
+      if (worker.getProcess().equals(job.driver().host())
+          || (result != null && result.isHeldBy(worker.getId()))
+          || (!job.isFinished() && job.id() <= worker.drainJobId() && usage.storedBytes() > 0)) {
+        return false;
+      }
+    }
+    return usage.runningTaskCount() + usage.queuedTaskCount() == 0;
+  }
+
+  /**
+   * Returns the number of blocks, of jobs and results, with too few replicas on workers that are
+   * up.
+   */
+  public long countUnderReplicatedBlocks() {
+    long catalogVersion = catalog.getWorkers().getVersion() + catalog.getRetirementVersion();
+    if (catalogVersion != countedCatalogVersion) {
+      countedCatalogVersion = catalogVersion;
+      underReplicatedResultBlockCount = countUnderReplicatedResultBlocks();
+    }
+    long blockCount = underReplicatedResultBlockCount;
+    for (JobEntry job : catalog.getJobs()) {
+      DriverProgress progress = job.isFinished() ? null : supervisor.findProgress(job);
+      blockCount += progress == null ? 0 : progress.underReplicatedBlockCount();
+    }
+    return blockCount;
+  }
+
+  private long countUnderReplicatedResultBlocks() {
+    WorkerTable workers = catalog.getWorkers();
+    long replicaCount =
+        workers.getEntries().stream()
+            .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+            .map(worker -> worker.getInfo().machineId())
+            .distinct()
+            .limit(StoredResult.TARGET_REPLICA_COUNT)
+            .count();
+    long blockCount = 0;
+    for (JobEntry job : catalog.getJobs()) {
+      StoredResult result = job.getResult();
+      if (result != null && result.isDegraded(workers)) {
+        blockCount +=
+            result.decodeManifest().blocks().stream()
+                .filter(
+                    block ->
+                        block.workerIds().stream().filter(workers::isUp).count() < replicaCount)
+                .count();
+      }
+    }
+    return blockCount;
+  }
+
+  /**
+   * Returns a responsive worker to serve {@code result}, a holder if possible. Retries get others.
+   */
+  public WorkerInfo selectDownloadWorker(StoredResult result) {
+    TreeMap<Integer, List<WorkerEntry>> workersByCost =
+        catalog.getWorkers().getEntries().stream()
+            .filter(worker -> !worker.down() && !detector.isLate(worker))
+            .collect(
+                Collectors.groupingBy(
+                    worker ->
+                        (detector.isSuspect(worker) ? 2 : 0)
+                            + (result.isHeldBy(worker.getId()) ? 0 : 1),
+                    TreeMap::new,
+                    Collectors.toList()));
+    if (workersByCost.isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE, "No worker is available to serve the result; retry later");
+    }
+    List<WorkerEntry> candidates = workersByCost.firstEntry().getValue();
+    return candidates.get(Math.floorMod(downloadRotation++, candidates.size())).getInfo();
+  }
+}

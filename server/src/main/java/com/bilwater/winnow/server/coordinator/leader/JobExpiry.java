@@ -1,0 +1,90 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Ends jobs that exceed a time limit, and deletes finished jobs after their retention period. */
+final class JobExpiry {
+  private static final long CLOCK_RECORD_INTERVAL_MILLIS = 60_000;
+  private static final long LOADING_NO_WORKER_TIMEOUT_MILLIS = 120_000;
+  private static final long ACCEPTED_NO_WORKER_TIMEOUT_MILLIS = 3_600_000;
+
+  /** The count limit deletes no job before its client has had this long to download the result. */
+  private static final long MIN_RETENTION_MILLIS = 60_000;
+
+  private final Catalog catalog;
+  private final LeaderSettings settings;
+  private final RecordAppender appender;
+  private long workerAvailableMillis;
+
+  JobExpiry(Catalog catalog, LeaderSettings settings, RecordAppender appender) {
+    this.catalog = catalog;
+    this.settings = settings;
+    this.appender = appender;
+    workerAvailableMillis = appender.getClusterMillis();
+  }
+
+  void checkJobs() {
+    long nowMillis = appender.getClusterMillis();
+    if (catalog.getWorkers().hasWorkerUp()) {
+      workerAvailableMillis = nowMillis;
+    }
+    long surplusCount =
+        catalog.getJobs().stream().filter(JobEntry::isFinished).count()
+            - settings.maxRetainedJobs();
+    List<Long> expiredJobIds = new ArrayList<>();
+    for (JobEntry job : catalog.getJobs()) {
+      if (job.outcome() != null) {
+        long ageMillis = nowMillis - job.outcome().time().clusterMillis();
+        if (ageMillis >= settings.retentionMillis()
+            || (expiredJobIds.size() < surplusCount && ageMillis >= MIN_RETENTION_MILLIS)) {
+          expiredJobIds.add(job.id());
+        }
+      } else {
+        Reason reason = findExceededLimit(job, nowMillis);
+        if (reason != null) {
+          appender.proposeRecord(new CatalogRecord.EndJob(job.id(), reason));
+        }
+      }
+    }
+    if (!expiredJobIds.isEmpty()) {
+      appender.proposeRecord(
+          CatalogRecord.DeleteJobs.class, new CatalogRecord.DeleteJobs(expiredJobIds));
+    } else if (!catalog.getJobs().isEmpty()
+        && nowMillis - catalog.getClusterMillis() > CLOCK_RECORD_INTERVAL_MILLIS) {
+      appender.proposeRecord(new CatalogRecord.AdvanceClock());
+    }
+  }
+
+  private @Nullable Reason findExceededLimit(JobEntry job, long nowMillis) {
+    long ageMillis = nowMillis - job.submission().time().clusterMillis();
+    Long timeoutSeconds = job.submission().spec().timeoutSeconds();
+    if (timeoutSeconds != null && ageMillis / 1_000 >= timeoutSeconds) {
+      return new Reason(
+          ErrorCode.JOB_TIMEOUT,
+          "The job did not finish within its timeout of %d s; increase --timeout"
+              .formatted(timeoutSeconds));
+    }
+    WorkerProcess host = job.driver().host();
+    boolean hasDriver = host != null && catalog.getWorkers().findLiveWorker(host) != null;
+    long limitMillis =
+        job.getState() == JobState.LOADING
+            ? LOADING_NO_WORKER_TIMEOUT_MILLIS
+            : ACCEPTED_NO_WORKER_TIMEOUT_MILLIS;
+    if (!hasDriver && Math.min(ageMillis, nowMillis - workerAvailableMillis) >= limitMillis) {
+      return new Reason(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          "No worker was up for %d s; start or undrain workers and submit the job again"
+              .formatted(limitMillis / 1_000));
+    }
+    return null;
+  }
+}

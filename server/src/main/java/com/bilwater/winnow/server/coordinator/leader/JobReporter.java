@@ -1,0 +1,82 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import org.jspecify.annotations.Nullable;
+
+/** Combines a job's committed state with its driver's latest report. */
+final class JobReporter {
+  private final Catalog catalog;
+  private final DriverSupervisor supervisor;
+
+  JobReporter(Catalog catalog, DriverSupervisor supervisor) {
+    this.catalog = catalog;
+    this.supervisor = supervisor;
+  }
+
+  /** Returns the status of {@code job} at the wall-clock time {@code nowMillis}. */
+  JobStatus createStatus(JobEntry job, long nowMillis) {
+    JobEntry.Submission submission = job.submission();
+    JobEntry.Acceptance acceptance = job.execution().acceptance();
+    DriverProgress progress = job.isFinished() ? null : supervisor.findProgress(job);
+    JobCounters counters = job.execution().counters();
+    if (progress != null && progress.counters().taskCount() >= counters.taskCount()) {
+      counters = progress.counters();
+    }
+    long endMillis = job.outcome() == null ? nowMillis : job.outcome().time().wallMillis();
+    long acceptedMillis = acceptance == null ? endMillis : acceptance.time().wallMillis();
+    long recordCount = acceptance == null ? 0 : acceptance.input().recordCount();
+    StoredResult result = job.getResult();
+    return new JobStatus(
+        Long.toString(job.id()),
+        submission.spec().name(),
+        submission.spec().type(),
+        job.getState(),
+        job.getReason(),
+        acceptance == null ? 0 : acceptance.plannedRounds(),
+        job.execution().rounds().size(),
+        counters.taskCount(),
+        counters.rerunTaskCount(),
+        counters.speculativeTaskCount(),
+        Math.max(0, acceptedMillis - submission.time().wallMillis()) / 1e3,
+        Math.max(0, endMillis - acceptedMillis) / 1e3,
+        submission.maxInputFraction(),
+        recordCount == 0 ? 0 : (double) counters.peakHeldRecords() / recordCount,
+        counters.peakHeldRecords(),
+        acceptance == null ? 0 : acceptance.taskMemoryBytes(),
+        acceptance == null ? null : acceptance.input(),
+        job.isFinished() ? null : createProgress(job, progress),
+        job.execution().rounds(),
+        result == null ? null : result.summary(),
+        submission.time().wallMillis());
+  }
+
+  private JobStatus.Progress createProgress(JobEntry job, @Nullable DriverProgress progress) {
+    WorkerProcess host = job.driver().host();
+    if (host == null || catalog.getWorkers().findLiveWorker(host) == null) {
+      return new JobStatus.Progress(
+          "queued",
+          0,
+          0,
+          catalog.getWorkers().hasWorkerUp() ? "a free driver slot" : "a worker that is up",
+          false,
+          null);
+    }
+    if (progress == null) {
+      return new JobStatus.Progress("starting", 0, 0, null, false, host.workerId());
+    }
+    return new JobStatus.Progress(
+        progress.phase(),
+        progress.finishedTaskCount(),
+        progress.stageTaskCount(),
+        progress.waitingFor(),
+        progress.uploading() && job.getState() == JobState.LOADING,
+        host.workerId());
+  }
+}

@@ -1,0 +1,144 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decisions of the leading coordinator during one term. It reads the {@link Catalog}, changes
+ * it only by appending records, and is discarded when the term ends.
+ *
+ * <p>It is single-threaded and reaches clocks, log and network only through its {@link
+ * LeaderEnvironment}, so a seeded simulation can run it. The caller confirms leadership before a
+ * read that must be linearizable.
+ */
+public final class Leader {
+  /** How often {@link #runChecks} must be called. */
+  public static final long CHECK_INTERVAL_MILLIS = 50;
+
+  private final Catalog catalog;
+  private final LeaderSettings settings;
+  private final AlgorithmRegistry algorithms;
+  private final LeaderEnvironment environment;
+  private final RecordAppender appender;
+  private final FailureDetector detector;
+  private final DriverPlacement placement;
+  private final DriverSupervisor supervisor;
+  private final JobExpiry expiry;
+  private final WorkerRequestHandler requestHandler;
+  private final JobReporter reporter;
+  private final FleetView fleet;
+
+  public Leader(
+      Catalog catalog,
+      LeaderSettings settings,
+      AlgorithmRegistry algorithms,
+      LeaderEnvironment environment) {
+    this.catalog = catalog;
+    this.settings = settings;
+    this.algorithms = algorithms;
+    this.environment = environment;
+    appender = new RecordAppender(catalog, environment);
+    detector =
+        new FailureDetector(
+            catalog.getWorkers(), environment, appender, settings.workerTimeoutMillis());
+    placement = new DriverPlacement(catalog, detector);
+    supervisor = new DriverSupervisor(catalog, environment, appender, detector, placement);
+    expiry = new JobExpiry(catalog, settings, appender);
+    requestHandler = new WorkerRequestHandler(catalog, settings, appender, detector, supervisor);
+    reporter = new JobReporter(catalog, supervisor);
+    fleet = new FleetView(catalog, detector, supervisor);
+  }
+
+  /** Performs the periodic work, in O(workers + jobs) time plus as much for each new driver. */
+  public void runChecks() {
+    initializeCluster();
+    requestHandler.resetViewLimit();
+    detector.checkWorkers(supervisor::isDriverHost);
+    supervisor.checkDrivers();
+    expiry.checkJobs();
+  }
+
+  private void initializeCluster() {
+    if (!catalog.isInitialized()) {
+      appender.proposeRecord(new CatalogRecord.InitializeCluster(settings.maxInputFraction()));
+    }
+  }
+
+  /**
+   * Handles a worker's request. {@code onReply} runs at most once, possibly before this returns.
+   */
+  public void handleRequest(Message request, Consumer<Message> onReply) {
+    try {
+      requestHandler.handleRequest(request, onReply);
+    } catch (WinnowException rejection) {
+      onReply.accept(new Message.Failure(rejection.getReason()));
+    }
+  }
+
+  /**
+   * Logs a job, which is REFUSED at once if its parameters are invalid, and starts its driver. If
+   * {@code onApplied} receives null, {@link Catalog#findJobByRequestId} returns the job.
+   *
+   * @throws WinnowException if the request exceeds a limit or the cluster is not ready
+   */
+  public void submitJob(SubmitRequest request, Consumer<@Nullable Reason> onApplied) {
+    if (!catalog.isInitialized()) {
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE, "The cluster is initializing; retry");
+    }
+    SubmissionChecks.requireStorable(request, catalog, settings);
+    CatalogRecord.SubmitJob record = createSubmitRecord(request);
+    appender.appendRecord(
+        record,
+        rejection -> {
+          placement.releaseHost(record.driverHost());
+          JobEntry job = catalog.findJobByRequestId(request.requestId());
+          if (job != null) {
+            supervisor.startDriver(job.id());
+          }
+          onApplied.accept(rejection);
+        });
+  }
+
+  private CatalogRecord.SubmitJob createSubmitRecord(SubmitRequest request) {
+    try {
+      Algorithm algorithm = algorithms.getAlgorithm(request.job().type());
+      SubmissionChecks.validateSpec(request.job(), algorithm, catalog.getMaxInputFraction());
+      boolean othersQueued =
+          catalog.getJobs().stream()
+              .anyMatch(job -> !job.isFinished() && job.driver().host() == null);
+      return new CatalogRecord.SubmitJob(
+          request, algorithm.getVersion(), null, othersQueued ? null : placement.reserveHost(null));
+    } catch (WinnowException refusal) {
+      return new CatalogRecord.SubmitJob(request, 0, refusal.getReason(), null);
+    }
+  }
+
+  /** Appends a client's EndJob, DeleteJobs or SetWorkerMode record. */
+  public void appendRecord(CatalogRecord record, Consumer<@Nullable Reason> onApplied) {
+    appender.appendRecord(record, onApplied);
+  }
+
+  public JobStatus getJobStatus(JobEntry job) {
+    return reporter.createStatus(job, environment.getWallClockMillis());
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public FleetView getFleet() {
+    return fleet;
+  }
+}

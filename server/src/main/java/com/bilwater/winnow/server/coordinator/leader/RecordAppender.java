@@ -1,0 +1,43 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Stamps records with the time and appends them. */
+final class RecordAppender {
+  private final LeaderEnvironment environment;
+  private final long clockOffsetMillis;
+  private final Set<Object> pendingKeys = new HashSet<>();
+
+  RecordAppender(Catalog catalog, LeaderEnvironment environment) {
+    this.environment = environment;
+    clockOffsetMillis = catalog.getClusterMillis() - environment.getTimeMillis();
+  }
+
+  /** Returns the current {@link LogTime#clusterMillis}. */
+  long getClusterMillis() {
+    return environment.getTimeMillis() + clockOffsetMillis;
+  }
+
+  void appendRecord(CatalogRecord record, Consumer<@Nullable Reason> onApplied) {
+    environment.appendRecord(
+        record, new LogTime(environment.getWallClockMillis(), getClusterMillis()), onApplied);
+  }
+
+  /** Appends a record that a periodic check derives, unless one with an equal key is in flight. */
+  void proposeRecord(Object key, CatalogRecord record) {
+    if (pendingKeys.add(key)) {
+      appendRecord(record, _ -> pendingKeys.remove(key));
+    }
+  }
+
+  void proposeRecord(CatalogRecord record) {
+    proposeRecord(record, record);
+  }
+}

@@ -1,0 +1,93 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/** What can be decided about a submission before any input is read. */
+final class SubmissionChecks {
+  /** How far the job count may exceed the retained job count. This bounds the heap. */
+  static final int MAX_QUEUED_JOBS = 4_000;
+
+  private static final int MAX_NAME_LENGTH = 512;
+  private static final int MAX_SPEC_BYTES = 64 * 1024;
+  private static final int MAX_OFFERED_FILES = 50_000;
+
+  private SubmissionChecks() {}
+
+  /** Throws unless the catalog can store {@code request} as a job. */
+  static void requireStorable(SubmitRequest request, Catalog catalog, LeaderSettings settings) {
+    int idLength = request.requestId().length();
+    requireValid(
+        idLength > 0 && idLength <= 2 * MAX_NAME_LENGTH,
+        "The length of request_id",
+        idLength,
+        "from 1 to " + 2 * MAX_NAME_LENGTH);
+    int nameLength = request.job().name().length();
+    requireValid(
+        nameLength <= MAX_NAME_LENGTH,
+        "The length of name",
+        nameLength,
+        "at most " + MAX_NAME_LENGTH);
+    int specBytes = RecordCodec.encode(JobSpec.class, request.job()).length;
+    requireValid(
+        specBytes <= MAX_SPEC_BYTES,
+        "The size of the job's options in bytes",
+        specBytes,
+        "at most " + MAX_SPEC_BYTES);
+    int fileCount = countFiles(request.upload());
+    requireValid(
+        fileCount <= MAX_OFFERED_FILES,
+        "The number of files in upload",
+        fileCount,
+        "at most " + MAX_OFFERED_FILES);
+    if (catalog.findJobByRequestId(request.requestId()) != null) {
+      return;
+    }
+    int loadingFileCount =
+        catalog.getJobs().stream().mapToInt(job -> countFiles(job.execution().upload())).sum();
+    if (catalog.getJobs().size() - MAX_QUEUED_JOBS >= settings.maxRetainedJobs()
+        || loadingFileCount + fileCount > 2 * MAX_OFFERED_FILES) {
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "The job queue is full, with %d jobs and %d files to load; retry later"
+              .formatted(catalog.getJobs().size(), loadingFileCount));
+    }
+  }
+
+  private static int countFiles(@Nullable UploadOffer offer) {
+    return offer == null ? 0 : offer.files().size() + offer.sideFiles().size();
+  }
+
+  /** Throws the job's refusal, if it is already known. */
+  static void validateSpec(JobSpec spec, Algorithm algorithm, double clusterFraction) {
+    requireValid(!spec.input().isBlank(), "input", "empty", "a path or URI");
+    requireValid(spec.maxRounds() > 0, "max_rounds", spec.maxRounds(), "at least 1");
+    requireValid(spec.minRecords() >= 0, "min_records", spec.minRecords(), "at least 0");
+    requireValid(
+        spec.taskMemoryBytes() == null || spec.taskMemoryBytes() > 0,
+        "task_memory_bytes",
+        spec.taskMemoryBytes(),
+        "positive");
+    requireValid(
+        spec.timeoutSeconds() == null || spec.timeoutSeconds() > 0,
+        "timeout_seconds",
+        spec.timeoutSeconds(),
+        "positive");
+    Double fraction = spec.maxInputFraction();
+    requireValid(
+        fraction == null || (fraction > 0 && fraction <= clusterFraction),
+        "max_input_fraction",
+        fraction,
+        "above 0 and at most the cluster's fraction of " + clusterFraction);
+    algorithm.validateSpec(spec);
+  }
+}

@@ -1,0 +1,174 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the workers' membership and catalog requests. */
+final class WorkerRequestHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerRequestHandler.class);
+
+  /**
+   * Starting n workers distributes n x n entries. This limit spreads them over time, so that
+   * replies in flight fit the heap. Hosts of drivers are exempt.
+   */
+  private static final int MAX_VIEW_ENTRIES_PER_TICK = 16_384;
+
+  private final Catalog catalog;
+  private final LeaderSettings settings;
+  private final RecordAppender appender;
+  private final FailureDetector detector;
+  private final DriverSupervisor supervisor;
+  private int sentViewEntryCount;
+
+  WorkerRequestHandler(
+      Catalog catalog,
+      LeaderSettings settings,
+      RecordAppender appender,
+      FailureDetector detector,
+      DriverSupervisor supervisor) {
+    this.catalog = catalog;
+    this.settings = settings;
+    this.appender = appender;
+    this.detector = detector;
+    this.supervisor = supervisor;
+  }
+
+  void resetViewLimit() {
+    sentViewEntryCount = 0;
+  }
+
+  void handleRequest(Message request, Consumer<Message> onReply) {
+    switch (request) {
+      case MembershipMessage.Heartbeat heartbeat -> onReply.accept(handleHeartbeat(heartbeat));
+      case MembershipMessage.RegisterWorker registration -> {
+        validateRegistration(registration);
+        LOG.info(
+            "worker={} registers at {}",
+            registration.worker().id(),
+            registration.worker().address());
+        appendRecord(new CatalogRecord.AddWorker(registration), onReply);
+      }
+      case MembershipMessage.ResolveJobs resolve ->
+          onReply.accept(
+              new MembershipMessage.RetiredJobs(
+                  resolve.jobIds().stream()
+                      .map(catalog::findRetirement)
+                      .filter(Objects::nonNull)
+                      .toList()));
+      case CatalogMessage.DriverRequest driverRequest ->
+          appendRecord(new CatalogRecord.ApplyDriverRequest(driverRequest), onReply);
+      case CatalogMessage.GetResult(long jobId) ->
+          onReply.accept(
+              new CatalogMessage.PublishedResult(catalog.getResult(jobId).decodeManifest()));
+      default ->
+          throw new WinnowException(
+              ErrorCode.INVALID_PARAMETER,
+              "A coordinator does not handle " + request.getClass().getSimpleName());
+    }
+  }
+
+  private void appendRecord(CatalogRecord record, Consumer<Message> onReply) {
+    appender.appendRecord(
+        record,
+        rejection -> {
+          if (rejection == null) {
+            onReply.accept(new Message.Ack());
+          } else {
+            onReply.accept(
+                rejection.code() == ErrorCode.CLUSTER_UNAVAILABLE
+                    ? new MembershipMessage.NotLeader(null)
+                    : new Message.Failure(rejection));
+          }
+        });
+  }
+
+  private void validateRegistration(MembershipMessage.RegisterWorker registration) {
+    WorkerInfo info = registration.worker();
+    if (!getMajorVersion(registration.version()).equals(getMajorVersion(settings.version()))) {
+      throw new WinnowException(
+          ErrorCode.INCOMPATIBLE_VERSION,
+          "Worker %s has version %s but the coordinators have %s; the major versions must be equal"
+              .formatted(info.id(), registration.version(), settings.version()));
+    }
+    WorkerEntry previous = catalog.getWorkers().findWorker(info.id());
+    if (previous == null) {
+      return;
+    }
+    if (previous.mode() == WorkerEntry.Mode.REMOVED
+        && previous.getProcess().incarnation() == info.incarnation()) {
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "Worker %s was removed from the cluster; stop it, or restart it to join again"
+              .formatted(info.id()));
+    }
+    // Not a permanent error: a worker that restarts on another port gets it until its old process
+    // is late.
+    if (!previous.down()
+        && !previous.getInfo().address().equals(info.address())
+        && !detector.isLate(previous)
+        && !(previous.getInfo().machineId().equals(info.machineId())
+            && previous.registration().dataDirectory().equals(registration.dataDirectory()))) {
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "Worker id %s is in use at %s; give each worker its own id"
+              .formatted(info.id(), previous.getInfo().address()));
+    }
+  }
+
+  private static String getMajorVersion(String version) {
+    return version.split("\\.", 2)[0];
+  }
+
+  private Message handleHeartbeat(MembershipMessage.Heartbeat heartbeat) {
+    WorkerTable workers = catalog.getWorkers();
+    WorkerProcess process = new WorkerProcess(heartbeat.workerId(), heartbeat.incarnation());
+    WorkerEntry worker = workers.findLiveWorker(process);
+    if (worker == null) {
+      throw new WinnowException(
+          ErrorCode.STALE_EPOCH,
+          "Worker %s with incarnation %d is not registered, or was declared down"
+              .formatted(process.workerId(), process.incarnation()));
+    }
+    if (heartbeat.membershipVersion() > workers.getVersion()) {
+      // The worker has seen a later leader.
+      return new MembershipMessage.NotLeader(null);
+    }
+    detector.recordHeartbeat(worker, heartbeat);
+    supervisor.recordProgress(process, heartbeat.drivers());
+    if (!heartbeat.damagedJobIds().isEmpty()) {
+      appender.proposeRecord(new CatalogRecord.RequestRepair(heartbeat.damagedJobIds()));
+    }
+    boolean sendsView =
+        sentViewEntryCount < MAX_VIEW_ENTRIES_PER_TICK || supervisor.isDriverHost(process);
+    List<WorkerInfo> changes =
+        sendsView
+            ? workers.getChangesSince(heartbeat.membershipVersion()).stream()
+                .map(WorkerEntry::getInfo)
+                .toList()
+            : List.of();
+    sentViewEntryCount += changes.size();
+    return new MembershipMessage.HeartbeatReply(
+        sendsView ? workers.getVersion() : heartbeat.membershipVersion(),
+        changes,
+        detector.getSuspectIds(),
+        detector.sampleIdleIds(),
+        heartbeat.drivers().stream().map(DriverProgress::lease).filter(catalog::isRevoked).toList(),
+        catalog.getRetirementVersion(),
+        detector.getIntervalMillis());
+  }
+}

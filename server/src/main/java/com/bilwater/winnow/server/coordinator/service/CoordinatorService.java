@@ -1,0 +1,279 @@
+package com.bilwater.winnow.server.coordinator.service;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.coordinator.leader.Leader;
+import com.bilwater.winnow.server.coordinator.leader.LeaderEnvironment;
+import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
+import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link Catalog} on a {@link ReplicatedLog}, and a {@link Leader} for each term that this
+ * member leads.
+ *
+ * <p>The catalog's monitor serializes every access to both. Nothing blocks or calls into the log
+ * while holding it: appends and callbacks pass through one event thread.
+ */
+public final class CoordinatorService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(20);
+  private static final Reason NOT_LEADING =
+      new Reason(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "This coordinator does not lead, or cannot reach a majority; retry on any coordinator");
+
+  private final Catalog catalog;
+  private final ReplicatedLog log;
+  private final LeaderSettings settings;
+  private final AlgorithmRegistry algorithms;
+  private final RpcClient<Message> workerClient;
+  private final ScheduledExecutorService eventThread =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().daemon().name("coordinator").factory(), (_, _) -> {});
+
+  /** The checks of {@link #waitUntil} callers, which run after every event. */
+  private final Set<Runnable> waiters = new HashSet<>();
+
+  private @Nullable Leader leader;
+  private long leaderTerm = ReplicatedLog.NOT_LEADER;
+
+  /**
+   * Starts the service. {@code log} must apply its commands through a {@link CatalogStateMachine}.
+   */
+  public CoordinatorService(
+      Catalog catalog,
+      ReplicatedLog log,
+      LeaderSettings settings,
+      AlgorithmRegistry algorithms,
+      RpcClient<Message> workerClient) {
+    this.catalog = catalog;
+    this.log = log;
+    this.settings = settings;
+    this.algorithms = algorithms;
+    this.workerClient = workerClient;
+    var _ =
+        eventThread.scheduleWithFixedDelay(
+            () -> runEvent(this::runChecks),
+            0,
+            Leader.CHECK_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Applies {@code action} to the leader, which may have been deposed without knowing it.
+   *
+   * @throws WinnowException {@code CLUSTER_UNAVAILABLE} if this member does not lead
+   */
+  public <T> T callLeader(Function<Leader, T> action) {
+    synchronized (catalog) {
+      Leader current = updateLeader();
+      if (current == null || !catalog.isInitialized()) {
+        throw new WinnowException(NOT_LEADING);
+      }
+      return action.apply(current);
+    }
+  }
+
+  /**
+   * Like {@link #callLeader}, and the state includes every change acknowledged before this call.
+   */
+  public <T> T readLinearizable(Function<Leader, T> query) {
+    try {
+      if (log.confirmLeadership()) {
+        return callLeader(query);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    throw new WinnowException(NOT_LEADING);
+  }
+
+  /** Starts an operation of the leader, and waits for the value that it passes to its callback. */
+  public <T> T runOperation(BiConsumer<Leader, Consumer<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    callLeader(
+        current -> {
+          operation.accept(current, result::complete);
+          return true;
+        });
+    return waitForValue(result, REPLY_TIMEOUT).orElseThrow(() -> new WinnowException(NOT_LEADING));
+  }
+
+  /** Waits until {@code record} is applied, and throws its rejection, if any. */
+  public void commitRecord(CatalogRecord record) {
+    commitChange((current, onApplied) -> current.appendRecord(record, onApplied));
+  }
+
+  /** Waits for a change that the leader appends, and throws its rejection, if any. */
+  public void commitChange(BiConsumer<Leader, Consumer<@Nullable Reason>> change) {
+    Optional<Reason> rejection =
+        runOperation(
+            (current, onResult) ->
+                change.accept(current, reason -> onResult.accept(Optional.ofNullable(reason))));
+    if (rejection.isPresent()) {
+      throw new WinnowException(rejection.get());
+    }
+  }
+
+  /**
+   * Returns when {@code condition} holds, this member stops leading, or {@code timeout} expires.
+   */
+  public void waitUntil(Predicate<Leader> condition, Duration timeout) {
+    CompletableFuture<Boolean> signal = new CompletableFuture<>();
+    Runnable waiter =
+        () -> {
+          if (leader == null || condition.test(leader)) {
+            signal.complete(true);
+          }
+        };
+    synchronized (catalog) {
+      if (callLeader(condition::test)) {
+        return;
+      }
+      waiters.add(waiter);
+    }
+    var _ = waitForValue(signal, timeout);
+    synchronized (catalog) {
+      waiters.remove(waiter);
+    }
+  }
+
+  private static <T> Optional<T> waitForValue(CompletableFuture<T> future, Duration timeout) {
+    try {
+      return Optional.of(future.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    } catch (ExecutionException | TimeoutException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns whether this member answers requests itself. */
+  public boolean isLeading() {
+    synchronized (catalog) {
+      return updateLeader() != null && catalog.isInitialized();
+    }
+  }
+
+  private @Nullable Leader updateLeader() {
+    long term = log.getLeaderTerm();
+    if (term != leaderTerm) {
+      boolean leading = term != ReplicatedLog.NOT_LEADER;
+      LOG.info(
+          "{} leading in term {}", leading ? "Started" : "Stopped", leading ? term : leaderTerm);
+      leaderTerm = term;
+      leader = leading ? new Leader(catalog, settings, algorithms, new Environment()) : null;
+    }
+    return leader;
+  }
+
+  private void runChecks() {
+    Leader current = updateLeader();
+    if (current != null) {
+      current.runChecks();
+    }
+  }
+
+  private void runEvent(Runnable event) {
+    synchronized (catalog) {
+      try {
+        event.run();
+        waiters.forEach(Runnable::run);
+      } catch (RuntimeException exception) {
+        LOG.error("A coordinator event failed", exception);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    eventThread.shutdown();
+  }
+
+  /**
+   * Callbacks may reach a leader whose term has ended. That is safe: the catalog validates records.
+   */
+  private final class Environment implements LeaderEnvironment {
+    @Override
+    public long getTimeMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public void appendRecord(
+        CatalogRecord record, LogTime time, Consumer<@Nullable Reason> onApplied) {
+      var _ =
+          CompletableFuture.completedFuture(new CatalogFormat.LogEntry(record, time))
+              .thenComposeAsync(
+                  entry ->
+                      log.appendCommand(
+                          CatalogFormat.encodeValue(CatalogFormat.LogEntry.class, entry)),
+                  eventThread)
+              .whenCompleteAsync(
+                  (result, failure) ->
+                      runEvent(() -> onApplied.accept(decodeOutcome(result, failure))),
+                  eventThread);
+    }
+
+    private static @Nullable Reason decodeOutcome(byte[] result, @Nullable Throwable failure) {
+      if (failure == null) {
+        return CatalogStateMachine.decodeRejection(result);
+      }
+      return failure.getCause() instanceof WinnowException rejection
+          ? rejection.getReason()
+          : NOT_LEADING;
+    }
+
+    @Override
+    public void callWorker(
+        WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+      var _ =
+          workerClient
+              .callAsync(worker.address(), request, Duration.ofMillis(timeoutMillis))
+              .exceptionally(Environment::convertFailure)
+              .thenAcceptAsync(reply -> runEvent(() -> onReply.accept(reply)), eventThread);
+    }
+
+    private static Message convertFailure(Throwable failure) {
+      if (failure instanceof TransportException exception
+          && (exception.isConnectionFailure()
+              || exception.getKind() == TransportException.Kind.TIMEOUT)) {
+        return new Message.Unreachable(!exception.isConnectionFailure());
+      }
+      return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, failure.toString()));
+    }
+  }
+}

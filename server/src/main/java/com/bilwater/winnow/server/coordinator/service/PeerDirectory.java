@@ -1,0 +1,127 @@
+package com.bilwater.winnow.server.coordinator.service;
+
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.coordinator.raft.MemberState;
+import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The latest description of every coordinator, for redirects and the cluster status. */
+public final class PeerDirectory implements AutoCloseable {
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+  private final List<String> raftAddresses;
+  private final int localIndex;
+  private final ReplicatedLog log;
+  private final RpcClient<PeerMessage> client;
+  private final Supplier<PeerMessage.NodeDescription> localDescription;
+  private final Map<Integer, PeerMessage.NodeDescription> descriptions = new ConcurrentHashMap<>();
+  private final ExecutorService pollers = Executors.newVirtualThreadPerTaskExecutor();
+
+  public PeerDirectory(
+      List<String> raftAddresses,
+      int localIndex,
+      ReplicatedLog log,
+      RpcClient<PeerMessage> client,
+      Supplier<PeerMessage.NodeDescription> localDescription) {
+    this.raftAddresses = raftAddresses;
+    this.localIndex = localIndex;
+    this.log = log;
+    this.client = client;
+    this.localDescription = localDescription;
+    IntStream.range(0, raftAddresses.size())
+        .filter(index -> index != localIndex)
+        .forEach(index -> pollers.execute(() -> pollUntilClosed(index)));
+  }
+
+  private void pollUntilClosed(int index) {
+    try {
+      while (true) {
+        Thread.sleep(refreshDescription(index) ? REFRESH_INTERVAL : RETRY_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean refreshDescription(int index) {
+    try {
+      descriptions.put(
+          index,
+          index == localIndex
+              ? localDescription.get()
+              : (PeerMessage.NodeDescription)
+                  client.call(
+                      raftAddresses.get(index), new PeerMessage.DescribeNode(), REFRESH_INTERVAL));
+      return true;
+    } catch (TransportException _) {
+      return false;
+    }
+  }
+
+  /** Returns the leader, if it is another member and reachable. */
+  public Optional<PeerMessage.NodeDescription> findRemoteLeader() {
+    int leaderIndex = log.getMemberStates().indexOf(MemberState.LEADER);
+    return leaderIndex == localIndex
+        ? Optional.empty()
+        : Optional.ofNullable(descriptions.get(leaderIndex));
+  }
+
+  /** Returns whether this member has caught up and can redirect requests to a leader. */
+  public boolean isReadyFollower() {
+    return log.getMemberStates().get(localIndex) == MemberState.FOLLOWER
+        && findRemoteLeader().isPresent();
+  }
+
+  /** Returns every coordinator. The reachable ones are asked for a current description. */
+  public List<ClusterStatus.Node> listCoordinators() {
+    List<MemberState> states = log.getMemberStates();
+    return IntStream.range(0, states.size())
+        .mapToObj(index -> describeCoordinator(index, states.get(index)))
+        .toList();
+  }
+
+  private ClusterStatus.Node describeCoordinator(int index, MemberState state) {
+    boolean reachable = state != MemberState.UNREACHABLE && refreshDescription(index);
+    PeerMessage.NodeDescription node =
+        descriptions.getOrDefault(
+            index, new PeerMessage.NodeDescription("", "", "", "", 0, "", 0, 0, 0));
+    String reachableState = state == MemberState.CATCHING_UP ? state.name() : "UP";
+    return new ClusterStatus.Node(
+        getNodeId(index),
+        "coordinator",
+        reachable ? reachableState : "DOWN",
+        state == MemberState.LEADER,
+        node.pid(),
+        node.dataDirectory(),
+        node.nodeAddress(),
+        node.host(),
+        "",
+        node.version(),
+        node.memoryBytes(),
+        node.peakResidentBytes(),
+        0,
+        node.freeDiskBytes(),
+        reachable ? 0 : -1);
+  }
+
+  /** Returns the id of the coordinator at {@code memberIndex}. */
+  public static String getNodeId(int memberIndex) {
+    return "coordinator-" + memberIndex;
+  }
+
+  @Override
+  public void close() {
+    pollers.shutdownNow();
+  }
+}

@@ -1,0 +1,24 @@
+package com.bilwater.winnow.server.coordinator.service;
+
+/** A request or reply on the Raft port. */
+public sealed interface PeerMessage {
+  /** A request or reply of the replicated log. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record RaftFrame(byte[] bytes) implements PeerMessage {}
+
+  /** Asks for the receiver's {@link NodeDescription}. */
+  record DescribeNode() implements PeerMessage {}
+
+  /** Where a coordinator serves workers and clients, and what the cluster status shows of it. */
+  record NodeDescription(
+      String nodeAddress,
+      String httpUrl,
+      String host,
+      String version,
+      long pid,
+      String dataDirectory,
+      long memoryBytes,
+      long peakResidentBytes,
+      long freeDiskBytes)
+      implements PeerMessage {}
+}
