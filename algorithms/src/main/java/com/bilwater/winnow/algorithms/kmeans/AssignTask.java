@@ -1,0 +1,29 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.TaskContext;
+
+/**
+ * The map task that assigns each row to its nearest broadcast center. It shuffles {@link
+ * CellTotals} by range of centers, and returns the cost of its rows as an {@link ExactSum}.
+ */
+record AssignTask(CellTotals.Format format, PointReader.Buffers buffers, int partitionSize)
+    implements KMeansTask {
+  @Override
+  public byte[] runTask(TaskContext context) {
+    PointSet centers = CenterRuns.readBroadcast(context, format.space(), 0);
+    CellTotals totals = new CellTotals(context.getMemory(), format, 0, centers.getCount());
+    ExactSum cost = new ExactSum();
+    try (PointReader reader = PointReader.openInputs(context, format.space(), buffers)) {
+      CenterIndex index = new CenterIndex(context, centers, Runs.countRecords(context.getInputs()));
+      PointBatch batch = reader.getBatch();
+      while (reader.readBatch()) {
+        index.findNearest(batch);
+        totals.addBatch(batch, centers);
+        cost.addProducts(batch.weights, batch.squaredDistances, batch.rowCount);
+      }
+    }
+    totals.writeShuffle(context, partitionSize);
+    return cost.encodeSum();
+  }
+}

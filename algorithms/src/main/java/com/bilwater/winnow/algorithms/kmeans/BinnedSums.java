@@ -1,0 +1,139 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.round.TaskMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
+/**
+ * A row count and a vector sum per cell, independent of the order and grouping of the terms.
+ *
+ * <p>The exponent range is cut into fixed bins of b bits (Demmel and Nguyen 2013). A cell keeps one
+ * integer for the bin of its largest term and one for the bin below. There are no carries, so each
+ * integer is an exact sum of the terms' digits in its bin. Each term is thus rounded by at most
+ * 2^-b of the largest term of its own cell, whatever other cells hold. Up to 2^(63 - b) terms fit.
+ */
+final class BinnedSums {
+  static final int MAX_BIN_BITS = 50;
+
+  private static final int HEADER_LENGTH = 2;
+  private static final int MIN_EXPONENT = -960;
+  private static final double ROUNDING_OFFSET = 0x1.8p52;
+  private static final long ROUNDING_BITS = Double.doubleToRawLongBits(ROUNDING_OFFSET);
+
+  /** Per cell: the row count, the bin, then a high and a low integer per component. */
+  private final MemorySegment fields;
+
+  private final int fieldCount;
+  private final int binBits;
+  private final double binRatio;
+
+  /** The reciprocal of the unit of each bin. */
+  private final double[] scales;
+
+  BinnedSums(TaskMemory memory, int cellCount, int componentCount, int binBits) {
+    fieldCount = getFieldCount(componentCount);
+    fields =
+        memory.allocateBytes("sums", (long) cellCount * fieldCount * Long.BYTES).fill((byte) 0);
+    this.binBits = binBits;
+    binRatio = Math.scalb(1.0, binBits);
+    scales = new double[-2 * MIN_EXPONENT / binBits];
+    for (int bin = 0; bin < scales.length; bin++) {
+      scales[bin] = Math.scalb(1.0, -MIN_EXPONENT - bin * binBits);
+    }
+  }
+
+  /** Returns the number of 64-bit fields of one cell, in memory and in a shuffle. */
+  static int getFieldCount(int componentCount) {
+    return HEADER_LENGTH + 2 * componentCount;
+  }
+
+  /**
+   * Adds {@code terms[component][row]} to cell {@code cells[row]}, and overwrites {@code bounds}.
+   *
+   * @param bounds for each row, a bound on the magnitudes of its terms that depends only on the row
+   */
+  void addRows(int[] cells, double[][] terms, double[] bounds, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long start = (long) cells[row] * fieldCount;
+      addToField(start, 1);
+      if (bounds[row] * scales[(int) getField(start + 1)] >= binRatio / 2) {
+        raiseBin(start, (Math.getExponent(bounds[row]) + 1 - MIN_EXPONENT) / binBits);
+      }
+    }
+    for (int row = 0; row < rowCount; row++) {
+      bounds[row] = scales[(int) getField((long) cells[row] * fieldCount + 1)];
+    }
+    for (int component = 0; component < terms.length; component++) {
+      addColumn(cells, HEADER_LENGTH + 2 * component, terms[component], bounds, rowCount);
+    }
+  }
+
+  private void addColumn(int[] cells, int field, double[] terms, double[] rowScales, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      double scaled = terms[row] * rowScales[row];
+      double high = scaled + ROUNDING_OFFSET;
+      double low = (scaled - (high - ROUNDING_OFFSET)) * binRatio + ROUNDING_OFFSET;
+      long index = (long) cells[row] * fieldCount + field;
+      addToField(index, Double.doubleToRawLongBits(high) - ROUNDING_BITS);
+      addToField(index + 1, Double.doubleToRawLongBits(low) - ROUNDING_BITS);
+    }
+  }
+
+  private void raiseBin(long start, long bin) {
+    boolean adjacent = bin == getField(start + 1) + 1;
+    setField(start + 1, bin);
+    for (long index = start + HEADER_LENGTH; index < start + fieldCount; index += 2) {
+      setField(index + 1, adjacent ? getField(index) : 0);
+      setField(index, 0);
+    }
+  }
+
+  /** Adds the partial sums that {@link #writeCell} wrote, starting at {@code firstColumn}. */
+  void mergeRows(int[] cells, RecordBatch batch, int firstColumn) {
+    long[] counts = batch.getLongs(firstColumn);
+    long[] bins = batch.getLongs(firstColumn + 1);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      long start = (long) cells[row] * fieldCount;
+      addToField(start, counts[row]);
+      if (bins[row] > getField(start + 1)) {
+        raiseBin(start, bins[row]);
+      }
+      long binDistance = getField(start + 1) - bins[row];
+      for (int field = HEADER_LENGTH; binDistance < 2 && field < fieldCount; field += 2) {
+        addToField(start + field + binDistance, batch.getLongs(firstColumn + field)[row]);
+        addToField(
+            start + field + 1, (1 - binDistance) * batch.getLongs(firstColumn + field + 1)[row]);
+      }
+    }
+  }
+
+  void writeCell(int cell, RowWriter writer, int firstColumn) {
+    for (int field = 0; field < fieldCount; field++) {
+      writer.setLong(firstColumn + field, getField((long) cell * fieldCount + field));
+    }
+  }
+
+  long getRowCount(int cell) {
+    return getField((long) cell * fieldCount);
+  }
+
+  double getSum(int cell, int component) {
+    long start = (long) cell * fieldCount;
+    long index = start + HEADER_LENGTH + 2L * component;
+    return ((double) getField(index) + (double) getField(index + 1) / binRatio)
+        / scales[(int) getField(start + 1)];
+  }
+
+  private long getField(long index) {
+    return fields.get(ValueLayout.JAVA_LONG_UNALIGNED, index * Long.BYTES);
+  }
+
+  private void setField(long index, long value) {
+    fields.set(ValueLayout.JAVA_LONG_UNALIGNED, index * Long.BYTES, value);
+  }
+
+  private void addToField(long index, long value) {
+    setField(index, getField(index) + value);
+  }
+}

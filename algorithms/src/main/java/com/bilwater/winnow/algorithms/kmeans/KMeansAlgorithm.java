@@ -1,0 +1,77 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
+
+/**
+ * k-means by capped k-means|| seeding (Bahmani, Moseley, Vattani, Kumar, Vassilvitskii 2012).
+ *
+ * <p>Seeding rounds sample a fixed maximum of candidates, one round finds each candidate's weight
+ * and centroid, one task reduces those to k centers, spare rounds are Lloyd passes, and the last
+ * round measures the centers. Searches are exact and sums are order-independent, so the output
+ * depends only on the input, the parameters and the seed. Task memory is O(k x dimensions), and all
+ * bounds hold in the worst case.
+ */
+public final class KMeansAlgorithm implements Algorithm {
+  public KMeansAlgorithm() {}
+
+  @Override
+  public String getType() {
+    return "kmeans";
+  }
+
+  @Override
+  public int getVersion() {
+    return 1;
+  }
+
+  @Override
+  public InputShape getInputShape() {
+    return InputShape.POINTS;
+  }
+
+  @Override
+  public void validateSpec(JobSpec spec) {
+    KMeansParameters.parseSpec(spec);
+  }
+
+  @Override
+  public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    return new KMeansPlanner(Schedule.create(spec, statistics), limits).planJob();
+  }
+
+  @Override
+  public JobProgram createProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput) {
+    Schedule schedule = Schedule.create(spec, statistics);
+    if (spec.sideInput() != null) {
+      schedule.parameters().checkInitialCenterCount(Runs.countRecords(sideInput));
+    }
+    return new KMeansProgram(
+        schedule,
+        new KMeansPlanner(schedule, limits).planRounds(),
+        spec.seed(),
+        statistics.schema().columns(),
+        input,
+        sideInput);
+  }
+
+  @Override
+  public byte[] runTask(byte[] arguments, TaskContext context) {
+    return RecordCodec.decode(KMeansTask.class, arguments).runTask(context);
+  }
+}

@@ -1,0 +1,177 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.ResultMetrics;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs the planned rounds. Each one broadcasts the candidates or centers of the previous one. */
+final class KMeansProgram implements JobProgram {
+  private final Schedule schedule;
+  private final List<RoundLayout> rounds;
+  private final long seed;
+  private final List<Column> inputColumns;
+  private final List<Run> input;
+  private List<Run> centers;
+  private int roundIndex;
+  private long candidateCount;
+
+  KMeansProgram(
+      Schedule schedule,
+      List<RoundLayout> rounds,
+      long seed,
+      List<Column> inputColumns,
+      List<Run> input,
+      List<Run> initialCenters) {
+    this.schedule = schedule;
+    this.rounds = rounds;
+    this.seed = seed;
+    this.inputColumns = inputColumns;
+    this.input = input;
+    centers = initialCenters;
+  }
+
+  @Override
+  public Step planFirstStep() {
+    return planRound();
+  }
+
+  private Step planRound() {
+    RoundLayout round = rounds.get(roundIndex);
+    PointSpace space = schedule.space();
+    PointReader.Buffers buffers = round.scanBuffers();
+    List<TaskPlan> tasks = new ArrayList<>();
+    if (round.phase() == Phase.RECLUSTER) {
+      tasks.add(
+          planStateTask(
+              new ReclusterTask(space, null, schedule.parameters().centerCount()),
+              List.of(),
+              round.mapBytes()));
+    } else {
+      KMeansTask task =
+          round.phase() == Phase.SEED
+              ? new SampleTask(
+                  space, buffers, Hashing.deriveKey(seed, round.index()), schedule.sampleSize())
+              : new AssignTask(schedule.getFormat(round.phase()), buffers, getPartitionSize(round));
+      byte[] arguments = RecordCodec.encode(KMeansTask.class, task);
+      for (List<Run> runs : Runs.splitEvenly(input, round.mapTaskCount())) {
+        long bufferedRecords =
+            Math.min(buffers.prefetchRecords() + buffers.batchRows(), schedule.rowCount());
+        tasks.add(new TaskPlan(arguments, runs, round.mapBytes(), bufferedRecords, 1));
+      }
+    }
+    return new Step.Round(round.bound().name(), tasks, centers, List.of());
+  }
+
+  private int getPartitionSize(RoundLayout round) {
+    return (int) Math.ceilDiv(Runs.countRecords(centers), round.reduceTaskCount());
+  }
+
+  private static TaskPlan planStateTask(KMeansTask task, List<Run> inputs, long memoryBytes) {
+    return new TaskPlan(RecordCodec.encode(KMeansTask.class, task), inputs, memoryBytes, 0, 1);
+  }
+
+  @Override
+  public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    RoundLayout round = rounds.get(roundIndex);
+    if (round.phase() == Phase.RECLUSTER) {
+      return List.of();
+    }
+    if (round.phase() == Phase.SEED) {
+      List<Run> inputs = new ArrayList<>();
+      SelectTask task =
+          SelectTask.create(
+              schedule.space(),
+              schedule.sampleSize(),
+              round.shuffleBufferBytes(),
+              mapOutput,
+              inputs);
+      return List.of(planStateTask(task, inputs, round.reduceBytes()));
+    }
+    Map<Integer, List<Run>> partitions = Runs.groupByPartition(mapOutput.runs());
+    int cellCount = (int) Runs.countRecords(centers);
+    int partitionSize = getPartitionSize(round);
+    List<TaskPlan> tasks = new ArrayList<>();
+    for (int start = 0; start < cellCount; start += partitionSize) {
+      CenterRange range =
+          new CenterRange(
+              schedule.getFormat(round.phase()),
+              start,
+              Math.min(cellCount, start + partitionSize),
+              round.shuffleBufferBytes());
+      tasks.add(
+          planStateTask(
+              createReduceTask(round, range),
+              partitions.getOrDefault(tasks.size(), List.of()),
+              round.reduceBytes()));
+    }
+    return tasks;
+  }
+
+  private KMeansTask createReduceTask(RoundLayout round, CenterRange range) {
+    int centerCount = schedule.parameters().centerCount();
+    if (round.phase() == Phase.MEASURE) {
+      return new ReportTask(range, centerCount);
+    }
+    if (round.phase() == Phase.LLOYD) {
+      return new CentroidTask(range, schedule.getStepLength(round.index()), true);
+    }
+    CentroidTask centroids = new CentroidTask(range, 1, false);
+    return round.reduceTaskCount() > 1
+        ? centroids
+        : new ReclusterTask(schedule.space(), centroids, centerCount);
+  }
+
+  @Override
+  public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    Phase phase = rounds.get(roundIndex).phase();
+    if (phase == Phase.MEASURE) {
+      return finishJob(mapOutput, reduceOutput);
+    }
+    centers = (phase == Phase.RECLUSTER ? mapOutput : reduceOutput).runs();
+    if (phase == Phase.SEED) {
+      candidateCount = Runs.countRecords(centers);
+    }
+    roundIndex++;
+    return planRound();
+  }
+
+  private Step finishJob(StageOutput mapOutput, StageOutput reduceOutput) {
+    double cost = schedule.space().convertCost(ExactSum.addEncodedSums(mapOutput.summaries()));
+    Map<String, String> labels = new TreeMap<>(Map.of("cost_unit", schedule.space().getCostUnit()));
+    long distinctCount = Runs.countRecords(centers);
+    if (distinctCount < schedule.parameters().centerCount()) {
+      labels.put(
+          "note",
+          "Centers repeat: k is %d but the input has only %d distinct points%s"
+              .formatted(
+                  schedule.parameters().centerCount(),
+                  distinctCount,
+                  schedule.space().weighted() ? " of positive weight" : ""));
+    } else if (cost > Double.MAX_VALUE) {
+      labels.put("note", "The cost exceeds the largest double, which is reported instead");
+    }
+    Map<String, Long> counts =
+        new TreeMap<>(
+            Map.of(
+                "candidate_count",
+                candidateCount,
+                "empty_center_count",
+                ReportTask.countEmptyCenters(reduceOutput.summaries())));
+    List<Column> columns = ReportTask.getColumns(schedule.getFormat(Phase.MEASURE), inputColumns);
+    return new Step.Finish(
+        List.of(new ResultTable(ResultTable.PRIMARY_NAME, columns, reduceOutput.runs())),
+        new ResultMetrics(counts, Map.of("cost", Math.min(cost, Double.MAX_VALUE)), labels));
+  }
+}

@@ -1,0 +1,98 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.round.TaskMemory;
+
+/** An array of (key, index) pairs in task memory, with deterministic selection and sorting. */
+final class KeyedIndexes {
+  static final int ENTRY_BYTES = Double.BYTES + Integer.BYTES;
+
+  private final DoubleArray keys;
+  private final IntArray indexes;
+
+  KeyedIndexes(TaskMemory memory, int capacity) {
+    keys = DoubleArray.allocate(memory, "sort keys", capacity);
+    indexes = IntArray.allocate(memory, "sort indexes", capacity);
+  }
+
+  double getKey(int position) {
+    return keys.get(position);
+  }
+
+  int getIndex(int position) {
+    return indexes.get(position);
+  }
+
+  void setEntry(int position, double key, int index) {
+    keys.set(position, key);
+    indexes.set(position, index);
+  }
+
+  /** Reorders [from, to) so that no key before {@code boundary} exceeds a key at or after it. */
+  void partitionAt(int from, int to, int boundary) {
+    int low = from;
+    int high = to;
+    while (low < boundary && boundary < high) {
+      int middle = partitionRange(low, high);
+      if (middle <= boundary) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+  }
+
+  /** Sorts [from, to) by ascending key. */
+  void sortRange(int from, int to) {
+    if (to - from > 1) {
+      int middle = partitionRange(from, to);
+      sortRange(from, middle);
+      sortRange(middle, to);
+    }
+  }
+
+  /** Hoare partition around a pseudorandom pivot; both parts are non-empty. */
+  private int partitionRange(int from, int to) {
+    long random = Hashing.hashLong(from, to) >>> 32;
+    swapEntries(from, from + (int) ((random * (to - from)) >>> 32));
+    double pivot = keys.get(from);
+    int low = from - 1;
+    int high = to;
+    while (true) {
+      do {
+        low++;
+      } while (keys.get(low) < pivot);
+      do {
+        high--;
+      } while (keys.get(high) > pivot);
+      if (low >= high) {
+        return high + 1;
+      }
+      swapEntries(low, high);
+    }
+  }
+
+  void swapEntries(int first, int second) {
+    double key = getKey(first);
+    int index = getIndex(first);
+    setEntry(first, getKey(second), getIndex(second));
+    setEntry(second, key, index);
+  }
+
+  /**
+   * Inserts an entry at the vacant {@code position} of a binary min-heap of {@code size} entries.
+   */
+  void siftDown(int position, int size, double key, int index) {
+    int parent = position;
+    while (2 * parent + 1 < size) {
+      int child = 2 * parent + 1;
+      child += child + 1 < size && getKey(child + 1) < getKey(child) ? 1 : 0;
+      if (getKey(child) >= key) {
+        break;
+      }
+      setEntry(parent, getKey(child), getIndex(child));
+      parent = child;
+    }
+    setEntry(parent, key, index);
+  }
+}

@@ -1,0 +1,104 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import com.bilwater.winnow.core.round.TaskMemory;
+
+/** Weighted points in task memory, stored by row: candidates, clusters or centers. */
+final class PointSet {
+  private final int dimensionCount;
+  private final DoubleArray coordinates;
+  private final DoubleArray weights;
+  private int count;
+
+  PointSet(TaskMemory memory, int dimensionCount, int capacity) {
+    this.dimensionCount = dimensionCount;
+    coordinates = DoubleArray.allocate(memory, "coordinates", (long) capacity * dimensionCount);
+    weights = DoubleArray.allocate(memory, "weights", capacity);
+  }
+
+  static long getRequiredBytes(int dimensionCount, long capacity) {
+    return capacity * (dimensionCount + 1) * Double.BYTES;
+  }
+
+  int getDimensionCount() {
+    return dimensionCount;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  void setCount(int count) {
+    this.count = count;
+  }
+
+  double getCoordinate(int index, int dimension) {
+    return coordinates.get((long) index * dimensionCount + dimension);
+  }
+
+  double getWeight(int index) {
+    return weights.get(index);
+  }
+
+  void setWeight(int index, double weight) {
+    weights.set(index, weight);
+  }
+
+  /** Copies the coordinates of point {@code index} to {@code point}, and returns that array. */
+  double[] getPoint(int index, double[] point) {
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      point[dimension] = getCoordinate(index, dimension);
+    }
+    return point;
+  }
+
+  void setPoint(int index, double[] point, double weight) {
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      coordinates.set((long) index * dimensionCount + dimension, point[dimension]);
+    }
+    weights.set(index, weight);
+  }
+
+  void addPoint(double[] point, double weight) {
+    setPoint(count++, point, weight);
+  }
+
+  /**
+   * Replaces point {@code index} with the centroid of itself and {@code point}. A negative {@code
+   * weight} removes a point that was merged before. The total weight must stay positive.
+   */
+  void mergePoint(int index, double[] point, double weight) {
+    double previousWeight = weights.get(index);
+    double totalWeight = previousWeight + weight;
+    // Interpolating from the heavier end keeps its precision when the other end is an outlier.
+    boolean fromPoint = weight > previousWeight;
+    double share = (fromPoint ? -previousWeight : weight) / totalWeight;
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      double previous = getCoordinate(index, dimension);
+      double start = fromPoint ? point[dimension] : previous;
+      coordinates.set(
+          (long) index * dimensionCount + dimension, start + (point[dimension] - previous) * share);
+    }
+    weights.set(index, totalWeight);
+  }
+
+  /** The definition of distance. Every index and kernel reproduces its rounding exactly. */
+  double computeSquaredDistance(int index, double[] point) {
+    double sum = 0;
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      double difference = point[dimension] - getCoordinate(index, dimension);
+      sum = Math.fma(difference, difference, sum);
+    }
+    return sum;
+  }
+
+  /** Compares the coordinates of point {@code index} with {@code point} lexicographically. */
+  int comparePoint(int index, double[] point) {
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      double coordinate = getCoordinate(index, dimension);
+      if (coordinate != point[dimension]) {
+        return coordinate < point[dimension] ? -1 : 1;
+      }
+    }
+    return 0;
+  }
+}
