@@ -14,13 +14,13 @@ import java.util.Arrays;
  * <p>For m input edges and n vertices: one pass, O((m + n) log n) time and O(n) memory.
  */
 public final class ForestChecker {
-  /** Statistics of a valid forest. Vertices that have only self-loops are not counted. */
+  /** Statistics of a valid forest. Isolated vertices are not counted. */
   public record Report(
       long inputEdgeCount,
       long edgeCount,
       double totalWeight,
-      long vertexCount,
-      long componentCount) {}
+      long forestVertexCount,
+      long treeCount) {}
 
   private static final int NO_LINK = Integer.MAX_VALUE;
 
@@ -112,7 +112,8 @@ public final class ForestChecker {
     }
     Edge maximum = forest.edges().get(maximumIndex);
     int order = edge.compareTo(maximum);
-    if (order < 0) {
+    // String ids have no order here, so any forest of minimum weight is valid for them.
+    if (order < 0 && (forest.vertexNames().isEmpty() || weight < maximum.weight())) {
       throw new InvalidResultException(
           "The forest is not minimum in (weight, lower id, higher id) order: input edge %s should replace %s"
               .formatted(forest.describeEdge(edge), forest.describeEdge(maximum)));

@@ -1,23 +1,28 @@
 package com.bilwater.winnow.reference;
 
 import java.util.List;
-import java.util.function.LongFunction;
 
 /**
  * The edges of a forest or matching to check.
  *
- * @param vertexNames renders a vertex id in error messages
+ * @param vertexNames for string ids, the name of each id; empty for integer ids
  */
-public record GraphResult(List<Edge> edges, LongFunction<String> vertexNames) {
+public record GraphResult(List<Edge> edges, List<String> vertexNames) {
   /** Creates a result with integer ids. */
   public GraphResult(List<Edge> edges) {
-    this(edges, Long::toString);
+    this(edges, List.of());
   }
 
   String describeEdge(Edge edge) {
     return "(%s, %s, weight %s)"
-        .formatted(
-            vertexNames.apply(edge.lowerId()), vertexNames.apply(edge.higherId()), edge.weight());
+        .formatted(describeVertex(edge.lowerId()), describeVertex(edge.higherId()), edge.weight());
+  }
+
+  private String describeVertex(long id) {
+    if (vertexNames.isEmpty()) {
+      return Long.toString(id);
+    }
+    return id < 0 ? "a vertex that is not in the result" : vertexNames.get((int) id);
   }
 
   /** Throws for the first edge whose element of {@code foundInInput} is false. */

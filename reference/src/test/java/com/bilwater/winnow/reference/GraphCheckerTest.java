@@ -63,7 +63,7 @@ class GraphCheckerTest {
           List.copyOf(new KruskalMinimumSpanningTree<>(graph).getSpanningTree().getEdges());
       ForestChecker.Report report = checkForest(input, forest);
       assertThat(report.inputEdgeCount()).isEqualTo(input.size());
-      assertThat(report.vertexCount()).isEqualTo(graph.vertexSet().size());
+      assertThat(report.forestVertexCount()).isEqualTo(graph.vertexSet().size());
       for (int index = 0; index < input.size() && !forest.isEmpty(); index++) {
         List<Edge> modified = new ArrayList<>(forest);
         modified.set(index % forest.size(), input.get(index));

@@ -1,0 +1,64 @@
+package com.bilwater.winnow.reference;
+
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.InputLayout;
+import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.source.InputStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** The files of an input or a result, cut into splits of record batches. */
+final class FileInput {
+  private static final long SPLIT_BYTES = 8 << 20;
+
+  private record Split(InputFile file, long startByte) {}
+
+  private final InputReader reader;
+  private final InputLayout layout;
+  private final List<Split> splits = new ArrayList<>();
+
+  FileInput(InputStore store, String location, InputShape shape, InputOptions options) {
+    List<InputFile> files = store.listFiles(location);
+    reader = new InputReader(store);
+    layout = reader.inspectInput(files, shape, options);
+    for (InputFile file : files) {
+      for (long startByte = 0; startByte < file.sizeBytes(); startByte += SPLIT_BYTES) {
+        splits.add(new Split(file, startByte));
+      }
+    }
+  }
+
+  InputSchema getSchema() {
+    return layout.schema();
+  }
+
+  /** Writes every record in order, on the calling thread. */
+  void readRecords(RecordWriter writer) {
+    splits.forEach(split -> readBatches(split, writer));
+  }
+
+  /** Returns a source whose consumers receive the batches through {@code adapter}. */
+  <C> RecordSource<C> createSource(Function<C, RecordWriter> adapter) {
+    return new RecordSource<>() {
+      @Override
+      public int getSplitCount() {
+        return splits.size();
+      }
+
+      @Override
+      public void readSplit(int splitIndex, C consumer) {
+        readBatches(splits.get(splitIndex), adapter.apply(consumer));
+      }
+    };
+  }
+
+  private void readBatches(Split split, RecordWriter writer) {
+    reader.readSplit(
+        layout, split.file(), split.startByte(), split.startByte() + SPLIT_BYTES, writer);
+  }
+}
