@@ -1,0 +1,166 @@
+package com.bilwater.winnow.client;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.protocol.api.UploadChunk;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+
+/** Sends byte ranges of the offered input files to the workers that the driver chose. */
+final class ChunkUploader {
+  private static final int CONCURRENT_UPLOADS = 8;
+  private static final int BUFFER_BYTES = 128 * 1024;
+
+  private final HttpTransport transport;
+
+  ChunkUploader(HttpTransport transport) {
+    this.transport = transport;
+  }
+
+  /**
+   * Uploads {@code chunks} in parallel. The driver lists the failed ones again.
+   *
+   * @throws IOException if no chunk was uploaded
+   */
+  void uploadChunks(List<UploadChunk> chunks, UploadOffer offer, int timeoutMillis)
+      throws IOException, InterruptedException {
+    Map<String, InputFile> offeredFiles = new HashMap<>();
+    Stream.concat(offer.files().stream(), offer.sideFiles().stream())
+        .forEach(file -> offeredFiles.put(file.location(), file));
+    Deque<UploadChunk> pending = new ArrayDeque<>(chunks);
+    Deque<Upload> running = new ArrayDeque<>();
+    List<IOException> failures = new ArrayList<>();
+    try {
+      while (!pending.isEmpty() || !running.isEmpty()) {
+        while (!pending.isEmpty() && running.size() < CONCURRENT_UPLOADS) {
+          UploadChunk chunk = pending.removeFirst();
+          InputFile file = offeredFiles.get(chunk.location());
+          if (file == null) {
+            throw new WinnowException(
+                ErrorCode.INPUT_CHANGED,
+                "The cluster requested " + chunk.location() + ", which is not a file of the input");
+          }
+          running.add(new Upload(chunk, file, timeoutMillis));
+          Thread.startVirtualThread(running.getLast().task);
+        }
+        try {
+          running.removeFirst().awaitCompletion();
+        } catch (IOException e) {
+          failures.add(e);
+        }
+      }
+    } finally {
+      running.forEach(upload -> upload.task.cancel(true));
+    }
+    if (failures.size() == chunks.size()) {
+      throw failures.getLast();
+    }
+  }
+
+  /**
+   * One PUT request. Socket writes have no timeout, so it runs on a virtual thread, whose
+   * interruption closes the socket.
+   */
+  private final class Upload {
+    private final UploadChunk chunk;
+    private final InputFile file;
+    private final int timeoutMillis;
+    private final FutureTask<byte[]> task = new FutureTask<>(this::sendChunk);
+    private volatile long lastProgressNanos = System.nanoTime();
+
+    Upload(UploadChunk chunk, InputFile file, int timeoutMillis) {
+      this.chunk = chunk;
+      this.file = file;
+      this.timeoutMillis = timeoutMillis;
+    }
+
+    void awaitCompletion() throws IOException, InterruptedException {
+      try {
+        while (true) {
+          long progressNanos = lastProgressNanos;
+          try {
+            task.get(
+                progressNanos + timeoutMillis * 1_000_000L - System.nanoTime(),
+                TimeUnit.NANOSECONDS);
+            return;
+          } catch (TimeoutException e) {
+            if (progressNanos == lastProgressNanos) {
+              throw new SocketTimeoutException(
+                  "PUT " + chunk.url() + " stalled for " + timeoutMillis + " ms");
+            }
+          }
+        }
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof WinnowException failure
+            && (failure.getCode() == ErrorCode.INPUT_CHANGED
+                || failure.getCode() == ErrorCode.INPUT_UNREADABLE)) {
+          throw failure;
+        }
+        throw new IOException("PUT " + chunk.url() + ": " + e.getMessage(), e);
+      } finally {
+        task.cancel(true);
+      }
+    }
+
+    private byte[] sendChunk() throws IOException {
+      requireUnchangedFile();
+      HttpURLConnection connection =
+          transport.createRequest("PUT", URI.create(chunk.url()), timeoutMillis);
+      connection.setDoOutput(true);
+      connection.setRequestProperty("Content-Type", "application/octet-stream");
+      connection.setFixedLengthStreamingMode(chunk.length());
+      try (InputStream input = Files.newInputStream(Path.of(file.location()));
+          OutputStream output = connection.getOutputStream()) {
+        input.skipNBytes(chunk.offset());
+        byte[] buffer = new byte[BUFFER_BYTES];
+        for (long remaining = chunk.length(); remaining > 0; remaining -= buffer.length) {
+          int length = input.readNBytes(buffer, 0, (int) Math.min(remaining, buffer.length));
+          if (remaining <= buffer.length) {
+            // Checked before the last write, so that a modified chunk never arrives complete.
+            requireUnchangedFile();
+          }
+          output.write(buffer, 0, length);
+          lastProgressNanos = System.nanoTime();
+        }
+      }
+      try (InputStream response = HttpTransport.openResponse(connection)) {
+        return response.readAllBytes();
+      }
+    }
+
+    private void requireUnchangedFile() throws IOException {
+      if (!Files.isReadable(Path.of(file.location()))) {
+        throw new WinnowException(
+            ErrorCode.INPUT_UNREADABLE,
+            "Input file " + file.location() + " is missing or unreadable");
+      }
+      if (!LocalInputFiles.describeFile(Path.of(file.location())).equals(file)) {
+        throw new WinnowException(
+            ErrorCode.INPUT_CHANGED,
+            "Input file "
+                + file.location()
+                + " changed during the upload; submit the job again when it is complete");
+      }
+    }
+  }
+}

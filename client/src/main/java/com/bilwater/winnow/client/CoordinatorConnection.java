@@ -1,0 +1,136 @@
+package com.bilwater.winnow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.google.gson.JsonParseException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Sends idempotent requests to the leading coordinator, with redirects, retries and failover. */
+final class CoordinatorConnection {
+  /** Consumes a response body. It is called again after it throws an {@link IOException}. */
+  @FunctionalInterface
+  interface ResponseReader<T> {
+    T readResponse(InputStream body) throws IOException;
+  }
+
+  /**
+   * One API request.
+   *
+   * @param waitMillis the time for which the server may hold the request
+   */
+  record Request(String method, String path, @Nullable Object body, int waitMillis) {
+    Request(String method, String path) {
+      this(method, path, null, 0);
+    }
+  }
+
+  private static final int TEMPORARY_REDIRECT = 307;
+  private static final int MAX_REDIRECTS = 4;
+
+  /** Applies until a coordinator has responded, so that a wrong address is reported quickly. */
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(8);
+
+  /** Outlasts a restart of the whole cluster. */
+  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+  private final List<URI> coordinatorUrls;
+  private final HttpTransport transport;
+  private final @Nullable Duration retryTimeout;
+  private volatile URI preferredUrl;
+  private volatile boolean contacted;
+
+  CoordinatorConnection(
+      List<URI> coordinatorUrls, HttpTransport transport, @Nullable Duration retryTimeout) {
+    this.coordinatorUrls = coordinatorUrls.stream().map(url -> url.resolve("/")).toList();
+    this.transport = transport;
+    this.retryTimeout = retryTimeout;
+    preferredUrl = this.coordinatorUrls.getFirst();
+  }
+
+  Duration getRetryTimeout() {
+    return Objects.requireNonNullElse(
+        retryTimeout, contacted ? DEFAULT_RETRY_TIMEOUT : FIRST_CONTACT_TIMEOUT);
+  }
+
+  <T> T requestJson(Request request, Class<T> responseType) throws InterruptedException {
+    return sendRequest(
+        request,
+        body -> {
+          try {
+            return ApiJson.GSON
+                .getAdapter(responseType)
+                .fromJson(new String(body.readAllBytes(), UTF_8));
+          } catch (JsonParseException e) {
+            throw new IOException("Truncated or malformed response: " + e.getMessage(), e);
+          }
+        });
+  }
+
+  <T> T sendRequest(Request request, ResponseReader<T> reader) throws InterruptedException {
+    RetrySchedule schedule = new RetrySchedule();
+    URI coordinatorUrl = preferredUrl;
+    int index = coordinatorUrls.indexOf(coordinatorUrl);
+    while (true) {
+      try {
+        return followRedirects(
+            coordinatorUrl.resolve(request.path()), request, reader, schedule.getTimeoutMillis());
+      } catch (IOException e) {
+        schedule.awaitRetry(
+            e,
+            getRetryTimeout(),
+            request.method() + " " + request.path() + " on " + coordinatorUrls);
+        index = (index + 1) % coordinatorUrls.size();
+        coordinatorUrl = coordinatorUrls.get(index);
+      }
+    }
+  }
+
+  private <T> T followRedirects(
+      URI firstUrl, Request request, ResponseReader<T> reader, int timeoutMillis)
+      throws IOException {
+    URI url = firstUrl;
+    for (int redirectCount = 0; redirectCount <= MAX_REDIRECTS; redirectCount++) {
+      HttpURLConnection connection = transport.createRequest(request.method(), url, timeoutMillis);
+      connection.setReadTimeout(timeoutMillis + request.waitMillis());
+      writeBody(connection, request.body());
+      String location =
+          connection.getResponseCode() == TEMPORARY_REDIRECT
+              ? connection.getHeaderField("Location")
+              : null;
+      contacted = true;
+      if (location != null) {
+        connection.getInputStream().close();
+        url = url.resolve(location);
+        continue;
+      }
+      try (InputStream body = HttpTransport.openResponse(connection)) {
+        // Workers serve results; the leader serves everything else.
+        if (!url.getPath().endsWith("/result")) {
+          preferredUrl = url.resolve("/");
+        }
+        return reader.readResponse(body);
+      }
+    }
+    throw new IOException("More than " + MAX_REDIRECTS + " redirects from " + firstUrl);
+  }
+
+  private static void writeBody(HttpURLConnection connection, @Nullable Object body)
+      throws IOException {
+    if (body != null) {
+      connection.setDoOutput(true);
+      connection.setRequestProperty("Content-Type", "application/json");
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(ApiJson.GSON.toJson(body).getBytes(UTF_8));
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package com.bilwater.winnow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.security.ClientCredentials;
+import com.google.gson.JsonParseException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends single authenticated requests.
+ *
+ * <p>It uses {@link HttpURLConnection}, which starts faster than {@code java.net.http} and applies
+ * its timeout to each read, so that a download from a paused node fails.
+ */
+final class HttpTransport {
+  private static final int MAX_ERROR_BYTES = 64 * 1024;
+
+  private final String authorization;
+  private final @Nullable SSLSocketFactory socketFactory;
+
+  /** With {@code tls}, plaintext URLs are rejected, so that no redirect can expose the token. */
+  HttpTransport(ClientCredentials credentials, boolean tls) throws IOException {
+    authorization = "Bearer " + credentials.getToken();
+    socketFactory = tls ? credentials.createSslContext().getSocketFactory() : null;
+  }
+
+  HttpURLConnection createRequest(String method, URI url, int timeoutMillis) throws IOException {
+    String expectedScheme = socketFactory == null ? "http" : "https";
+    if (!expectedScheme.equals(url.getScheme())) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "URL %s must use %s, as the first coordinator URL does".formatted(url, expectedScheme));
+    }
+    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(socketFactory);
+    }
+    connection.setRequestMethod(method);
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    connection.setRequestProperty("Authorization", authorization);
+    connection.setRequestProperty("Accept", "*/*");
+    return connection;
+  }
+
+  /**
+   * Returns the body of a successful response.
+   *
+   * @throws IOException if a retry may succeed
+   * @throws WinnowException if the server rejected the request
+   */
+  static InputStream openResponse(HttpURLConnection connection) throws IOException {
+    int statusCode = connection.getResponseCode();
+    if (statusCode / 100 == 2) {
+      return connection.getInputStream();
+    }
+    Reason reason = readReason(connection);
+    if (statusCode / 100 == 4 && statusCode != 408 && statusCode != 429) {
+      throw new WinnowException(reason);
+    }
+    throw new IOException(reason.message());
+  }
+
+  private static Reason readReason(HttpURLConnection connection) throws IOException {
+    int statusCode = connection.getResponseCode();
+    Reason fallback =
+        new Reason(
+            statusCode == 401 ? ErrorCode.UNAUTHENTICATED : ErrorCode.INTERNAL_ERROR,
+            "HTTP status " + statusCode + " from " + connection.getURL());
+    try (InputStream body = connection.getErrorStream()) {
+      if (body == null) {
+        return fallback;
+      }
+      Reason reason =
+          ApiJson.GSON.fromJson(new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8), Reason.class);
+      return reason == null || reason.code() == null ? fallback : reason;
+    } catch (JsonParseException malformedBody) {
+      return fallback;
+    }
+  }
+}

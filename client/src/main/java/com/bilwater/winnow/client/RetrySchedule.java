@@ -1,0 +1,45 @@
+package com.bilwater.winnow.client;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+
+/**
+ * The delays and timeouts of one operation's attempts.
+ *
+ * <p>The first timeout is short, so that a paused node costs little. Each timeout doubles the next,
+ * so that a slow node is eventually given enough time.
+ */
+final class RetrySchedule {
+  private static final int INITIAL_TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_TIMEOUT_MILLIS = 32_000;
+  private static final long MAX_DELAY_MILLIS = 200;
+
+  private long firstFailureNanos;
+  private int failureCount;
+  private int timeoutMillis = INITIAL_TIMEOUT_MILLIS;
+
+  int getTimeoutMillis() {
+    return timeoutMillis;
+  }
+
+  /** Sleeps until the next attempt, or throws if attempts have failed for {@code retryTimeout}. */
+  void awaitRetry(IOException failure, Duration retryTimeout, String operation)
+      throws InterruptedException {
+    if (failureCount == 0) {
+      firstFailureNanos = System.nanoTime();
+    } else if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
+      throw new WinnowException(
+          ErrorCode.CLUSTER_UNAVAILABLE,
+          "%s failed for %d s; last error: %s"
+              .formatted(operation, retryTimeout.toSeconds(), failure.getMessage()),
+          failure);
+    }
+    if (failure instanceof SocketTimeoutException) {
+      timeoutMillis = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
+    }
+    Thread.sleep(Math.min(5L * failureCount++, MAX_DELAY_MILLIS));
+  }
+}

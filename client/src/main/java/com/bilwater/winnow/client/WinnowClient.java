@@ -1,0 +1,241 @@
+package com.bilwater.winnow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.bilwater.winnow.client.CoordinatorConnection.Request;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobEventList;
+import com.bilwater.winnow.protocol.api.JobList;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadChunk;
+import com.bilwater.winnow.protocol.api.UploadList;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.api.WorkerSelector;
+import com.bilwater.winnow.protocol.security.ClientCredentials;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of one cluster.
+ *
+ * <p>Every request is idempotent and is retried on the other coordinators. Methods throw {@link
+ * WinnowException} when the cluster rejects a request, with {@code CLUSTER_UNAVAILABLE} once
+ * retries have failed for the retry timeout. A refused or failed job is a status, not an exception.
+ */
+public final class WinnowClient {
+  /** Bounds the progress interval, and the time spent waiting on a paused coordinator. */
+  private static final int POLL_MILLIS = 500;
+
+  /** The pause before listing chunks again when the driver has none to offer yet. */
+  private static final int UPLOAD_POLL_MILLIS = 20;
+
+  private final CoordinatorConnection coordinators;
+  private final ChunkUploader uploader;
+
+  /**
+   * Creates a client without connecting.
+   *
+   * @param retryTimeout null for the default: 8 s until the first response, then 2 minutes
+   */
+  public WinnowClient(
+      List<URI> coordinatorUrls, ClientCredentials credentials, @Nullable Duration retryTimeout)
+      throws IOException {
+    HttpTransport transport =
+        new HttpTransport(credentials, "https".equals(coordinatorUrls.getFirst().getScheme()));
+    coordinators = new CoordinatorConnection(coordinatorUrls, transport, retryTimeout);
+    uploader = new ChunkUploader(transport);
+  }
+
+  /**
+   * Submits a job, uploads its input if the workers cannot read it, and waits until it leaves
+   * LOADING.
+   *
+   * @param requestId a repeated call with the same id attaches to the same job
+   * @param forceUpload whether to upload even if the workers see the same files
+   * @param listener receives each status
+   */
+  public JobStatus submitJob(
+      String requestId, JobSpec spec, boolean forceUpload, Consumer<JobStatus> listener)
+      throws InterruptedException {
+    UploadOffer offer = createUploadOffer(spec, forceUpload);
+    JobStatus status =
+        coordinators.requestJson(
+            new Request("POST", "/v1/jobs", new SubmitRequest(requestId, spec, offer), 0),
+            JobStatus.class);
+    listener.accept(status);
+    RetrySchedule schedule = new RetrySchedule();
+    while (status.state() == JobState.LOADING) {
+      if (offer != null && status.progress() != null && status.progress().uploadRequired()) {
+        try {
+          if (uploadListedChunks(status.id(), offer, schedule.getTimeoutMillis())) {
+            schedule = new RetrySchedule();
+          }
+        } catch (IOException e) {
+          schedule.awaitRetry(
+              e, coordinators.getRetryTimeout(), "The upload of job " + status.id());
+        }
+      }
+      status = pollJob(status.id(), "accepted", POLL_MILLIS);
+      listener.accept(status);
+    }
+    return status;
+  }
+
+  /** Returns the job's status once it is terminal, or after {@code timeout} unless that is null. */
+  public JobStatus waitForJob(
+      String jobId, @Nullable Duration timeout, Consumer<JobStatus> listener)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long timeoutMillis = timeout == null ? Long.MAX_VALUE : timeout.toMillis();
+    long remainingMillis = timeoutMillis;
+    JobStatus status;
+    do {
+      status = pollJob(jobId, "finished", Math.clamp(remainingMillis, 0, POLL_MILLIS));
+      listener.accept(status);
+      remainingMillis = timeoutMillis - (System.nanoTime() - startNanos) / 1_000_000;
+    } while (!status.state().isTerminal() && remainingMillis > 0);
+    return status;
+  }
+
+  public JobStatus getJob(String jobId) throws InterruptedException {
+    return coordinators.requestJson(new Request("GET", getJobPath(jobId)), JobStatus.class);
+  }
+
+  public List<JobStatus> listJobs() throws InterruptedException {
+    return coordinators.requestJson(new Request("GET", "/v1/jobs"), JobList.class).jobs();
+  }
+
+  /** Cancels the job unless it has finished, and returns its status. */
+  public JobStatus cancelJob(String jobId) throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("POST", getJobPath(jobId) + "/cancel"), JobStatus.class);
+  }
+
+  /** Deletes a finished job's record and result. */
+  public void deleteJob(String jobId) throws InterruptedException {
+    coordinators.sendRequest(new Request("DELETE", getJobPath(jobId)), InputStream::readAllBytes);
+  }
+
+  public ClusterStatus getClusterStatus() throws InterruptedException {
+    return coordinators.requestJson(new Request("GET", "/v1/cluster"), ClusterStatus.class);
+  }
+
+  /** Returns the job's history, oldest first. */
+  public List<JobEvent> listEvents(String jobId) throws InterruptedException {
+    return coordinators
+        .requestJson(new Request("GET", getJobPath(jobId) + "/events"), JobEventList.class)
+        .events();
+  }
+
+  /** Applies {@code action} (drain, undrain or remove) and returns the selected workers. */
+  public ClusterStatus updateWorkers(String action, WorkerSelector selector)
+      throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("POST", "/v1/workers/" + encodeComponent(action), selector, 0),
+        ClusterStatus.class);
+  }
+
+  /** Downloads the primary table of a succeeded job; see {@link #downloadTable}. */
+  public void downloadResult(JobStatus job, Path outputFile)
+      throws IOException, InterruptedException {
+    downloadTable(job, ResultTable.PRIMARY_NAME, outputFile);
+  }
+
+  /**
+   * Atomically writes a table of a succeeded job to {@code outputFile}: as Parquet if the file name
+   * ends in {@code .parquet}, else as CSV that is checked against the published digest.
+   */
+  public void downloadTable(JobStatus job, String tableName, Path outputFile)
+      throws IOException, InterruptedException {
+    List<JobStatus.Table> tables = job.result() == null ? List.of() : job.result().tables();
+    JobStatus.Table table =
+        tables.stream()
+            .filter(candidate -> candidate.name().equals(tableName))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new WinnowException(
+                        ErrorCode.INVALID_PARAMETER,
+                        "Job %s has no table '%s'; its tables are %s"
+                            .formatted(
+                                job.id(),
+                                tableName,
+                                tables.stream().map(JobStatus.Table::name).toList())));
+    boolean parquet = outputFile.toString().endsWith(".parquet");
+    String path =
+        getJobPath(job.id())
+            + "/result?table="
+            + encodeComponent(tableName)
+            + "&format="
+            + (parquet ? "parquet" : "csv");
+    try (AtomicFile file = new AtomicFile(outputFile)) {
+      coordinators.sendRequest(
+          new Request("GET", path), new ResultDownload(file, parquet ? null : table.digest()));
+      file.commit();
+    }
+  }
+
+  private JobStatus pollJob(String jobId, String condition, int waitMillis)
+      throws InterruptedException {
+    String path = getJobPath(jobId) + "?until=" + condition + "&wait_millis=" + waitMillis;
+    return coordinators.requestJson(new Request("GET", path, null, waitMillis), JobStatus.class);
+  }
+
+  /** Returns whether a chunk was uploaded. Cancels the job if its input has become invalid. */
+  private boolean uploadListedChunks(String jobId, UploadOffer offer, int timeoutMillis)
+      throws IOException, InterruptedException {
+    List<UploadChunk> chunks =
+        coordinators
+            .requestJson(new Request("GET", getJobPath(jobId) + "/uploads"), UploadList.class)
+            .chunks();
+    if (chunks.isEmpty()) {
+      Thread.sleep(UPLOAD_POLL_MILLIS);
+      return false;
+    }
+    try {
+      uploader.uploadChunks(chunks, offer, timeoutMillis);
+      return true;
+    } catch (WinnowException e) {
+      cancelJob(jobId);
+      throw e;
+    }
+  }
+
+  private static @Nullable UploadOffer createUploadOffer(JobSpec spec, boolean forced) {
+    if (spec.input().contains("://")) {
+      return null;
+    }
+    try {
+      return new UploadOffer(
+          LocalInputFiles.listFiles(spec.input()),
+          spec.sideInput() == null ? List.of() : LocalInputFiles.listFiles(spec.sideInput()),
+          forced);
+    } catch (WinnowException notVisibleLocally) {
+      // The workers may see the input; otherwise the driver refuses the job with the reason.
+      return null;
+    }
+  }
+
+  private static String getJobPath(String jobId) {
+    return "/v1/jobs/" + encodeComponent(jobId);
+  }
+
+  private static String encodeComponent(String value) {
+    return URLEncoder.encode(value, UTF_8).replace("+", "%20");
+  }
+}
