@@ -1,0 +1,101 @@
+package com.bilwater.winnow.cli;
+
+import com.bilwater.winnow.cli.cluster.ClusterCommand;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.Failures;
+import com.bilwater.winnow.cli.job.BatchCommand;
+import com.bilwater.winnow.cli.job.JobCommands;
+import com.bilwater.winnow.cli.job.ListCommand;
+import com.bilwater.winnow.cli.job.PlanCommand;
+import com.bilwater.winnow.cli.job.RunCommand;
+import com.bilwater.winnow.cli.job.SubmitCommand;
+import com.bilwater.winnow.cli.job.VerifyBatchCommand;
+import com.bilwater.winnow.cli.job.VerifyCommand;
+import com.bilwater.winnow.cli.node.CredentialsCommand;
+import com.bilwater.winnow.cli.node.NodeCommand;
+import com.bilwater.winnow.server.node.ProcessInfo;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+
+/** The {@code winnow} command. */
+@Command(
+    name = "winnow",
+    versionProvider = Main.Version.class,
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    usageHelpWidth = 100,
+    description =
+        "Minimum spanning forests, maximal matchings and k-means centers in a few rounds.")
+public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          BatchCommand.class,
+          RunCommand.class,
+          SubmitCommand.class,
+          JobCommands.Status.class,
+          JobCommands.Wait.class,
+          JobCommands.Result.class,
+          JobCommands.Events.class,
+          JobCommands.Cancel.class,
+          JobCommands.Delete.class,
+          ListCommand.class,
+          PlanCommand.class,
+          VerifyCommand.class,
+          VerifyBatchCommand.class,
+          GenerateCommand.class,
+          ClusterCommand.class,
+          CredentialsCommand.class,
+          NodeCommand.Coordinator.class,
+          NodeCommand.Worker.class);
+
+  private Main() {}
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"winnow " + ProcessInfo.getVersion()};
+    }
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(runCommand(arguments));
+  }
+
+  /** Runs one command and returns its {@link ExitStatus}. */
+  public static int runCommand(String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    selectCommands(arguments).forEach(commandLine::addSubcommand);
+    return commandLine
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setExecutionExceptionHandler(
+            (failure, command, _) ->
+                Failures.reportFailure(
+                    failure, command.getParseResult().hasMatchedOption("--json")))
+        .execute(arguments);
+  }
+
+  /** Returns only the named command if there is one, because building a command's model is slow. */
+  private static List<Class<?>> selectCommands(String[] arguments) {
+    for (Class<?> command : COMMANDS) {
+      if (arguments.length > 0
+          && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(command);
+      }
+    }
+    return COMMANDS;
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    System.err.println("error: " + failure.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(failure, System.err);
+    System.err.println(
+        "See '" + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
+    return ExitStatus.USAGE;
+  }
+}

@@ -1,0 +1,178 @@
+package com.bilwater.winnow.cli.cluster;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.console.TextTable;
+import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.WorkerSelector;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code winnow cluster}. */
+@Command(
+    name = "cluster",
+    description = "Start, inspect, drain and stop clusters.",
+    subcommands = ClusterUpCommand.class)
+public final class ClusterCommand {
+  private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(5);
+  private static final int DRAIN_POLL_MILLIS = 250;
+
+  /** Selects one worker or a rack. */
+  static final class WorkerOptions {
+    @Parameters(paramLabel = "WORKER", arity = "0..1", description = "A worker id.")
+    private @Nullable String workerId;
+
+    @Option(names = "--rack", paramLabel = "NAME", description = "Select every worker of a rack.")
+    private @Nullable String rack;
+
+    WorkerSelector getSelector() {
+      if ((workerId == null) == (rack == null)) {
+        throw new UsageException("Give either a WORKER id or --rack NAME");
+      }
+      return new WorkerSelector(workerId, rack);
+    }
+  }
+
+  @Command(name = "status", description = "Show the nodes of a cluster.")
+  void showStatus(
+      @Parameters(paramLabel = "C", arity = "0..1", description = "The same as --cluster.")
+          @Nullable String cluster,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    if (cluster != null) {
+      connection.setCluster(cluster);
+    }
+    printStatus(connection.createClient().getClusterStatus(), output);
+  }
+
+  @Command(name = "down", description = "Stop the nodes of a local cluster and keep its data.")
+  void stopCluster(
+      @Parameters(paramLabel = "DIRECTORY", description = "The cluster's directory.")
+          Path directory)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = LocalCluster.open(directory);
+    int runningCount = cluster.listRunningNodes().size();
+    cluster.stopNodes(STOP_GRACE_PERIOD);
+    System.out.println("Stopped " + runningCount + " nodes; their data remains in " + directory);
+  }
+
+  @Command(
+      name = "drain",
+      description = "Move work and blocks off workers, and wait until they can be stopped.")
+  int drainWorkers(
+      @Mixin WorkerOptions workers,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = "1h",
+              converter = Units.DurationConverter.class,
+              description = "Exit with status 4 if still draining after this time. Default: 1h.")
+          Duration timeout,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    WinnowClient client = connection.createClient();
+    ClusterStatus status = client.updateWorkers("drain", workers.getSelector());
+    Set<String> workerIds =
+        status.nodes().stream().map(ClusterStatus.Node::id).collect(Collectors.toSet());
+    System.err.println("Draining " + workerIds.size() + " workers");
+    long startNanos = System.nanoTime();
+    while (isDraining(status) && System.nanoTime() - startNanos < timeout.toNanos()) {
+      Thread.sleep(DRAIN_POLL_MILLIS);
+      ClusterStatus cluster = client.getClusterStatus();
+      status =
+          new ClusterStatus(
+              cluster.nodes().stream().filter(node -> workerIds.contains(node.id())).toList(),
+              cluster.maxInputFraction(),
+              cluster.underReplicatedBlockCount());
+    }
+    printStatus(status, output);
+    if (isDraining(status)) {
+      return ExitStatus.STILL_RUNNING;
+    }
+    return status.nodes().stream().allMatch(node -> node.state().equals("DRAINED"))
+        ? ExitStatus.SUCCESS
+        : ExitStatus.FAILURE;
+  }
+
+  @Command(name = "undrain", description = "Return drained workers to service.")
+  void undrainWorkers(
+      @Mixin WorkerOptions workers,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    printStatus(connection.createClient().updateWorkers("undrain", workers.getSelector()), output);
+  }
+
+  @Command(name = "remove", description = "Remove drained or dead workers from the membership.")
+  void removeWorkers(
+      @Mixin WorkerOptions workers,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    ClusterStatus removed =
+        connection.createClient().updateWorkers("remove", workers.getSelector());
+    output.printResult(
+        removed, () -> "Removed " + removed.nodes().stream().map(ClusterStatus.Node::id).toList());
+  }
+
+  private static boolean isDraining(ClusterStatus status) {
+    return status.nodes().stream().anyMatch(node -> node.state().equals("DRAINING"));
+  }
+
+  private static void printStatus(ClusterStatus status, OutputOptions output) {
+    output.printResult(
+        status,
+        () -> {
+          TextTable table =
+              new TextTable(
+                  "NODE",
+                  "STATE",
+                  "ADDRESS",
+                  "RACK",
+                  "VERSION",
+                  ">PID",
+                  ">PEAK RSS",
+                  ">BUDGET",
+                  ">STORED",
+                  ">FREE DISK",
+                  ">HEARTBEAT");
+          for (ClusterStatus.Node node : status.nodes()) {
+            table.addRow(
+                node.id(),
+                node.state() + (node.leader() ? " (leader)" : ""),
+                node.address(),
+                node.rack(),
+                node.version(),
+                Long.toString(node.pid()),
+                Units.formatSize(node.peakResidentBytes()),
+                Units.formatSize(node.memoryBytes()),
+                Units.formatSize(node.storedBytes()),
+                Units.formatSize(node.freeDiskBytes()),
+                node.heartbeatAgeSeconds() < 0
+                    ? ""
+                    : Units.formatSeconds(node.heartbeatAgeSeconds()));
+          }
+          long upCount = status.nodes().stream().filter(node -> node.state().equals("UP")).count();
+          return "%s%d of %d nodes up; input fraction %s; %d under-replicated blocks"
+              .formatted(
+                  table,
+                  upCount,
+                  status.nodes().size(),
+                  Units.formatDecimal(status.maxInputFraction(), 3),
+                  status.underReplicatedBlockCount());
+        });
+  }
+}

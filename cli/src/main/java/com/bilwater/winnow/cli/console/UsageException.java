@@ -1,0 +1,16 @@
+package com.bilwater.winnow.cli.console;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import org.jspecify.annotations.Nullable;
+
+/** An invalid option, manifest or configuration file. */
+public final class UsageException extends WinnowException {
+  public UsageException(String message) {
+    this(message, null);
+  }
+
+  public UsageException(String message, @Nullable Throwable cause) {
+    super(ErrorCode.INVALID_PARAMETER, message, cause);
+  }
+}

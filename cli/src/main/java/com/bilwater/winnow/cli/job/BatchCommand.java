@@ -1,0 +1,152 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.cluster.TemporaryClusterOptions;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.Failures;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code winnow batch}: one thread per job submits it, waits and downloads its result. */
+@Command(name = "batch", description = "Run all the jobs of a manifest and download their results.")
+public final class BatchCommand implements Callable<Integer> {
+  /** Bounds the connections that one batch holds open on the leading coordinator. */
+  private static final int MAX_CONCURRENT_JOBS = 128;
+
+  private static final List<Integer> EXIT_STATUS_PRECEDENCE =
+      List.of(ExitStatus.UNREACHABLE, ExitStatus.FAILURE, ExitStatus.REFUSED, ExitStatus.SUCCESS);
+
+  private record Report(double makespanSeconds, List<JsonObject> jobs) {}
+
+  @Parameters(
+      paramLabel = "MANIFEST",
+      description =
+          "A JSON file: {\"jobs\": [{\"name\", \"type\", \"input\", ...}]}. Other keys are job"
+              + " options in snake case.")
+  private Path manifestFile;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIRECTORY",
+      required = true,
+      description = "Receives NAME.csv for each job, then _MANIFEST.json.")
+  private Path outputDirectory;
+
+  @Option(
+      names = "--output-format",
+      paramLabel = "FORMAT",
+      description = "csv or parquet. Default: csv.")
+  private ResultFormat outputFormat = ResultFormat.CSV;
+
+  @Mixin private final SubmissionOptions submission = new SubmissionOptions();
+  @Mixin private final TemporaryClusterOptions cluster = new TemporaryClusterOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    List<JobSpec> jobs = BatchManifest.readJobs(manifestFile);
+    WinnowClient client = cluster.createClient();
+    BatchDirectory directory = new BatchDirectory(outputDirectory, outputFormat);
+    directory.prepareDirectory(jobs);
+    System.err.println(
+        "Submitting " + jobs.size() + " jobs with --request-id " + submission.getRequestId());
+
+    long startNanos = System.nanoTime();
+    ProgressReporter progress = new ProgressReporter(jobs.size());
+    List<JobOutcome> outcomes = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_JOBS)) {
+      List<Future<JobOutcome>> futures =
+          jobs.stream()
+              .map(
+                  job ->
+                      executor.submit(
+                          () -> runJob(client, job, directory.getResultFile(job), progress)))
+              .toList();
+      for (Future<JobOutcome> future : futures) {
+        outcomes.add(future.get());
+      }
+    }
+    double makespanSeconds = (System.nanoTime() - startNanos) / 1e9;
+
+    directory.writeManifest(submission.getRequestId(), outcomes);
+    output.printResult(
+        new Report(makespanSeconds, outcomes.stream().map(JobOutcome::toJson).toList()),
+        () -> formatSummary(outcomes, makespanSeconds));
+    return outcomes.stream()
+        .map(JobOutcome::getExitStatus)
+        .min(Comparator.comparingInt(EXIT_STATUS_PRECEDENCE::indexOf))
+        .orElse(ExitStatus.SUCCESS);
+  }
+
+  private JobOutcome runJob(
+      WinnowClient client, JobSpec spec, Path resultFile, ProgressReporter progress)
+      throws InterruptedException {
+    AtomicReference<@Nullable JobStatus> lastStatus = new AtomicReference<>();
+    try {
+      String requestId = submission.getRequestId() + "/" + spec.name();
+      return new JobOutcome(
+          spec,
+          RunCommand.runJob(
+              client,
+              requestId,
+              spec,
+              submission.isUploadForced(),
+              resultFile,
+              progress.andThen(lastStatus::set)),
+          null);
+    } catch (IOException | UncheckedIOException | WinnowException e) {
+      return new JobOutcome(spec, lastStatus.get(), Failures.getReason(e));
+    }
+  }
+
+  private String formatSummary(List<JobOutcome> outcomes, double makespanSeconds) {
+    StringBuilder text =
+        new StringBuilder(
+            JobText.formatJobTable(
+                outcomes.stream()
+                    .flatMap(outcome -> Stream.ofNullable(outcome.status()))
+                    .toList()));
+    for (JobOutcome outcome : outcomes) {
+      Reason reason = outcome.getReason();
+      if (reason != null) {
+        text.append(
+            "%s: %s, %s%n"
+                .formatted(
+                    outcome.spec().name(), outcome.getState(), JobText.formatReason(reason)));
+      }
+    }
+    long successCount =
+        outcomes.stream().filter(outcome -> outcome.getExitStatus() == ExitStatus.SUCCESS).count();
+    return "%s%d of %d jobs succeeded in %s; results are in %s"
+        .formatted(
+            text,
+            successCount,
+            outcomes.size(),
+            Units.formatSeconds(makespanSeconds),
+            outputDirectory);
+  }
+}

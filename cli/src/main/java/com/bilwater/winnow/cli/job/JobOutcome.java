@@ -1,0 +1,50 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.google.gson.JsonObject;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one job of a batch ended.
+ *
+ * @param status the last status received, if any
+ * @param error why the client could not submit the job, follow it or download its result
+ */
+record JobOutcome(JobSpec spec, @Nullable JobStatus status, @Nullable Reason error) {
+  /** Stands for the job's state when the client failed; the job itself may still succeed. */
+  private static final String ERROR_STATE = "ERROR";
+
+  String getState() {
+    return error != null || status == null ? ERROR_STATE : status.state().name();
+  }
+
+  @Nullable Reason getReason() {
+    return error != null || status == null ? error : status.reason();
+  }
+
+  int getExitStatus() {
+    return error != null
+        ? ExitStatus.fromErrorCode(error.code())
+        : ExitStatus.fromJobState(Objects.requireNonNull(status).state());
+  }
+
+  /** Returns the job's JSON, in which a client error replaces the state, reason and result. */
+  JsonObject toJson() {
+    JsonObject json =
+        status == null ? new JsonObject() : ApiJson.GSON.toJsonTree(status).getAsJsonObject();
+    if (error != null) {
+      json.addProperty("id", status == null ? null : status.id());
+      json.addProperty("name", spec.name());
+      json.addProperty("type", spec.type());
+      json.addProperty("state", ERROR_STATE);
+      json.add("reason", ApiJson.GSON.toJsonTree(error));
+      json.add("result", null);
+    }
+    return json;
+  }
+}

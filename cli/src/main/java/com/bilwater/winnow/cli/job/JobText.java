@@ -1,0 +1,153 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.console.TextTable;
+import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.InputReport;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.RoundReport;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The human-readable forms of jobs. */
+final class JobText {
+  private JobText() {}
+
+  /** Prints the outcome of a command; the reason of a refusal or failure goes to standard error. */
+  static void printJob(JobStatus job, OutputOptions output) {
+    output.printResult(job, () -> formatSummary(job));
+    if (job.reason() != null) {
+      System.err.println("error: " + formatReason(job.reason()));
+    }
+  }
+
+  static String formatJob(JobStatus job) {
+    return formatSummary(job) + (job.reason() == null ? "" : formatReason(job.reason()));
+  }
+
+  private static String formatSummary(JobStatus job) {
+    StringBuilder text = new StringBuilder();
+    appendLine(
+        text, "Job " + job.id() + " '" + job.name() + "' (" + job.type() + "): " + job.state());
+    if (!job.state().isTerminal()) {
+      appendLine(text, "  Progress  " + formatProgress(job));
+    }
+    InputReport input = job.input();
+    if (input != null) {
+      appendLine(
+          text,
+          "  Input     %s records, %s in %d file(s); columns %s"
+              .formatted(
+                  Units.formatCount(input.recordCount()),
+                  Units.formatSize(input.byteCount()),
+                  input.fileCount(),
+                  String.join(", ", input.columns())));
+    }
+    if (job.plannedRounds() > 0) {
+      appendLine(
+          text,
+          "  Rounds    %d committed, %d planned; %d tasks, %d rerun"
+              .formatted(
+                  job.committedRounds(),
+                  job.plannedRounds(),
+                  job.taskCount(),
+                  job.rerunTaskCount()));
+      appendLine(
+          text,
+          "  Time      "
+              + Units.formatSeconds(job.loadSeconds())
+              + " loading, "
+              + Units.formatSeconds(job.computeSeconds())
+              + " computing");
+      appendLine(
+          text,
+          "  Held      at most %s records on one machine; input fraction limit %s"
+              .formatted(
+                  Units.formatCount(job.peakHeldRecords()),
+                  job.maxInputFraction() < 1
+                      ? Units.formatDecimal(job.maxInputFraction(), 3)
+                      : "none"));
+    }
+    if (job.result() != null) {
+      appendLine(text, "  Result    " + formatResult(job.result()));
+      appendLine(text, "  SHA-256   " + job.result().digest());
+    }
+    if (!job.rounds().isEmpty()) {
+      TextTable table =
+          new TextTable(
+              "ROUND",
+              ">INPUT",
+              ">OUTPUT",
+              ">TASKS",
+              ">MAX TASK INPUT",
+              ">SHUFFLE",
+              ">BROADCAST",
+              ">TIME");
+      for (RoundReport round : job.rounds()) {
+        table.addRow(
+            round.name(),
+            round.inputRecords(),
+            round.outputRecords(),
+            round.taskCount(),
+            round.maxTaskRecords(),
+            Units.formatSize(round.shuffleBytes()),
+            Units.formatSize(round.broadcastBytes()),
+            Units.formatSeconds(round.seconds()));
+      }
+      text.append('\n').append(table.toString().indent(2));
+    }
+    return text.toString();
+  }
+
+  static String formatJobTable(List<JobStatus> jobs) {
+    TextTable table =
+        new TextTable(
+            ">ID", "NAME", "TYPE", "STATE", ">INPUT", ">ROUNDS", ">LOAD", ">COMPUTE", ">RESULT");
+    for (JobStatus job : jobs) {
+      table.addRow(
+          job.id(),
+          job.name(),
+          job.type(),
+          job.state(),
+          job.input() == null ? "" : Units.formatCount(job.input().recordCount()),
+          job.committedRounds() + "/" + job.plannedRounds(),
+          Units.formatSeconds(job.loadSeconds()),
+          Units.formatSeconds(job.computeSeconds()),
+          job.result() == null ? "" : Units.formatCount(job.result().recordCount()));
+    }
+    return table.toString();
+  }
+
+  static String formatProgress(JobStatus job) {
+    JobStatus.Progress progress = job.progress();
+    if (progress == null) {
+      return "waiting for a driver";
+    }
+    return progress.phase()
+        + (progress.taskCount() > 0
+            ? ", " + progress.finishedTaskCount() + "/" + progress.taskCount() + " tasks"
+            : "")
+        + (progress.waitingFor() == null ? "" : ", waiting for " + progress.waitingFor());
+  }
+
+  static String formatReason(Reason reason) {
+    return reason.code() + ": " + TextTable.escapeControlCharacters(reason.message());
+  }
+
+  private static String formatResult(JobStatus.Result result) {
+    List<String> parts =
+        new ArrayList<>(List.of(Units.formatCount(result.recordCount()) + " records"));
+    result
+        .metrics()
+        .counts()
+        .forEach((name, count) -> parts.add(name + " " + Units.formatCount(count)));
+    result.metrics().values().forEach((name, value) -> parts.add(name + " " + value));
+    result.metrics().labels().forEach((name, label) -> parts.add(name + " " + label));
+    return String.join("; ", parts);
+  }
+
+  private static void appendLine(StringBuilder text, String line) {
+    text.append(TextTable.escapeControlCharacters(line)).append('\n');
+  }
+}

@@ -1,0 +1,234 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.Algorithms;
+import com.bilwater.winnow.cli.cluster.ClusterSettings;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.console.TextTable;
+import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.Admission;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.server.worker.MemoryBudget;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code winnow plan}: admission on hypothetical statistics, without a cluster or an input. */
+@Command(
+    name = "plan",
+    description =
+        "Show the rounds and bounds of a job of a given size, or why it would be refused.")
+public final class PlanCommand implements Callable<Integer> {
+  private static final int DEFAULT_MAX_CORE_COUNT = 16;
+  private static final int MAX_DIMENSION_COUNT = 65_536;
+
+  private record Report(
+      int plannedRounds,
+      @Nullable Reason reason,
+      long taskMemoryBytes,
+      double maxInputFraction,
+      long storedRecords,
+      long diskBytes,
+      List<RoundBound> rounds) {}
+
+  @Parameters(
+      paramLabel = "TYPE",
+      converter = JobArguments.TypeConverter.class,
+      description = "msf, matching or kmeans.")
+  private String type;
+
+  @Option(
+      names = "--records",
+      paramLabel = "M",
+      required = true,
+      description = "The number of edges or points.")
+  private long recordCount;
+
+  @Option(
+      names = "--vertices",
+      paramLabel = "N",
+      description = "Graphs: the number of vertices. Default: the worst case, 2 x M.")
+  private @Nullable Long vertexCount;
+
+  @Option(
+      names = "--sparse-ids",
+      description = "Graphs: ids are arbitrary 64-bit values, not 0 to N - 1.")
+  private boolean sparseIds;
+
+  @Option(
+      names = "--dimensions",
+      paramLabel = "D",
+      description = "k-means: the number of coordinates. Default: 2.")
+  private int dimensionCount = 2;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "W",
+      required = true,
+      description = "The number of workers, one per machine.")
+  private int workerCount;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      required = true,
+      converter = Units.SizeConverter.class,
+      description = "The memory of each worker.")
+  private long memoryBytes;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "The cores of each worker. Default: what --memory can keep busy, up to 16.")
+  private @Nullable Integer coreCount;
+
+  @Mixin private final JobOptions job = new JobOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() {
+    requireRange("--records", recordCount, 0, 1L << 46);
+    requireRange("--workers", workerCount, 2, 1_000_000);
+    requireRange("--dimensions", dimensionCount, 1, MAX_DIMENSION_COUNT);
+    Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(type);
+    JobSpec spec = job.createSpec(type, "input", Path.of(""));
+    InputStatistics statistics =
+        algorithm.getInputShape() == InputShape.EDGES
+            ? describeGraph(spec.inputOptions())
+            : describePoints(spec.inputOptions());
+    ClusterLimits limits = createLimits(spec);
+    JobPlan plan = new JobPlan(List.of(), 0, 0);
+    Reason reason = null;
+    try {
+      plan = Admission.admitJob(algorithm, spec, statistics, limits);
+    } catch (WinnowException refusal) {
+      reason = refusal.getReason();
+    }
+    Report report =
+        new Report(
+            plan.rounds().size(),
+            reason,
+            limits.taskMemoryBytes(),
+            limits.maxInputFraction(),
+            plan.storedRecords(),
+            plan.diskBytes(),
+            plan.rounds());
+    output.printResult(report, () -> formatReport(report));
+    return reason == null ? ExitStatus.SUCCESS : ExitStatus.REFUSED;
+  }
+
+  private ClusterLimits createLimits(JobSpec spec) {
+    int cores =
+        coreCount == null
+            ? MemoryBudget.getDefaultCoreCount(memoryBytes, DEFAULT_MAX_CORE_COUNT)
+            : coreCount;
+    requireRange("--cores", cores, 1, 1_024);
+    long taskMemoryBytes = MemoryBudget.create(memoryBytes, cores).taskMemoryBytes();
+    double fraction =
+        Objects.requireNonNullElse(
+            spec.maxInputFraction(), ClusterSettings.getDefaultInputFraction(workerCount));
+    ClusterLimits limits =
+        new ClusterLimits(
+            workerCount,
+            workerCount,
+            workerCount * cores,
+            taskMemoryBytes,
+            taskMemoryBytes / cores,
+            fraction);
+    return spec.taskMemoryBytes() == null
+        ? limits
+        : limits.withTaskMemory(Math.min(spec.taskMemoryBytes(), taskMemoryBytes));
+  }
+
+  private InputStatistics describeGraph(InputOptions options) {
+    long vertices = vertexCount == null ? 2 * recordCount : vertexCount;
+    requireRange("--vertices", vertices, Math.min(1, recordCount), 1L << 47);
+    ColumnType idType = "string".equals(options.idType()) ? ColumnType.STRING : ColumnType.INT64;
+    List<Column> columns =
+        List.of(
+            new Column("source", idType),
+            new Column("target", idType),
+            new Column("weight", ColumnType.FLOAT64));
+    return new InputStatistics(
+        new InputSchema(columns, true, false, 0),
+        recordCount,
+        recordCount * columns.size() * Long.BYTES,
+        0,
+        sparseIds ? Long.MAX_VALUE : Math.max(0, vertices - 1),
+        Math.min(vertices, 2 * recordCount),
+        List.of(0.0),
+        List.of(1.0));
+  }
+
+  private InputStatistics describePoints(InputOptions options) {
+    boolean weighted = options.weightColumn() != null;
+    int columnCount = dimensionCount + (weighted ? 1 : 0);
+    List<Column> columns =
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> new Column("x" + index, ColumnType.FLOAT64))
+            .toList();
+    return new InputStatistics(
+        new InputSchema(columns, weighted, "geographic".equals(options.metric()), 0),
+        recordCount,
+        recordCount * columnCount * Double.BYTES,
+        0,
+        0,
+        0,
+        Collections.nCopies(columnCount, 0.0),
+        Collections.nCopies(columnCount, 1.0));
+  }
+
+  private static void requireRange(String option, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new UsageException(
+          "%s is %d but must be from %d to %d".formatted(option, value, minimum, maximum));
+    }
+  }
+
+  private static String formatReport(Report report) {
+    if (report.reason() != null) {
+      return "Refused. " + JobText.formatReason(report.reason());
+    }
+    TextTable table =
+        new TextTable(
+            "ROUND", ">TASK MEMORY", ">TASK INPUT", ">SHUFFLE RECORDS", ">OUTPUT RECORDS");
+    report
+        .rounds()
+        .forEach(
+            round ->
+                table.addRow(
+                    round.name(),
+                    Units.formatSize(round.taskMemoryBytes()),
+                    round.taskRecords(),
+                    round.shuffleRecords(),
+                    round.outputRecords()));
+    return "Accepted with task memory %s and input fraction %s. Upper bounds: %d round(s), %s of disk in all.%n%n%s"
+        .formatted(
+            Units.formatSize(report.taskMemoryBytes()),
+            Units.formatDecimal(report.maxInputFraction(), 3),
+            report.plannedRounds(),
+            Units.formatSize(report.diskBytes()),
+            table);
+  }
+}

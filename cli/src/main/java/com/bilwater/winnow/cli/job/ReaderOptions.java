@@ -1,0 +1,65 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.core.job.InputOptions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how an input is read. */
+public final class ReaderOptions {
+  @Option(
+      names = "--columns",
+      paramLabel = "COLUMN",
+      split = ",",
+      description = "Names or 1-based indexes: source, target, weight; or the coordinates.")
+  private @Nullable List<String> columns;
+
+  @Option(
+      names = "--weight-column",
+      paramLabel = "COLUMN",
+      description = "k-means: the weight of each point.")
+  private @Nullable String weightColumn;
+
+  @Option(
+      names = "--metric",
+      paramLabel = "METRIC",
+      description = "k-means: euclidean or geographic. Default: by column names.")
+  private @Nullable String metric;
+
+  @Option(
+      names = "--id-type",
+      paramLabel = "TYPE",
+      description = "Graphs: integer or string. Default: from the first data row.")
+  private @Nullable String idType;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "The input format. Default: detected.")
+  private @Nullable String format;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "DELIMITER",
+      description = "The field separator. Default: detected.")
+  private @Nullable String delimiter;
+
+  @Option(
+      names = "--header",
+      paramLabel = "true|false",
+      arity = "0..1",
+      fallbackValue = "true",
+      description = "Whether each file has a header row. Default: detected.")
+  private @Nullable Boolean header;
+
+  public InputOptions toInputOptions() {
+    return new InputOptions(
+        format,
+        delimiter,
+        header,
+        columns == null ? null : columns.stream().map(String::strip).toList(),
+        weightColumn,
+        idType,
+        metric);
+  }
+}

@@ -1,0 +1,70 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.cluster.TemporaryClusterOptions;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.client.AtomicFile;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code winnow run}. */
+@Command(name = "run", description = "Run one job and download its result.")
+public final class RunCommand implements Callable<Integer> {
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      required = true,
+      description = "The result file: Parquet if it ends in .parquet, else CSV.")
+  private Path outputFile;
+
+  @Mixin private final JobArguments job = new JobArguments();
+  @Mixin private final SubmissionOptions submission = new SubmissionOptions();
+  @Mixin private final TemporaryClusterOptions cluster = new TemporaryClusterOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JobSpec spec = job.createSpec(Path.of(""));
+    ResultFiles.requireSeparateFromInput(
+        List.of(spec), List.of(AtomicFile.resolveTarget(outputFile)));
+    JobStatus status =
+        runJob(
+            cluster.createClient(),
+            submission.getRequestId(),
+            spec,
+            submission.isUploadForced(),
+            outputFile,
+            new ProgressReporter(1));
+    JobText.printJob(status, output);
+    return ExitStatus.fromJobState(status.state());
+  }
+
+  /** Submits a job, waits until it ends, and downloads its tables if it succeeded. */
+  static JobStatus runJob(
+      WinnowClient client,
+      String requestId,
+      JobSpec spec,
+      boolean forceUpload,
+      Path resultFile,
+      Consumer<JobStatus> listener)
+      throws IOException, InterruptedException {
+    JobStatus status = client.submitJob(requestId, spec, forceUpload, listener);
+    if (!status.state().isTerminal()) {
+      status = client.waitForJob(status.id(), null, listener);
+    }
+    if (status.state() == JobState.SUCCEEDED) {
+      ResultFiles.downloadTables(client, status, resultFile);
+    }
+    return status;
+  }
+}

@@ -1,0 +1,38 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.cluster.ConnectionOptions;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code winnow submit}. */
+@Command(name = "submit", description = "Submit one job and return when it is accepted or refused.")
+public final class SubmitCommand implements Callable<Integer> {
+  @Mixin private final JobArguments job = new JobArguments();
+  @Mixin private final SubmissionOptions submission = new SubmissionOptions();
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JobSpec spec = job.createSpec(Path.of(""));
+    JobStatus status =
+        connection
+            .createClient()
+            .submitJob(
+                submission.getRequestId(),
+                spec,
+                submission.isUploadForced(),
+                new ProgressReporter(1));
+    JobText.printJob(status, output);
+    return status.state().isTerminal()
+        ? ExitStatus.fromJobState(status.state())
+        : ExitStatus.SUCCESS;
+  }
+}

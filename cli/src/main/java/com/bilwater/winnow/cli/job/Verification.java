@@ -1,0 +1,55 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.console.TextTable;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.reference.InvalidResultException;
+import com.bilwater.winnow.reference.ResultVerifier;
+import com.google.gson.JsonObject;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of checking one result.
+ *
+ * @param error a counterexample, or why a file could not be read; null if the result is valid
+ */
+record Verification(String name, @Nullable String error, JsonObject statistics) {
+  static Verification verifyJob(JobSpec job, Path resultFile) {
+    try {
+      Record report =
+          ResultVerifier.verifyResult(
+              InputStores.createUnrestricted(System.getenv()),
+              job,
+              resultFile.toAbsolutePath().toString());
+      return new Verification(job.name(), null, ApiJson.GSON.toJsonTree(report).getAsJsonObject());
+    } catch (InvalidResultException | WinnowException e) {
+      return new Verification(job.name(), String.valueOf(e.getMessage()), new JsonObject());
+    }
+  }
+
+  boolean isValid() {
+    return error == null;
+  }
+
+  JsonObject toJson() {
+    JsonObject json = new JsonObject();
+    json.addProperty("name", name);
+    json.addProperty("valid", isValid());
+    json.addProperty("error", error);
+    statistics.asMap().forEach(json::add);
+    return json;
+  }
+
+  String formatText() {
+    if (error != null) {
+      return name + ": INVALID. " + TextTable.escapeControlCharacters(error);
+    }
+    return statistics.entrySet().stream()
+        .map(entry -> entry.getKey() + " " + entry.getValue())
+        .collect(Collectors.joining(", ", name + ": valid; ", ""));
+  }
+}

@@ -1,0 +1,56 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code winnow verify-batch}. */
+@Command(name = "verify-batch", description = "Check every result of a batch, without a cluster.")
+public final class VerifyBatchCommand implements Callable<Integer> {
+  private record Report(boolean valid, List<JsonObject> jobs) {}
+
+  @Parameters(paramLabel = "MANIFEST", description = "The manifest of the batch.")
+  private Path manifestFile;
+
+  @Option(
+      names = "--results",
+      paramLabel = "DIRECTORY",
+      required = true,
+      description = "The output directory of the batch.")
+  private Path resultDirectory;
+
+  @Option(
+      names = "--output-format",
+      paramLabel = "FORMAT",
+      description = "As given to batch. Default: csv.")
+  private ResultFormat outputFormat = ResultFormat.CSV;
+
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    BatchDirectory directory = new BatchDirectory(resultDirectory, outputFormat);
+    List<Verification> verifications = new ArrayList<>();
+    for (JobSpec job : BatchManifest.readJobs(manifestFile)) {
+      verifications.add(Verification.verifyJob(job, directory.getResultFile(job)));
+      System.err.println(verifications.getLast().formatText());
+    }
+    long validCount = verifications.stream().filter(Verification::isValid).count();
+    boolean valid = validCount == verifications.size();
+    output.printResult(
+        new Report(valid, verifications.stream().map(Verification::toJson).toList()),
+        () -> validCount + " of " + verifications.size() + " results are valid");
+    return valid ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+  }
+}

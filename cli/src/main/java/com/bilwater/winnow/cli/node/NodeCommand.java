@@ -1,0 +1,89 @@
+package com.bilwater.winnow.cli.node;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code winnow coordinator} and {@code winnow worker}.
+ *
+ * <p>A node's JVM options depend on its settings, and a JVM cannot replace itself. So these
+ * commands print the node's command line, NUL-separated, and {@code bin/winnow} executes it in its
+ * own process.
+ */
+public abstract class NodeCommand implements Callable<Integer> {
+  private final NodeRole role;
+  private final Map<NodeOption, OptionSpec> flags = new EnumMap<>(NodeOption.class);
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A file of 'KEY = VALUE' lines with these options. Flags override it.")
+  private @Nullable Path configurationFile;
+
+  NodeCommand(NodeRole role) {
+    this.role = role;
+  }
+
+  /** Runs a coordinator. */
+  @Command(name = "coordinator", description = "Run one coordinator in the foreground.")
+  public static final class Coordinator extends NodeCommand {
+    Coordinator() {
+      super(NodeRole.COORDINATOR);
+    }
+  }
+
+  /** Runs a worker. */
+  @Command(name = "worker", description = "Run one worker in the foreground.")
+  public static final class Worker extends NodeCommand {
+    Worker() {
+      super(NodeRole.WORKER);
+    }
+  }
+
+  @Spec
+  void addFlags(CommandSpec command) {
+    for (NodeOption option : NodeOption.listOptions(role)) {
+      OptionSpec flag =
+          OptionSpec.builder("--" + option.getKey())
+              .type(option.valueLabel.isEmpty() ? Boolean.class : String.class)
+              .paramLabel(option.valueLabel)
+              .description(
+                  option.description
+                      + (option.defaultValue == null
+                          ? ""
+                          : " Default: " + option.defaultValue + "."))
+              .build();
+      if (flags.putIfAbsent(option, flag) == null) {
+        command.addOption(flag);
+      }
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    NodeSettings settings = new NodeSettings(role);
+    if (configurationFile != null) {
+      settings.applyFile(configurationFile);
+    }
+    flags.forEach(
+        (option, flag) -> {
+          Object value = flag.getValue();
+          if (value != null) {
+            settings.setValue(option, value);
+          }
+        });
+    System.out.print(String.join("\0", NodeCommandLine.createCommand(settings)) + "\0");
+    System.out.flush();
+    return ExitStatus.SUCCESS;
+  }
+}

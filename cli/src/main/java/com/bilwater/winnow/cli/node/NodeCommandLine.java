@@ -1,0 +1,80 @@
+package com.bilwater.winnow.cli.node;
+
+import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.server.worker.MemoryBudget;
+import com.bilwater.winnow.server.worker.WorkerConfiguration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Builds the command that starts a node's JVM, with the JVM options that its memory budget implies.
+ */
+public final class NodeCommandLine {
+  /** The smallest budget within which Raft and the HTTP server fit. */
+  public static final long MIN_COORDINATOR_MEMORY_BYTES = 256L << 20;
+
+  private NodeCommandLine() {}
+
+  /** Validates {@code settings} and returns the program and its arguments. */
+  public static List<String> createCommand(NodeSettings settings) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getProcessMarker(settings.getValue(NodeOption.DATA_DIRECTORY, Path::of)));
+    if (settings.getRole() == NodeRole.WORKER) {
+      WorkerConfiguration worker = NodeConfigurations.configureWorker(settings);
+      command.addAll(MemoryBudget.create(worker.memoryBytes(), worker.coreCount()).getJvmOptions());
+      command.add("--add-modules=jdk.incubator.vector");
+    } else {
+      command.addAll(
+          getCoordinatorJvmOptions(
+              NodeConfigurations.configureCoordinator(settings).memoryBytes()));
+    }
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    String extraOptions = System.getenv().getOrDefault("WINNOW_NODE_JAVA_OPTIONS", "").strip();
+    if (!extraOptions.isEmpty()) {
+      command.addAll(List.of(extraOptions.split("\\s+")));
+    }
+    command.addAll(
+        List.of("-cp", getClassPath(), NodeMain.class.getName(), settings.getRole().getLabel()));
+    command.addAll(settings.listAssignments());
+    // glibc would otherwise keep up to 8 heaps per core resident.
+    command.addAll(0, List.of("env", "MALLOC_ARENA_MAX=2"));
+    return command;
+  }
+
+  /** Returns the argument by which the process that owns {@code dataDirectory} is recognized. */
+  public static String getProcessMarker(Path dataDirectory) {
+    return "-Dwinnow.node=" + dataDirectory;
+  }
+
+  /** Prefers the launcher script's wildcard to its long expansion. */
+  private static String getClassPath() {
+    return System.getProperty("winnow.classPath", System.getProperty("java.class.path"));
+  }
+
+  private static List<String> getCoordinatorJvmOptions(long memoryBytes) {
+    if (memoryBytes < MIN_COORDINATOR_MEMORY_BYTES) {
+      throw new UsageException(
+          "--memory is "
+              + Units.formatSize(memoryBytes)
+              + " but a coordinator requires at least 256m");
+    }
+    long surplusMebibytes = (memoryBytes - MIN_COORDINATOR_MEMORY_BYTES) >> 20;
+    return List.of(
+        "-Xmx" + (112 + surplusMebibytes * 3 / 4) + "m",
+        "-Xmn" + (16 + surplusMebibytes / 8) + "m",
+        "-Xss512k",
+        "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=2",
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:ReservedCodeCacheSize=32m",
+        "-XX:TrimNativeHeapInterval=1000",
+        "-XX:-UsePerfData",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-Djdk.nio.maxCachedBufferSize=131072");
+  }
+}

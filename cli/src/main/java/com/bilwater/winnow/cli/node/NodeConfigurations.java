@@ -1,0 +1,118 @@
+package com.bilwater.winnow.cli.node;
+
+import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
+import com.bilwater.winnow.server.worker.MemoryBudget;
+import com.bilwater.winnow.server.worker.WorkerConfiguration;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+
+/** Validates a node's settings and converts them to the server's configuration records. */
+final class NodeConfigurations {
+  private NodeConfigurations() {}
+
+  static CoordinatorConfiguration configureCoordinator(NodeSettings settings) throws IOException {
+    List<CoordinatorAddress> coordinators = getCoordinators(settings);
+    int index = settings.getValue(NodeOption.INDEX, Integer::valueOf);
+    if (index < 0 || index >= coordinators.size()) {
+      throw new UsageException(
+          "--index is %d but must be from 0 to %d".formatted(index, coordinators.size() - 1));
+    }
+    return new CoordinatorConfiguration(
+        index,
+        coordinators.stream().map(CoordinatorAddress::getRaftAddress).toList(),
+        getBindHost(settings),
+        coordinators.get(index).nodePort(),
+        coordinators.get(index).getHttpPort(),
+        settings.getValue(NodeOption.DATA_DIRECTORY, Path::of).toAbsolutePath(),
+        ClusterCredentials.load(settings.getValue(NodeOption.CREDENTIALS, Path::of)),
+        isTlsEnabled(settings),
+        settings.getValue(NodeOption.MAX_INPUT_FRACTION, Double::valueOf),
+        settings.getValue(NodeOption.MEMORY, Units::parseSize),
+        settings.getValue(NodeOption.RETENTION, Units::parseDuration),
+        settings.getValue(NodeOption.MAX_RETAINED_JOBS, Integer::valueOf),
+        settings.getValue(NodeOption.WORKER_TIMEOUT, Units::parseDuration));
+  }
+
+  static WorkerConfiguration configureWorker(NodeSettings settings) throws IOException {
+    String bindHost = getBindHost(settings);
+    boolean wildcard = InetAddress.getByName(bindHost).isAnyLocalAddress();
+    long memoryBytes = settings.getValue(NodeOption.MEMORY, Units::parseSize);
+    return new WorkerConfiguration(
+        settings.findValue(NodeOption.ID, String::strip).orElseGet(NodeConfigurations::getHostName),
+        settings.getValue(NodeOption.DATA_DIRECTORY, Path::of).toAbsolutePath(),
+        settings.getValue(NodeOption.CREDENTIALS, Path::of),
+        getCoordinators(settings).stream().map(CoordinatorAddress::getNodeAddress).toList(),
+        bindHost,
+        settings
+            .findValue(NodeOption.ADVERTISE, String::strip)
+            .orElseGet(() -> wildcard ? getHostName() : bindHost),
+        settings.getValue(NodeOption.PORT, NodeConfigurations::parsePort),
+        settings.getValue(NodeOption.HTTP_PORT, NodeConfigurations::parsePort),
+        isTlsEnabled(settings),
+        settings
+            .findValue(NodeOption.MACHINE_ID, String::strip)
+            .orElseGet(NodeConfigurations::getHostName),
+        settings.findValue(NodeOption.RACK, String::strip).orElse(""),
+        memoryBytes,
+        settings
+            .findValue(NodeOption.CORES, Integer::valueOf)
+            .orElse(
+                MemoryBudget.getDefaultCoreCount(
+                    memoryBytes, Runtime.getRuntime().availableProcessors())),
+        settings.findValue(NodeOption.MAX_DISK, Units::parseSize).orElse(Long.MAX_VALUE),
+        settings.findValue(NodeOption.INPUT_ROOTS, NodeConfigurations::splitList).orElse(List.of()),
+        System.getenv(),
+        settings.isEnabled(NodeOption.WARM_UP),
+        settings.getValue(NodeOption.WAIT_TIMEOUT, Units::parseDuration));
+  }
+
+  private static List<CoordinatorAddress> getCoordinators(NodeSettings settings) {
+    return settings.getValue(
+        NodeOption.COORDINATORS,
+        value ->
+            Arrays.stream(value.split(","))
+                .map(String::strip)
+                .map(CoordinatorAddress::parseAddress)
+                .toList());
+  }
+
+  private static String getBindHost(NodeSettings settings) {
+    return settings.getValue(NodeOption.BIND, String::strip);
+  }
+
+  private static boolean isTlsEnabled(NodeSettings settings) throws IOException {
+    boolean loopback = InetAddress.getByName(getBindHost(settings)).isLoopbackAddress();
+    return settings.isEnabled(NodeOption.TLS)
+        || (!loopback && !settings.isEnabled(NodeOption.INSECURE_PLAINTEXT));
+  }
+
+  private static int parsePort(String value) {
+    return new InetSocketAddress(Integer.parseInt(value)).getPort();
+  }
+
+  private static List<String> splitList(String value) {
+    return Arrays.stream(value.split(","))
+        .map(String::strip)
+        .filter(element -> !element.isEmpty())
+        .toList();
+  }
+
+  private static String getHostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (IOException e) {
+      throw new UsageException(
+          "The host name does not resolve ("
+              + e.getMessage()
+              + "); set --id, --machine-id and --advertise",
+          e);
+    }
+  }
+}

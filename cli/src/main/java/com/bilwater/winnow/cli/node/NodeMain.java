@@ -1,0 +1,85 @@
+package com.bilwater.winnow.cli.node;
+
+import com.bilwater.winnow.cli.Algorithms;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.Failures;
+import com.bilwater.winnow.server.coordinator.CoordinatorNode;
+import com.bilwater.winnow.server.worker.WorkerNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+
+/** The entry point of a node's JVM. Its arguments are the role and {@code key=value} settings. */
+public final class NodeMain {
+  /** If this environment variable is set, the node halts when its standard input is closed. */
+  public static final String EXIT_WITH_PARENT_VARIABLE = "WINNOW_EXIT_WITH_PARENT";
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) {
+    if (System.getenv(EXIT_WITH_PARENT_VARIABLE) != null) {
+      Thread.ofPlatform().name("parent-monitor").daemon().start(NodeMain::haltAtEndOfInput);
+    }
+    try {
+      NodeSettings settings =
+          new NodeSettings(NodeRole.valueOf(arguments[0].toUpperCase(Locale.ROOT)));
+      Arrays.stream(arguments).skip(1).forEach(settings::applyAssignment);
+      configureLogging(settings.getValue(NodeOption.LOG_LEVEL, String::strip));
+      runNode(settings);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      System.exit(Failures.reportFailure(e, false));
+    }
+  }
+
+  /**
+   * There is no shutdown hook: nodes recover from a kill at any point, so SIGTERM ends them at
+   * once.
+   */
+  private static void runNode(NodeSettings settings) throws IOException, InterruptedException {
+    if (settings.getRole() == NodeRole.WORKER) {
+      WorkerNode node =
+          WorkerNode.start(
+              NodeConfigurations.configureWorker(settings), Algorithms.createRegistry());
+      node.awaitTermination();
+    } else {
+      CoordinatorNode node =
+          CoordinatorNode.start(
+              NodeConfigurations.configureCoordinator(settings), Algorithms.createRegistry());
+      node.awaitTermination();
+    }
+  }
+
+  private static void configureLogging(String level) {
+    Map.of(
+            "defaultLogLevel",
+            "warn",
+            "log.org.apache.ratis",
+            "error",
+            "log.com.bilwater.winnow",
+            level,
+            "showDateTime",
+            "true",
+            "dateTimeFormat",
+            "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+            "showShortLogName",
+            "true",
+            "showThreadName",
+            "false")
+        .forEach(
+            (key, value) ->
+                System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + key, value));
+  }
+
+  private static void haltAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Runtime.getRuntime().halt(ExitStatus.FAILURE);
+    }
+  }
+}
