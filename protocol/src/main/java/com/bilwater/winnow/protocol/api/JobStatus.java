@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A job as clients see it.
  *
  * @param id the decimal job id
- * @param progress null unless a driver is running
+ * @param progress null once the job has finished
  */
 public record JobStatus(
     String id,

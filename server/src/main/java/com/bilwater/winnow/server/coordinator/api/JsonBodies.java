@@ -83,7 +83,7 @@ final class JsonBodies {
         throw new JsonParseException("Expected exactly one JSON object");
       }
       return value;
-    } catch (JsonParseException | MalformedJsonException exception) {
+    } catch (JsonParseException | MalformedJsonException | NumberFormatException exception) {
       // Gson wraps the cause, appends a link and, for a syntax error, advice meant for programmers.
       String cause =
           String.valueOf(Objects.requireNonNullElse(exception.getCause(), exception).getMessage())

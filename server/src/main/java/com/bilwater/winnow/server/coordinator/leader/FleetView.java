@@ -132,12 +132,12 @@ public final class FleetView {
   }
 
   /**
-   * Returns a responsive worker to serve {@code result}, a holder if possible. Retries get others.
+   * Returns a worker to serve {@code result}, a responsive holder if possible. Retries get others.
    */
   public WorkerInfo selectDownloadWorker(StoredResult result) {
     TreeMap<Integer, List<WorkerEntry>> workersByCost =
         catalog.getWorkers().getEntries().stream()
-            .filter(worker -> !worker.down() && !detector.isLate(worker))
+            .filter(worker -> !worker.down())
             .collect(
                 Collectors.groupingBy(
                     worker ->

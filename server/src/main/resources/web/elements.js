@@ -1,0 +1,47 @@
+// DOM builders and number formats. Strings become text nodes, so users' text is never parsed as HTML.
+
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** Creates a table. Each column is [heading, row => cell content, CSS class]. */
+export function createTable(columns, rows, emptyText) {
+  if (rows.length === 0) {
+    return createNote(emptyText);
+  }
+  const createRow = (tag, getContent) =>
+    createElement("tr", {}, ...columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getContent(column))));
+  const head = createElement("thead", {}, createRow("th", (column) => column[0]));
+  const body = createElement("tbody", {}, ...rows.map((row) => createRow("td", (column) => column[1](row))));
+  return createElement("div", { className: "table" }, createElement("table", {}, head, body));
+}
+
+export function createFigures(valuesByLabel) {
+  const figures = Object.entries(valuesByLabel).map(([label, value]) =>
+    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
+  return createElement("dl", { className: "figures" }, ...figures);
+}
+
+/** Creates a horizontal bar. Each segment is [CSS class, length]. */
+export function createBar(totalLength, ...segments) {
+  return createElement("div", { className: "bar" }, ...segments.map(([className, length]) => {
+    const segment = createElement("span", { className });
+    segment.style.width = `${totalLength > 0 ? (100 * length) / totalLength : 0}%`;
+    return segment;
+  }));
+}
+
+export const createHeading = (text) => createElement("h2", {}, text);
+export const createNote = (text) => createElement("p", { className: "muted" }, text);
+export const createStateLabel = (state) => createElement("span", { className: `state state-${state.toLowerCase()}` }, state);
+export const countByState = (items, ...states) => formatCount(items.filter((item) => states.includes(item.state)).length);
+export const formatCount = (count) => count.toLocaleString("en-US");
+export const formatSeconds = (seconds) => (seconds < 600 ? `${seconds.toFixed(2)} s` : `${(seconds / 60).toFixed(0)} min`);
+
+export function formatBytes(byteCount) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
+  const exponent = Math.floor(Math.log2(Math.max(1, byteCount)) / 10);
+  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${units[exponent]}`;
+}

@@ -1,0 +1,156 @@
+package com.bilwater.winnow.server.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.security.ClientCredentials;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.node.ResourceStack;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Coordinators in this process on loopback ports, with one worker port that acknowledges
+ * everything.
+ */
+final class CoordinatorCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  final ClusterCredentials credentials;
+  final List<String> raftAddresses = new ArrayList<>();
+  final Map<Integer, CoordinatorNode> nodes = new TreeMap<>();
+  final OpenApiChecker openApi = new OpenApiChecker();
+  final String workerAddress;
+
+  private final ResourceStack resources = new ResourceStack();
+  private final Path directory;
+  private final boolean tlsEnabled;
+  private final HttpClient httpClient;
+  private final RpcClient<Message> nodeClient;
+
+  CoordinatorCluster(Path directory, int coordinatorCount, boolean tlsEnabled) throws Exception {
+    this.directory = directory;
+    this.tlsEnabled = tlsEnabled;
+    Path credentialsDirectory = directory.resolve("credentials");
+    credentials = ClusterCredentials.generateWithCertificates(credentialsDirectory, List.of());
+    httpClient =
+        resources.add(
+            HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(ClientCredentials.load(credentialsDirectory).createSslContext())
+                .build());
+    TransportOptions options = TransportOptions.createDefault(tlsEnabled);
+    nodeClient = resources.add(RpcClient.create(Message.class, credentials, options));
+    RpcServer<Message> worker =
+        resources.add(RpcServer.bind("127.0.0.1:0", Message.class, credentials, options));
+    worker.start((_, _) -> Reply.of(new Message.Ack()));
+    workerAddress = "127.0.0.1:" + worker.getPort();
+    List<ServerSocket> reservations = new ArrayList<>();
+    for (int index = 0; index < coordinatorCount; index++) {
+      reservations.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      raftAddresses.add("127.0.0.1:" + reservations.getLast().getLocalPort());
+    }
+    for (int index = 0; index < coordinatorCount; index++) {
+      reservations.get(index).close();
+      startWithEmptyDisk(index);
+    }
+  }
+
+  void startWithEmptyDisk(int index) throws IOException {
+    var configuration =
+        new CoordinatorConfiguration(
+            index,
+            raftAddresses,
+            "127.0.0.1",
+            0,
+            0,
+            Files.createTempDirectory(directory, "coordinator"),
+            credentials,
+            tlsEnabled,
+            1,
+            256 << 20,
+            Duration.ofDays(1),
+            100,
+            Duration.ofHours(1));
+    nodes.put(
+        index, resources.add(CoordinatorNode.start(configuration, CoordinatorFixtures.ALGORITHMS)));
+  }
+
+  /** Returns the index of the leader, once every running coordinator is ready. */
+  int waitForLeader() throws Exception {
+    for (long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        System.nanoTime() < deadlineNanos;
+        Thread.sleep(20)) {
+      int leaderIndex = -1;
+      boolean ready = true;
+      for (int index : nodes.keySet()) {
+        ready &= sendRequest(index, "GET", "/ready", "", null).statusCode() == 200;
+        leaderIndex =
+            sendRequest(index, "GET", "/v1/jobs", "", credentials.getClientToken()).statusCode()
+                    == 200
+                ? index
+                : leaderIndex;
+      }
+      if (ready && leaderIndex >= 0) {
+        return leaderIndex;
+      }
+    }
+    throw new AssertionError("No leader within " + TIMEOUT);
+  }
+
+  HttpResponse<String> sendRequest(int index, String method, String path, String body, String token)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(nodes.get(index).getHttpUrl() + path))
+            .timeout(TIMEOUT)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Sends a request to the leader, and checks the response against the OpenAPI description. */
+  HttpResponse<String> callApi(String method, String path, String body, int expectedStatus)
+      throws Exception {
+    HttpResponse<String> response =
+        sendRequest(waitForLeader(), method, path, body, credentials.getClientToken());
+    assertEquals(expectedStatus, response.statusCode(), response.body());
+    openApi.checkResponse(response);
+    return response;
+  }
+
+  <T> T callApi(String method, String path, String body, Class<T> type) throws Exception {
+    return ApiJson.GSON.fromJson(callApi(method, path, body, 200).body(), type);
+  }
+
+  Message callNodePort(int index, Message request) throws IOException {
+    return nodeClient.call(nodes.get(index).getNodeAddress(), request, TIMEOUT);
+  }
+
+  void sendAcknowledged(Message request) throws Exception {
+    assertEquals(new Message.Ack(), callNodePort(waitForLeader(), request));
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+}

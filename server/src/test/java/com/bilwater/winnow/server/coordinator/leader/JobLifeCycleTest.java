@@ -1,0 +1,219 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createAcceptance;
+import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createCommit;
+import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createPublication;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JobLifeCycleTest {
+  private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
+
+  @Test
+  void appliesRepeatedDriverRequestsOnce() {
+    long jobId = cluster.submitJob("");
+    JobLease lease = cluster.assignments.getFirst().lease();
+    assertEquals(new JobLease(jobId, 1), lease);
+    assertEquals(7, cluster.assignments.getFirst().algorithmVersion());
+    assertEquals(ErrorCode.INTERNAL_ERROR, cluster.sendRejected(createPublication(lease, "a")));
+    for (Message request :
+        List.of(
+            createAcceptance(lease),
+            createCommit(lease, 0),
+            createCommit(lease, 1),
+            createPublication(lease, "a", "b", "c"))) {
+      assertNull(cluster.getStatus(jobId).result());
+      assertNull(cluster.catalog.findRetirement(jobId));
+      assertEquals(ErrorCode.INTERNAL_ERROR, cluster.sendRejected(createCommit(lease, 3)));
+      cluster.sendAcknowledged(request);
+      cluster.sendAcknowledged(request);
+    }
+    assertEquals(
+        List.of(
+            "SUBMITTED",
+            "DRIVER_ASSIGNED",
+            "ACCEPTED",
+            "ROUND_COMMITTED",
+            "ROUND_COMMITTED",
+            "SUCCEEDED"),
+        cluster.catalog.getJob(jobId).events().stream().map(JobEvent::type).toList());
+    assertEquals(
+        new MembershipMessage.RetiredJob(jobId, 1, List.of(9L)),
+        cluster.catalog.findRetirement(jobId));
+    assertNull(
+        cluster.catalog.findRetirement(jobId + 1), "a job that a later leader may have created");
+  }
+
+  @Test
+  void successorResumesFromTheLastCommitAndFencesThePausedDriver() {
+    long jobId = cluster.submitJob("");
+    JobLease staleLease = cluster.getLease(jobId);
+    cluster.sendAcknowledged(createAcceptance(staleLease));
+    cluster.sendAcknowledged(createCommit(staleLease, 0));
+    LeaderHarness.FakeWorker host = cluster.getDriverHost(jobId);
+    host.state = LeaderHarness.ProcessState.PAUSED;
+    cluster.advanceTime(2_000);
+
+    assertEquals(2, cluster.assignments.getLast().lease().epoch());
+    assertEquals(2, cluster.assignments.getLast().manifests().size());
+    assertEquals(ErrorCode.STALE_EPOCH, cluster.sendRejected(createCommit(staleLease, 1)));
+    assertEquals(ErrorCode.STALE_EPOCH, cluster.sendRejected(createPublication(staleLease, "a")));
+    host.state = LeaderHarness.ProcessState.RUNNING;
+    cluster.advanceTime(100);
+    assertEquals(Set.of(), host.leases);
+    assertFalse(cluster.getWorkerStates().contains("DOWN"));
+  }
+
+  @Test
+  void replacesADriverThatIsMissingFromHeartbeats() {
+    long jobId = cluster.submitJob("");
+    cluster.getDriverHost(jobId).leases.clear();
+    cluster.advanceTime(1_000);
+    assertEquals(2, cluster.getLease(jobId).epoch());
+  }
+
+  @Test
+  void failsAJobWhoseDriversNeverStart() {
+    long jobId = cluster.submitJob("");
+    cluster.sendAcknowledged(createAcceptance(cluster.getLease(jobId)));
+    cluster.workers.values().forEach(worker -> worker.rejectingDrivers = true);
+    cluster.getDriverHost(jobId).leases.clear();
+    cluster.advanceTime(100_000);
+    assertEquals(JobState.FAILED, cluster.getStatus(jobId).state());
+    assertEquals(ErrorCode.DRIVER_FAILED, cluster.getStatus(jobId).reason().code());
+    assertTrue(cluster.getStatus(jobId).reason().message().contains("injected failure"));
+  }
+
+  @Test
+  void cancellationEndsTheLease() {
+    long jobId = cluster.submitJob("");
+    JobLease lease = cluster.getLease(jobId);
+    cluster.sendAcknowledged(createAcceptance(lease));
+    cluster.commitRecord(new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.CANCELLED, "")));
+    assertEquals(ErrorCode.STALE_EPOCH, cluster.sendRejected(createPublication(lease, "a")));
+    assertEquals(JobState.CANCELLED, cluster.getStatus(jobId).state());
+    assertEquals(List.of(), cluster.catalog.findRetirement(jobId).retainedBlockIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'max_rounds': 0,",
+        "'max_input_fraction': 0.6,",
+        "'timeout_seconds': -1,",
+        "'task_memory_bytes': 0,"
+      })
+  void refusesInvalidOptionsWithoutADriver(String members) {
+    assertEquals(JobState.REFUSED, cluster.getStatus(cluster.submitJob(members)).state());
+    assertEquals(List.of(), cluster.assignments);
+  }
+
+  @Test
+  void givesAFreeDriverSlotToTheHighestPriority() {
+    long queuedId;
+    do {
+      queuedId = cluster.submitJob("");
+    } while (cluster.getStatus(queuedId).progress().waitingFor() == null);
+    long urgentId = cluster.submitJob("'priority': 1,");
+    cluster.commitRecord(new CatalogRecord.EndJob(1, new Reason(ErrorCode.CANCELLED, "")));
+    cluster.advanceTime(200);
+    assertEquals(urgentId, cluster.assignments.getLast().lease().jobId());
+    assertEquals("a free driver slot", cluster.getStatus(queuedId).progress().waitingFor());
+  }
+
+  @Test
+  void timeoutAndRetentionIgnoreClockJumpsAndSurviveFailover() throws IOException {
+    long finishedId = cluster.runJob("a", "b", "c");
+    long jobId = cluster.submitJob("'timeout_seconds': 100,");
+    cluster.sendAcknowledged(createAcceptance(cluster.getLease(jobId)));
+    cluster.wallClockOffsetMillis = Duration.ofDays(365).toMillis();
+    cluster.advanceTime(90_000);
+    assertEquals(JobState.RUNNING, cluster.getStatus(jobId).state());
+    cluster.failOver();
+    cluster.advanceTime(50_000);
+    assertEquals(ErrorCode.JOB_TIMEOUT, cluster.getStatus(jobId).reason().code());
+    assertNotNull(cluster.getStatus(finishedId).result());
+    cluster.advanceTime(LeaderHarness.SETTINGS.retentionMillis());
+    assertTrue(cluster.catalog.getJobs().isEmpty());
+    assertEquals(List.of(), cluster.catalog.findRetirement(finishedId).retainedBlockIds());
+    assertEquals(jobId + 1, cluster.submitJob(""));
+  }
+
+  @Test
+  void deletesTheOldestJobsBeyondTheRetainedCount() {
+    IntStream.range(0, 5).forEach(_ -> cluster.runJob("a", "b", "c"));
+    cluster.advanceTime(30_000);
+    assertEquals(5, cluster.catalog.getJobs().size());
+    cluster.advanceTime(31_000);
+    assertEquals(
+        List.of(3L, 4L, 5L), cluster.catalog.getJobs().stream().map(JobEntry::id).toList());
+  }
+
+  @Test
+  void repairsOnlyTheResultsOfARestartedHolderAndKeepsThemIfRepairFails() {
+    long affectedId = cluster.runJob("a", "b", "c");
+    long otherId = cluster.runJob("b", "c", "d");
+    cluster.startWorker("a");
+    cluster.advanceTime(100);
+    assertEquals(1, cluster.getLease(otherId).epoch());
+    assertNotNull(cluster.assignments.getLast().result());
+    assertNull(cluster.catalog.findRetirement(affectedId));
+
+    cluster.sendAcknowledged(
+        new CatalogMessage.FailJob(
+            cluster.getLease(affectedId), new Reason(ErrorCode.RESULT_LOST, ""), JobCounters.ZERO));
+    assertEquals(JobState.SUCCEEDED, cluster.getStatus(affectedId).state());
+    assertEquals(List.of(9L), cluster.catalog.findRetirement(affectedId).retainedBlockIds());
+    cluster.startWorker("e");
+    cluster.advanceTime(100);
+    cluster.sendAcknowledged(createPublication(new JobLease(affectedId, 3), "b", "c", "e"));
+    assertNull(cluster.getStatus(affectedId).reason());
+  }
+
+  @Test
+  void verifiesAResultWhoseHolderRestartedJustBeforePublication() {
+    JobLease lease = cluster.getLease(cluster.submitJob(""));
+    cluster.sendAcknowledged(createAcceptance(lease));
+    cluster.startWorker("d");
+    cluster.sendAcknowledged(createPublication(lease, "b", "c", "d"));
+    cluster.advanceTime(100);
+    assertNotNull(cluster.assignments.getLast().result());
+  }
+
+  @Test
+  void rejectsAnotherFormatVersion() {
+    byte[] bytes = CatalogFormat.encodeValue(CatalogRecord.class, new CatalogRecord.AdvanceClock());
+    bytes[0]++;
+    assertEquals(
+        ErrorCode.INCOMPATIBLE_VERSION,
+        assertThrows(
+                WinnowException.class, () -> CatalogFormat.decodeValue(CatalogRecord.class, bytes))
+            .getCode());
+  }
+}

@@ -1,0 +1,209 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.node.ProcessInfo;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A real {@link Leader} and {@link Catalog} with a manual clock, an immediate log and scripted
+ * workers.
+ */
+final class LeaderHarness implements LeaderEnvironment {
+  static final LeaderSettings SETTINGS =
+      new LeaderSettings(ProcessInfo.getVersion(), 0.5, 600_000, 3, 10_000);
+
+  enum ProcessState {
+    RUNNING,
+    PAUSED,
+    KILLED
+  }
+
+  /** A worker that starts and reports drivers, which do nothing. */
+  static final class FakeWorker {
+    final WorkerInfo info;
+    final Set<JobLease> leases = new LinkedHashSet<>();
+    ProcessState state = ProcessState.RUNNING;
+    boolean rejectingDrivers;
+
+    FakeWorker(WorkerInfo info) {
+      this.info = info;
+    }
+  }
+
+  final Map<String, FakeWorker> workers = new TreeMap<>();
+  final List<JobAssignment> assignments = new ArrayList<>();
+  final List<CatalogRecord> records = new ArrayList<>();
+  Catalog catalog = new Catalog();
+  Leader leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
+  long timeMillis;
+  long wallClockOffsetMillis;
+
+  private final Deque<Runnable> events = new ArrayDeque<>();
+  private long lastIncarnation;
+
+  LeaderHarness(String... workerIds) {
+    Arrays.stream(workerIds).forEach(this::startWorker);
+    advanceTime(100);
+  }
+
+  void startWorker(String workerId) {
+    var registration =
+        CoordinatorFixtures.createRegistration(workerId, ++lastIncarnation, workerId + ":1");
+    workers.put(workerId, new FakeWorker(registration.worker()));
+    sendAcknowledged(registration);
+  }
+
+  /** Replaces the leader with one whose catalog is restored from a snapshot. */
+  void failOver() throws IOException {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    CatalogFormat.writeSnapshot(catalog, snapshot);
+    catalog = new Catalog();
+    CatalogFormat.readSnapshot(catalog, new ByteArrayInputStream(snapshot.toByteArray()));
+    leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
+  }
+
+  void advanceTime(long millis) {
+    for (long endMillis = timeMillis + millis; timeMillis < endMillis; ) {
+      timeMillis += Leader.CHECK_INTERVAL_MILLIS;
+      leader.runChecks();
+      runEvents();
+      for (FakeWorker worker : workers.values()) {
+        if (worker.state == ProcessState.RUNNING
+            && sendRequest(CoordinatorFixtures.createHeartbeat(worker.info, -1, worker.leases))
+                instanceof MembershipMessage.HeartbeatReply reply) {
+          reply.revokedLeases().forEach(worker.leases::remove);
+        }
+      }
+    }
+  }
+
+  Message sendRequest(Message request) {
+    List<Message> replies = new ArrayList<>();
+    leader.handleRequest(request, replies::add);
+    runEvents();
+    return replies.getFirst();
+  }
+
+  void sendAcknowledged(Message request) {
+    assertEquals(new Message.Ack(), sendRequest(request));
+  }
+
+  ErrorCode sendRejected(Message request) {
+    return assertInstanceOf(Message.Failure.class, sendRequest(request)).reason().code();
+  }
+
+  long submitJob(String members) {
+    String requestId = "request-" + catalog.getLastJobId();
+    leader.submitJob(
+        ApiJson.GSON.fromJson(
+            CoordinatorFixtures.createSubmissionJson(requestId, members), SubmitRequest.class),
+        reason -> assertNull(reason));
+    runEvents();
+    return catalog.findJobByRequestId(requestId).id();
+  }
+
+  long runJob(String... holderIds) {
+    JobLease lease = getLease(submitJob(""));
+    sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
+    sendAcknowledged(CoordinatorFixtures.createPublication(lease, holderIds));
+    return lease.jobId();
+  }
+
+  void commitRecord(CatalogRecord record) {
+    leader.appendRecord(record, reason -> assertNull(reason));
+    runEvents();
+  }
+
+  JobLease getLease(long jobId) {
+    return catalog.getJob(jobId).getLease();
+  }
+
+  JobStatus getStatus(long jobId) {
+    return leader.getJobStatus(catalog.getJob(jobId));
+  }
+
+  FakeWorker getDriverHost(long jobId) {
+    return workers.get(catalog.getJob(jobId).driver().host().workerId());
+  }
+
+  List<String> getWorkerStates() {
+    return leader.getFleet().listWorkers().stream().map(ClusterStatus.Node::state).toList();
+  }
+
+  private void runEvents() {
+    while (!events.isEmpty()) {
+      events.remove().run();
+    }
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return timeMillis + wallClockOffsetMillis;
+  }
+
+  @Override
+  public void appendRecord(CatalogRecord record, LogTime time, Consumer<Reason> onApplied) {
+    records.add(record);
+    CatalogRecord decoded =
+        CatalogFormat.decodeValue(
+            CatalogRecord.class, CatalogFormat.encodeValue(CatalogRecord.class, record));
+    events.add(() -> onApplied.accept(catalog.applyRecord(decoded, time)));
+  }
+
+  @Override
+  public void callWorker(
+      WorkerInfo info, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    events.add(() -> onReply.accept(handleCall(workers.get(info.id()), request)));
+  }
+
+  private Message handleCall(FakeWorker worker, Message request) {
+    if (worker.state != ProcessState.RUNNING) {
+      return new Message.Unreachable(worker.state == ProcessState.PAUSED);
+    }
+    if (worker.rejectingDrivers) {
+      return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, "injected failure"));
+    }
+    if (request instanceof DriverMessage.StartDriver start
+        && worker.leases.add(start.assignment().lease())) {
+      assignments.add(start.assignment());
+    }
+    return new Message.Ack();
+  }
+}

@@ -1,0 +1,113 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.leader.LeaderHarness.ProcessState;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final LeaderHarness cluster = new LeaderHarness("a", "b", "c");
+
+  @Test
+  void declaresAKilledWorkerDownAtOnceAndAPausedOneAfterTheTimeout() {
+    cluster.workers.get("a").state = ProcessState.KILLED;
+    cluster.workers.get("b").state = ProcessState.PAUSED;
+    long version = cluster.catalog.getWorkers().getVersion();
+    cluster.advanceTime(1_000);
+    var reply =
+        (MembershipMessage.HeartbeatReply)
+            cluster.sendRequest(
+                CoordinatorFixtures.createHeartbeat(
+                    cluster.workers.get("c").info, version, List.of()));
+    assertEquals(
+        List.of("a DOWN"),
+        reply.changedWorkers().stream().map(worker -> worker.id() + " " + worker.state()).toList());
+    assertEquals(List.of("b"), reply.suspectWorkerIds());
+    assertEquals(List.of("c"), reply.idleWorkerIds());
+    cluster.advanceTime(LeaderHarness.SETTINGS.workerTimeoutMillis());
+    assertEquals(List.of("DOWN", "DOWN", "UP"), cluster.getWorkerStates());
+  }
+
+  @Test
+  void failoverAndLeaderPauseAppendNoRecord() throws IOException {
+    cluster.submitJob("");
+    cluster.advanceTime(1_000);
+    cluster.records.clear();
+    cluster.timeMillis += 20_000;
+    cluster.advanceTime(1_000);
+    cluster.timeMillis += 20_000;
+    cluster.failOver();
+    cluster.advanceTime(20_000);
+    assertEquals(List.of(), cluster.records);
+    assertEquals(1, cluster.assignments.size());
+  }
+
+  @Test
+  void restartMovesDriversAndRejectsTheOldProcess() {
+    long jobId = cluster.submitJob("");
+    WorkerInfo oldProcess = cluster.getDriverHost(jobId).info;
+    cluster.startWorker(oldProcess.id());
+    cluster.advanceTime(100);
+    assertEquals(2, cluster.getLease(jobId).epoch());
+    assertEquals(
+        ErrorCode.STALE_EPOCH,
+        cluster.sendRejected(CoordinatorFixtures.createHeartbeat(oldProcess, -1, List.of())));
+  }
+
+  @Test
+  void rejectsAnotherMajorVersionAndADuplicateId() {
+    var duplicate = CoordinatorFixtures.createRegistration("a", 99, "other:1");
+    assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, cluster.sendRejected(duplicate));
+    assertEquals(
+        ErrorCode.INCOMPATIBLE_VERSION,
+        cluster.sendRejected(
+            new MembershipMessage.RegisterWorker(duplicate.worker(), "999.0.0", 1, 1, "")));
+  }
+
+  @Test
+  void drainEndsOnlyAfterResultsMoveAndEarlierJobsFinish() {
+    long resultId = cluster.runJob("a", "b", "c");
+    long runningId = cluster.submitJob("");
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    cluster.startWorker("a");
+    cluster.advanceTime(200);
+    assertEquals(1, cluster.leader.getFleet().countUnderReplicatedBlocks());
+    cluster.sendAcknowledged(
+        CoordinatorFixtures.createPublication(cluster.getLease(resultId), "b", "c"));
+    assertEquals(List.of("DRAINING", "UP", "UP"), cluster.getWorkerStates());
+    IntStream.range(0, 4)
+        .forEach(_ -> assertNotEquals("a", cluster.getDriverHost(cluster.submitJob("")).info.id()));
+    cluster.commitRecord(new CatalogRecord.EndJob(runningId, new Reason(ErrorCode.CANCELLED, "")));
+    assertEquals(List.of("DRAINED", "UP", "UP"), cluster.getWorkerStates());
+
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
+    assertEquals(
+        ErrorCode.CLUSTER_UNAVAILABLE,
+        cluster.sendRejected(cluster.catalog.getWorkers().findWorker("a").registration()));
+    assertEquals(List.of("UP", "UP"), cluster.getWorkerStates());
+    assertEquals(0, cluster.leader.getFleet().countUnderReplicatedBlocks());
+    cluster.startWorker("a");
+    assertEquals(List.of("UP", "UP", "UP"), cluster.getWorkerStates());
+  }
+
+  @Test
+  void refusesAJobIfNoWorkerComesUp() {
+    LeaderHarness emptyCluster = new LeaderHarness();
+    long jobId = emptyCluster.submitJob("");
+    emptyCluster.advanceTime(100_000);
+    assertEquals("a worker that is up", emptyCluster.getStatus(jobId).progress().waitingFor());
+    emptyCluster.advanceTime(30_000);
+    assertEquals(ErrorCode.INSUFFICIENT_WORKERS, emptyCluster.getStatus(jobId).reason().code());
+  }
+}
