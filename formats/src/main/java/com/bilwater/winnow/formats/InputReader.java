@@ -6,6 +6,9 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.formats.compression.ZstdInputStream;
+import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
@@ -16,26 +19,37 @@ import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.text.TextDialect;
+import com.bilwater.winnow.formats.text.TextFile;
 import com.bilwater.winnow.formats.text.TextInspector;
 import com.bilwater.winnow.formats.text.TextLayout;
 import com.bilwater.winnow.formats.text.TextSplitReader;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Inspects inputs and reads their splits. Thread-safe. Every defect of an input surfaces as a
- * {@link WinnowException} that names the file; the exceptions of a {@link RecordWriter} pass
- * through.
+ * Inspects inputs and reads their splits. Every defect of an input surfaces as a {@link
+ * WinnowException} that names the file; the exceptions of a {@link RecordWriter} pass through.
  */
 public final class InputReader {
-  private final ByteSourceOpener opener;
+  /** The task memory to reserve for an inspection. */
+  public static final long INSPECTION_MEMORY_BYTES = ZstdInputStream.MAX_WORKSPACE_BYTES;
 
+  private final ByteSourceOpener opener;
+  private final @Nullable TaskMemory taskMemory;
+
+  /** Creates a thread-safe reader, which allocates and frees native memory for each call. */
   public InputReader(ByteSourceOpener opener) {
+    this(opener, null);
+  }
+
+  /** Creates a reader for one task, which reserved {@link InputLayout#getNativeMemoryBytes}. */
+  public InputReader(ByteSourceOpener opener, @Nullable TaskMemory taskMemory) {
     this.opener = opener;
+    this.taskMemory = taskMemory;
   }
 
   /** Detects the layout of an input. Opens its files in order, up to the first with a record. */
@@ -54,8 +68,11 @@ public final class InputReader {
 
   /** Writes all records of {@code files}, in order. */
   public void readFiles(InputLayout layout, List<InputFile> files, RecordWriter writer) {
-    for (InputFile file : files) {
-      readSplit(layout, file, 0, file.sizeBytes(), writer);
+    try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
+      for (InputFile file : files) {
+        accessFile(
+            file, openFile -> readRange(layout, openFile, 0, file.sizeBytes(), memory, writer));
+      }
     }
   }
 
@@ -67,17 +84,39 @@ public final class InputReader {
   public long readSplit(
       InputLayout layout, InputFile file, long startByte, long endByte, RecordWriter writer) {
     long limit = Math.min(endByte, file.sizeBytes());
-    return accessFile(
-        file,
-        openFile -> startByte < limit ? readRange(layout, openFile, startByte, limit, writer) : 0L);
+    try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
+      return accessFile(
+          file, openFile -> readRange(layout, openFile, startByte, limit, memory, writer));
+    }
   }
 
   private static long readRange(
-      InputLayout layout, OpenFile file, long startByte, long endByte, RecordWriter writer) {
+      InputLayout layout,
+      OpenFile file,
+      long startByte,
+      long endByte,
+      ReaderMemory memory,
+      RecordWriter writer) {
+    if (startByte >= endByte) {
+      return 0;
+    }
     checkContainer(file, layout.getFormat());
-    TextLayout text = Objects.requireNonNull(layout.text());
-    return new TextSplitReader(file, layout.selection(), text)
+    TextLayout text = layout.text();
+    if (text == null) {
+      return new ParquetReader(file)
+          .readSplit(
+              layout.selection(),
+              startByte,
+              endByte,
+              () -> memory.getSegment(ParquetReader.WORKSPACE_BYTES),
+              writer);
+    }
+    return new TextSplitReader(openText(file, memory), layout.selection(), text)
         .readSplit(startByte, endByte, writer);
+  }
+
+  private static TextFile openText(OpenFile file, ReaderMemory memory) {
+    return new TextFile(file, () -> memory.getSegment(ZstdInputStream.MAX_WORKSPACE_BYTES));
   }
 
   private InputLayout inspectFiles(List<InputFile> files, InputRequest request) {
@@ -94,16 +133,26 @@ public final class InputReader {
     return firstLayout.orElseGet(() -> createEmptyLayout(request));
   }
 
-  private static Optional<InputLayout> inspectFile(OpenFile file, InputRequest request) {
+  private Optional<InputLayout> inspectFile(OpenFile file, InputRequest request) {
     InputFormat format = InputFormat.parseOption(request.options().format());
     if (format != null) {
       checkContainer(file, format);
     }
-    return Optional.ofNullable(new TextInspector(file, request).inspectFile())
-        .map(
-            inspection ->
-                new InputLayout(
-                    inspection.selection(), inspection.layout(), inspection.hasRecords()));
+    if (file.signature() == FileSignature.PARQUET) {
+      ParquetReader.Inspection inspection = new ParquetReader(file).inspectFile(request);
+      return Optional.of(
+          new InputLayout(inspection.selection(), null, file.signature(), inspection.hasRecords()));
+    }
+    try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
+      return Optional.ofNullable(new TextInspector(openText(file, memory), request).inspectFile())
+          .map(
+              inspection ->
+                  new InputLayout(
+                      inspection.selection(),
+                      inspection.layout(),
+                      file.signature(),
+                      inspection.hasRecords()));
+    }
   }
 
   /** Returns the default columns, for an input that has neither a header nor a record. */
@@ -120,6 +169,7 @@ public final class InputReader {
     return new InputLayout(
         new ColumnResolver("", defaults, fields).resolveColumns(),
         new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0),
+        FileSignature.PLAIN,
         false);
   }
 

@@ -6,8 +6,5 @@ public final class InputLimits {
   public static final int MAX_DIMENSION_COUNT = 4096;
   public static final int MAX_ID_BYTES = 1024;
 
-  /** The base-2 logarithm of the largest zstd window, which compression level 19 uses. */
-  public static final int MAX_ZSTD_WINDOW_BITS = 23;
-
   private InputLimits() {}
 }

@@ -11,6 +11,7 @@ public final class InputStores implements InputStore {
   private static final String WORKER_SCHEME = "worker://";
 
   private final LocalInputStore localStore;
+  private final S3InputStore s3Store;
 
   /**
    * Creates the stores.
@@ -21,22 +22,45 @@ public final class InputStores implements InputStore {
   public InputStores(List<String> roots, Map<String, String> environment) {
     localStore =
         new LocalInputStore(
-            roots.stream().filter(root -> !root.startsWith("s3://")).map(Path::of).toList());
+            roots.stream()
+                .filter(root -> !root.startsWith(S3InputStore.SCHEME))
+                .map(Path::of)
+                .toList());
+    s3Store =
+        new S3InputStore(
+            roots.stream().filter(root -> root.startsWith(S3InputStore.SCHEME)).toList(),
+            environment);
   }
 
   /** Returns stores without roots, for commands that run with the user's own permissions. */
   public static InputStores createUnrestricted(Map<String, String> environment) {
-    return new InputStores(List.of("/", "s3://"), environment);
+    return new InputStores(List.of("/", S3InputStore.SCHEME), environment);
   }
 
   @Override
   public List<InputFile> listFiles(String location) {
-    return localStore.listFiles(
-        location.startsWith(WORKER_SCHEME) ? location.substring(WORKER_SCHEME.length()) : location);
+    return getStore(location)
+        .listFiles(
+            location.startsWith(WORKER_SCHEME)
+                ? location.substring(WORKER_SCHEME.length())
+                : location);
   }
 
   @Override
   public ByteSource openFile(InputFile file) throws IOException {
-    return localStore.openFile(file);
+    return getStore(file.location()).openFile(file);
+  }
+
+  private InputStore getStore(String location) {
+    if (location.startsWith(S3InputStore.SCHEME)) {
+      return s3Store;
+    }
+    if (!location.startsWith("/")
+        && !location.startsWith(WORKER_SCHEME + "/")
+        && location.contains("://")) {
+      throw InputErrors.createInvalidParameter(
+          "Input %s must be a path, s3://BUCKET/KEY or worker:///PATH".formatted(location));
+    }
+    return localStore;
   }
 }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.HeaderDetector.Table;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;

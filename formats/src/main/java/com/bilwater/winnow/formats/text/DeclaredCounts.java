@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.InputFormat;
+import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.util.List;
 

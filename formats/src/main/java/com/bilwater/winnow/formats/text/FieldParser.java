@@ -5,6 +5,8 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.util.regex.Pattern;
@@ -19,7 +21,7 @@ final class FieldParser {
   private final ColumnType type;
   private final ValueRange range;
   private final TextDialect dialect;
-  private final NumberParser numbers;
+  private final ValueParser values;
   private final long minId;
   private final long maxId;
 
@@ -29,7 +31,7 @@ final class FieldParser {
     this.dialect = dialect;
     type = selection.schema().columns().get(column).type();
     range = ValueRange.forColumn(selection.schema(), column);
-    numbers = new NumberParser(dialect.getDecimalPoint());
+    values = new ValueParser(selection.schema(), column, dialect.getDecimalPoint());
     long vertexCount = selection.schema().declaredVertexCount();
     minId = vertexCount == 0 ? Long.MIN_VALUE : 0;
     maxId = vertexCount == 0 ? Long.MAX_VALUE : vertexCount;
@@ -45,21 +47,8 @@ final class FieldParser {
 
   /** Stores the value in {@code row} of {@code batch}; returns false if it is invalid. */
   boolean storeValue(byte[] bytes, int start, int end, RecordBatch batch, int row) {
-    if (type == ColumnType.STRING) {
-      if (start == end || end - start > InputLimits.MAX_ID_BYTES) {
-        return false;
-      }
-      batch.getStrings(column).setValue(row, bytes, start, end - start);
-      return true;
-    }
-    if (type == ColumnType.FLOAT64) {
-      double value = numbers.parseDouble(bytes, start, end);
-      batch.getDoubles(column)[row] = value;
-      return range.containsValue(value);
-    }
-    boolean parsed = numbers.parseInteger(bytes, start, end);
-    batch.getLongs(column)[row] = numbers.getIntegerValue();
-    return parsed && findValueOutOfRange(batch, row, row + 1) > row;
+    return values.storeValue(bytes, start, end, batch, row)
+        && findValueOutOfRange(batch, row, row + 1) > row;
   }
 
   /** Returns the first of the rows whose finite number is out of range, or else {@code endRow}. */
@@ -92,15 +81,14 @@ final class FieldParser {
               + "is longer than the limit of %d bytes for an id"
                   .formatted(InputLimits.MAX_ID_BYTES));
     }
-    String expected = type == ColumnType.FLOAT64 ? range.description() : "a signed 64-bit integer";
-    String remedy = "correct or remove the row";
+    String expected = values.describeExpectedValue();
+    String remedy = values.describeRemedy();
     if (type == ColumnType.INT64 && minId > Long.MIN_VALUE) {
       expected = "an id of the %d vertices that the file declares".formatted(maxId);
     } else if (text.equalsIgnoreCase(name)) {
       remedy = "remove the repeated header, or pass the parts as a directory";
-    } else if (type == ColumnType.INT64) {
-      remedy = "correct the row, or pass --id-type string to read ids as text";
-    } else if (GROUPED_NUMBER.matcher(text).matches()
+    } else if (type == ColumnType.FLOAT64
+        && GROUPED_NUMBER.matcher(text).matches()
         && (!NumberParser.isNumber(text) || text.indexOf(dialect.getDecimalPoint()) < 0)) {
       remedy =
           "a decimal comma or thousands separator is ambiguous here, so write all numbers like"

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;

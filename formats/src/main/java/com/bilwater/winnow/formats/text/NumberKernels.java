@@ -1,5 +1,7 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.formats.schema.DecimalScaling;
+
 /**
  * Parses the plain numbers of one column of an indexed window, 8 digits per word operation.
  *

@@ -1,17 +1,24 @@
 package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.compression.Workspace;
+import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.bilwater.winnow.formats.source.SourceInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 
-/** The decompressed text of a file. Line numbers are counted only to report an error. */
-record TextFile(OpenFile file) {
+/**
+ * The decompressed text of a file. Line numbers are counted only to report an error.
+ *
+ * @param zstdMemory supplies the workspace of one zstd stream at a time
+ */
+public record TextFile(OpenFile file, Supplier<MemorySegment> zstdMemory) {
   private static final int BUFFER_BYTES = 64 * 1024;
 
   /** Consumes lines, and throws {@link LineException} for a defect of the current line. */
@@ -65,24 +72,26 @@ record TextFile(OpenFile file) {
   }
 
   private InputStream openStream(long startByte) throws IOException {
-    InputStream input = file.openRange(startByte, file.getSizeBytes());
+    SourceInputStream input = file.openRange(startByte, file.getSizeBytes());
     return switch (file.signature()) {
       case GZIP -> new GZIPInputStream(input, BUFFER_BYTES);
       case ZSTD ->
-          new ZstdInputStreamNoFinalizer(input).setLongMax(InputLimits.MAX_ZSTD_WINDOW_BITS);
+          new ZstdInputStream(input, new Workspace(zstdMemory.get(), this::createWindowError));
       case PLAIN, PARQUET -> input;
     };
   }
 
+  private WinnowException createWindowError(long requiredBytes) {
+    return InputErrors.createLimitExceeded(
+        file.getLocation(),
+        "the zstd window needs %d bytes, but the limit is %d; compress the file without --long and --ultra"
+            .formatted(requiredBytes, ZstdInputStream.MAX_WORKSPACE_BYTES));
+  }
+
   private WinnowException createDecompressionError(IOException cause) {
-    if (String.valueOf(cause.getMessage()).contains("too much memory")) {
-      return InputErrors.createLimitExceeded(
-          file.getLocation(),
-          "the zstd window exceeds the limit of %d bytes; compress the file without --long and --ultra"
-              .formatted(1 << InputLimits.MAX_ZSTD_WINDOW_BITS));
-    }
     return InputErrors.createMalformed(
         file.getLocation(),
-        "the compressed data is corrupt or truncated (%s); export the file again".formatted(cause));
+        "the compressed data is corrupt or truncated (%s); export the file again"
+            .formatted(cause.getMessage()));
   }
 }

@@ -4,9 +4,9 @@ import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.text.HeaderDetector.Table;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;
@@ -29,10 +29,10 @@ public final class TextInspector {
   /** What a file shows about its input; without records, the id type is a default. */
   public record Inspection(ColumnSelection selection, TextLayout layout, boolean hasRecords) {}
 
-  public TextInspector(OpenFile file, InputRequest request) {
+  public TextInspector(TextFile text, InputRequest request) {
     this.request = request;
-    text = new TextFile(file);
-    location = file.getLocation();
+    this.text = text;
+    location = text.file().getLocation();
   }
 
   /** Returns null if the file has only blank lines and comments. */

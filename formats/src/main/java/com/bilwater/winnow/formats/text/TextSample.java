@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.formats.schema.NumberParser;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -6,7 +6,6 @@ import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.OpenFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,10 +25,10 @@ public final class TextSplitReader {
   private final FieldTokenizer tokenizer;
   private DeclaredCounts declaredCounts = DeclaredCounts.NONE;
 
-  public TextSplitReader(OpenFile file, ColumnSelection selection, TextLayout layout) {
+  public TextSplitReader(TextFile text, ColumnSelection selection, TextLayout layout) {
     this.selection = selection;
     this.layout = layout;
-    text = new TextFile(file);
+    this.text = text;
     rowParser = new RowParser(selection, layout.dialect());
     tokenizer = new FieldTokenizer(layout.dialect());
   }

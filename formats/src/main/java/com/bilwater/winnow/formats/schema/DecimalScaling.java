@@ -1,4 +1,4 @@
-package com.bilwater.winnow.formats.text;
+package com.bilwater.winnow.formats.schema;
 
 import java.math.BigInteger;
 
@@ -10,8 +10,8 @@ import java.math.BigInteger;
  * upper word of that product is less than 2 below the exact one, which decides the rounding unless
  * the product is that close to a midpoint, as about 0.15% of random values are.
  */
-final class DecimalScaling {
-  static final int MAX_SCALE = 22;
+public final class DecimalScaling {
+  public static final int MAX_SCALE = 22;
 
   private static final int SIGNIFICAND_BITS = 53;
   private static final double[] POWERS_OF_TEN = new double[MAX_SCALE + 1];
@@ -31,12 +31,12 @@ final class DecimalScaling {
   private DecimalScaling() {}
 
   /** Returns {@code mantissa / 10^scale} for a mantissa of magnitude at most 2^53. */
-  static double scaleExactMantissa(long mantissa, int scale) {
+  public static double scaleExactMantissa(long mantissa, int scale) {
     return (double) mantissa / POWERS_OF_TEN[scale];
   }
 
   /** Returns {@code mantissa / 10^scale} for a non-negative mantissa, or NaN if it is undecided. */
-  static double scaleLongMantissa(long mantissa, int scale) {
+  public static double scaleLongMantissa(long mantissa, int scale) {
     int leadingZeros = Long.numberOfLeadingZeros(mantissa);
     long product = Math.unsignedMultiplyHigh(mantissa << leadingZeros, RECIPROCALS[scale]);
     int droppedBits = Long.SIZE - 1 - SIGNIFICAND_BITS + (int) (product >>> 63);

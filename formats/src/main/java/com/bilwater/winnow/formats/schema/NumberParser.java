@@ -1,4 +1,4 @@
-package com.bilwater.winnow.formats.text;
+package com.bilwater.winnow.formats.schema;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.math.BigDecimal;
@@ -7,9 +7,9 @@ import java.util.regex.Pattern;
 
 /**
  * Parses one field of the form {@code [+-]digits[.digits][e[+-]digits]}, in which either of the
- * first two digit sequences may be empty. Defines the values that {@link NumberKernels} must equal.
+ * first two digit sequences may be empty.
  */
-final class NumberParser {
+public final class NumberParser {
   private static final int MAX_INTEGER_BYTES = 64;
   private static final int SAFE_DIGIT_COUNT = 18;
   private static final Pattern THOUSANDS = Pattern.compile("[+-]?[1-9][0-9]{0,2}\\.000");
@@ -17,18 +17,18 @@ final class NumberParser {
   private final byte decimalPoint;
   private long integerValue;
 
-  NumberParser(byte decimalPoint) {
+  public NumberParser(byte decimalPoint) {
     this.decimalPoint = decimalPoint;
   }
 
   /** Returns whether {@code text} is a number with a decimal point or a decimal comma. */
-  static boolean isNumber(String text) {
+  public static boolean isNumber(String text) {
     byte[] bytes = text.replace(',', '.').getBytes(StandardCharsets.UTF_8);
     return !text.endsWith(",") && hasNumberSyntax(bytes, 0, bytes.length, (byte) '.');
   }
 
   /** Returns whether {@code text} is a non-negative integer of at most 18 digits. */
-  static boolean isCount(String text) {
+  public static boolean isCount(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return bytes.length > 0
         && bytes.length <= SAFE_DIGIT_COUNT
@@ -65,7 +65,7 @@ final class NumberParser {
   }
 
   /** Returns the nearest double, which may be infinite but is never -0.0; NaN for other syntax. */
-  double parseDouble(byte[] bytes, int start, int end) {
+  public double parseDouble(byte[] bytes, int start, int end) {
     if (!hasNumberSyntax(bytes, start, end, decimalPoint)) {
       return Double.NaN;
     }
@@ -76,7 +76,7 @@ final class NumberParser {
   }
 
   /** Parses a signed 64-bit integer for {@link #getIntegerValue}; false if the field is not one. */
-  boolean parseInteger(byte[] bytes, int start, int end) {
+  public boolean parseInteger(byte[] bytes, int start, int end) {
     int digitStart = skipSign(bytes, start, end);
     if (digitStart == end || skipDigits(bytes, digitStart, end) < end) {
       return parseIntegralDecimal(bytes, start, end);
@@ -118,7 +118,7 @@ final class NumberParser {
     }
   }
 
-  long getIntegerValue() {
+  public long getIntegerValue() {
     return integerValue;
   }
 

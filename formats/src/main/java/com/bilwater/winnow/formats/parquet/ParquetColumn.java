@@ -1,0 +1,89 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.formats.schema.SourceField;
+import java.util.function.Predicate;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+
+/**
+ * A leaf of a Parquet schema.
+ *
+ * @param name the dot-separated path
+ * @param maxDefinitionLevel the definition level of a value that is not null
+ */
+record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel, boolean repeated) {
+  private static final int MAX_DECIMAL_SCALE = 76;
+  private static final int UUID_BYTES = 16;
+
+  Type getType() {
+    return element.getType();
+  }
+
+  boolean isBinary() {
+    return getType() == Type.BYTE_ARRAY || getType() == Type.FIXED_LEN_BYTE_ARRAY;
+  }
+
+  boolean isFloatingPoint() {
+    return getType() == Type.FLOAT || getType() == Type.DOUBLE;
+  }
+
+  boolean isDecimal() {
+    return element.getConverted_type() == ConvertedType.DECIMAL
+        || hasLogicalType(LogicalType::isSetDECIMAL);
+  }
+
+  boolean isUuid() {
+    return hasLogicalType(LogicalType::isSetUUID) && getValueBytes() == UUID_BYTES;
+  }
+
+  boolean isUnsigned() {
+    ConvertedType converted = element.getConverted_type();
+    return converted == ConvertedType.UINT_32
+        || converted == ConvertedType.UINT_64
+        || hasLogicalType(type -> type.isSetINTEGER() && !type.getINTEGER().isIsSigned());
+  }
+
+  private boolean hasLogicalType(Predicate<LogicalType> condition) {
+    return element.isSetLogicalType() && condition.test(element.getLogicalType());
+  }
+
+  /** Returns the count of decimal places, which is 0 unless the column is a decimal. */
+  int getScale() {
+    if (hasLogicalType(LogicalType::isSetDECIMAL)) {
+      return element.getLogicalType().getDECIMAL().getScale();
+    }
+    return isDecimal() ? element.getScale() : 0;
+  }
+
+  /** Returns the size of a PLAIN value, or 0 if each value has a length prefix. */
+  int getValueBytes() {
+    return switch (getType()) {
+      case INT32, FLOAT -> Integer.BYTES;
+      case INT64, DOUBLE -> Long.BYTES;
+      case FIXED_LEN_BYTE_ARRAY -> element.getType_length();
+      default -> 0;
+    };
+  }
+
+  boolean isReadable() {
+    boolean supportedType =
+        switch (getType()) {
+          case BOOLEAN, INT96 -> false;
+          case FIXED_LEN_BYTE_ARRAY -> getValueBytes() > 0 && (isDecimal() || isUuid());
+          default -> true;
+        };
+    return supportedType && !repeated && getScale() >= 0 && getScale() <= MAX_DECIMAL_SCALE;
+  }
+
+  String describeType() {
+    return "its Parquet type is " + (repeated ? "a list of " : "") + getType();
+  }
+
+  SourceField toSourceField() {
+    boolean numeric = isReadable() && (!isBinary() || isDecimal());
+    return new SourceField(
+        name, numeric ? SourceField.Kind.NUMBER : SourceField.Kind.TEXT, this::describeType);
+  }
+}

@@ -1,0 +1,96 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.formats.schema.ColumnResolver;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.SourceField;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.OpenFile;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.parquet.format.RowGroup;
+
+/**
+ * Reads Parquet one page per column at a time, so memory is independent of the row group size. The
+ * selected columns share an off-heap workspace equally; the heap holds one batch and the metadata
+ * of one row group.
+ */
+public final class ParquetReader {
+  /** The workspace that a split should have. Less is valid, and lowers the page limits. */
+  public static final long WORKSPACE_BYTES = 64L << 20;
+
+  private final OpenFile file;
+
+  /** What a file shows about its input. */
+  public record Inspection(ColumnSelection selection, boolean hasRecords) {}
+
+  public ParquetReader(OpenFile file) {
+    this.file = file;
+  }
+
+  public Inspection inspectFile(InputRequest request) {
+    try {
+      ParquetFooter footer = new ParquetFooter(file);
+      List<SourceField> fields =
+          footer.getColumns().stream().map(ParquetColumn::toSourceField).toList();
+      ColumnSelection selection =
+          new ColumnResolver(file.getLocation(), request, fields).resolveColumns();
+      checkColumns(footer, selection);
+      return new Inspection(selection, footer.getRowGroupCount() > 0);
+    } catch (ParquetException e) {
+      throw e.toRefusal(file.getLocation());
+    }
+  }
+
+  /** Writes the row groups that start in [startByte, endByte), and returns their record count. */
+  public long readSplit(
+      ColumnSelection selection,
+      long startByte,
+      long endByte,
+      Supplier<MemorySegment> workspace,
+      RecordWriter writer) {
+    try {
+      ParquetFooter footer = new ParquetFooter(file);
+      checkColumns(footer, selection);
+      RowGroupReader reader = new RowGroupReader(file, footer.getColumns(), selection, writer);
+      long rowIndex = 0;
+      long recordCount = 0;
+      for (int index = 0; index < footer.getRowGroupCount(); index++) {
+        RowGroup group = footer.readRowGroup();
+        // Clamping gives a row group with a corrupt offset an owner, which reports it.
+        long groupStart =
+            Math.clamp(
+                ColumnReader.getStartByte(group.getColumns().getFirst().getMeta_data()),
+                0,
+                file.getSizeBytes() - 1);
+        if (groupStart >= startByte && groupStart < endByte && group.getNum_rows() > 0) {
+          reader.readRowGroup(group, rowIndex, workspace.get());
+          recordCount += group.getNum_rows();
+        }
+        rowIndex += group.getNum_rows();
+      }
+      reader.flushBatch();
+      return recordCount;
+    } catch (ParquetException e) {
+      throw e.toRefusal(file.getLocation());
+    }
+  }
+
+  private void checkColumns(ParquetFooter footer, ColumnSelection selection) {
+    List<String> names = footer.getColumns().stream().map(ParquetColumn::name).toList();
+    if (!selection.hasFieldNames(names)) {
+      throw InputErrors.createMalformed(file.getLocation(), selection.describeMismatch(names));
+    }
+    for (int field : selection.fieldIndexes()) {
+      ParquetColumn column = footer.getColumns().get(field);
+      if (!column.isReadable()) {
+        throw InputErrors.createMalformed(
+            file.getLocation(),
+            "column %s cannot be read, because %s; export it as one column of numbers or strings"
+                .formatted(InputErrors.quoteText(column.name()), column.describeType()));
+      }
+    }
+  }
+}

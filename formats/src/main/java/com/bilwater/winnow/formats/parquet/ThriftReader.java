@@ -1,0 +1,88 @@
+package com.bilwater.winnow.formats.parquet;
+
+import java.io.InputStream;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import shaded.parquet.org.apache.thrift.TBase;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.protocol.TField;
+import shaded.parquet.org.apache.thrift.protocol.TProtocol;
+import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
+import shaded.parquet.org.apache.thrift.protocol.TType;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
+
+/**
+ * Reads the Thrift structures of Parquet one at a time. Unlike the library's entry points, it
+ * bounds lengths and nesting, so a corrupt file cannot exhaust a worker's heap or stack.
+ */
+final class ThriftReader {
+  private static final int MAX_BINARY_BYTES = 1 << 20;
+  private static final int MAX_LIST_SIZE = 1 << 17;
+  private static final int MAX_DEPTH = 32;
+
+  static {
+    TProtocolUtil.setMaxSkipDepth(MAX_DEPTH);
+  }
+
+  private final TProtocol protocol;
+
+  private interface ThriftCall<T> {
+    T call() throws TException;
+  }
+
+  ThriftReader(InputStream input) {
+    protocol =
+        callThrift(
+            () ->
+                new TCompactProtocol(
+                    new TIOStreamTransport(input), MAX_BINARY_BYTES, MAX_LIST_SIZE));
+  }
+
+  /**
+   * Skips to the list in field {@code fieldId} of the outermost structure, and returns its size.
+   */
+  int openList(int fieldId) {
+    return callThrift(
+        () -> {
+          for (TField field = protocol.readFieldBegin();
+              field.type != TType.STOP;
+              field = protocol.readFieldBegin()) {
+            if (field.id == fieldId && field.type == TType.LIST) {
+              return protocol.readListBegin().size;
+            }
+            TProtocolUtil.skip(protocol, field.type);
+          }
+          throw new TException("the footer lacks field " + fieldId);
+        });
+  }
+
+  SchemaElement readSchemaElement() {
+    return readStructure(new SchemaElement());
+  }
+
+  RowGroup readRowGroup() {
+    return readStructure(new RowGroup());
+  }
+
+  PageHeader readPageHeader() {
+    return readStructure(new PageHeader());
+  }
+
+  private <T extends TBase<?, ?>> T readStructure(T structure) {
+    return callThrift(
+        () -> {
+          structure.read(protocol);
+          return structure;
+        });
+  }
+
+  private static <T> T callThrift(ThriftCall<T> call) {
+    try {
+      return call.call();
+    } catch (TException e) {
+      throw new ParquetException(e);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.schema.DecimalScaling;
+import com.bilwater.winnow.formats.schema.ValueParser;
+import com.bilwater.winnow.formats.schema.ValueRange;
+import com.bilwater.winnow.formats.source.InputErrors;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import org.apache.parquet.format.Type;
+
+/**
+ * Converts the stored values of a Parquet column to the type of a batch column, and validates them.
+ */
+final class ValueConverter {
+  private final ParquetColumn source;
+  private final RecordBatch batch;
+  private final int column;
+  private final ColumnType targetType;
+  private final ValueRange range;
+  private final ValueParser textParser;
+  private final Type storedType;
+  private final boolean unsigned;
+  private final boolean plainText;
+  private final int scale;
+
+  ValueConverter(ParquetColumn source, InputSchema schema, RecordBatch batch, int column) {
+    this.source = source;
+    this.batch = batch;
+    this.column = column;
+    targetType = schema.columns().get(column).type();
+    range = ValueRange.forColumn(schema, column);
+    textParser = new ValueParser(schema, column, (byte) '.');
+    storedType = source.getType();
+    unsigned = source.isUnsigned();
+    plainText = !source.isDecimal() && !source.isUuid();
+    scale = source.getScale();
+  }
+
+  /**
+   * Stores {@code words[0, count)} from {@code startRow}; returns the count before an invalid one.
+   */
+  int storeWords(long[] words, int count, int startRow) {
+    if (targetType == ColumnType.FLOAT64) {
+      double[] values = batch.getDoubles(column);
+      convertToDoubles(words, count, values, startRow);
+      return range.findInvalidValue(values, startRow, startRow + count) - startRow;
+    }
+    if (targetType == ColumnType.INT64 && storedType == Type.INT64 && !unsigned && scale == 0) {
+      System.arraycopy(words, 0, batch.getLongs(column), startRow, count);
+      return count;
+    }
+    for (int index = 0; index < count; index++) {
+      if (!storeId(words[index], startRow + index)) {
+        return index;
+      }
+    }
+    return count;
+  }
+
+  private void convertToDoubles(long[] words, int count, double[] values, int startRow) {
+    if (storedType == Type.DOUBLE) {
+      for (int index = 0; index < count; index++) {
+        values[startRow + index] = Double.longBitsToDouble(words[index]) + 0.0;
+      }
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      values[startRow + index] = toDouble(words[index]) + 0.0;
+    }
+  }
+
+  private boolean storeId(long word, int row) {
+    if (targetType == ColumnType.INT64 && (storedType == Type.FLOAT || storedType == Type.DOUBLE)) {
+      double value = toDouble(word);
+      batch.getLongs(column)[row] = (long) value;
+      // From this magnitude on, distinct ids may have been rounded to one value.
+      return value == Math.rint(value)
+          && Math.abs(value) < (storedType == Type.FLOAT ? 0x1p24 : 0x1p53);
+    }
+    if (targetType == ColumnType.INT64 && scale == 0) {
+      long value = toInteger(word);
+      batch.getLongs(column)[row] = value;
+      return value >= 0 || !unsigned;
+    }
+    return storeText(formatWord(word), row) && Double.isFinite(toDouble(word));
+  }
+
+  private long toInteger(long word) {
+    if (storedType == Type.INT64) {
+      return word;
+    }
+    return unsigned ? Integer.toUnsignedLong((int) word) : (int) word;
+  }
+
+  private double toDouble(long word) {
+    if (storedType == Type.FLOAT || storedType == Type.DOUBLE) {
+      return storedType == Type.FLOAT
+          ? Float.intBitsToFloat((int) word)
+          : Double.longBitsToDouble(word);
+    }
+    long value = toInteger(word);
+    boolean exact =
+        value <= 1L << 53
+            && value >= (unsigned ? 0 : -(1L << 53))
+            && scale <= DecimalScaling.MAX_SCALE;
+    return exact ? DecimalScaling.scaleExactMantissa(value, scale) : toDecimal(word).doubleValue();
+  }
+
+  private BigDecimal toDecimal(long word) {
+    long value = toInteger(word);
+    return unsigned && value < 0
+        ? new BigDecimal(new BigInteger(Long.toUnsignedString(value)), scale)
+        : BigDecimal.valueOf(value, scale);
+  }
+
+  String formatWord(long word) {
+    return source.isFloatingPoint()
+        ? Double.toString(toDouble(word))
+        : toDecimal(word).toPlainString();
+  }
+
+  /** Stores a byte array in {@code row}; returns false if it is invalid. */
+  boolean storeBinary(byte[] bytes, int length, int row) {
+    return length > 0
+        && (plainText
+            ? textParser.storeValue(bytes, 0, length, batch, row)
+            : storeText(formatBinary(bytes, length), row));
+  }
+
+  String formatBinary(byte[] bytes, int length) {
+    if (plainText || length == 0) {
+      return new String(bytes, 0, length, StandardCharsets.UTF_8);
+    }
+    if (source.isUuid()) {
+      ByteBuffer halves = ByteBuffer.wrap(bytes);
+      return new UUID(halves.getLong(), halves.getLong()).toString();
+    }
+    return new BigDecimal(new BigInteger(bytes, 0, length), scale).toPlainString();
+  }
+
+  private boolean storeText(String text, int row) {
+    return textParser.storeValue(
+        text.getBytes(StandardCharsets.ISO_8859_1), 0, text.length(), batch, row);
+  }
+
+  /** Explains why the value {@code text} was not stored. */
+  String describeInvalidValue(String text) {
+    return "the value %s is not %s; %s"
+        .formatted(
+            InputErrors.quoteText(text),
+            textParser.describeExpectedValue(),
+            textParser.describeRemedy());
+  }
+}

@@ -1,0 +1,94 @@
+package com.bilwater.winnow.formats.parquet;
+
+import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
+
+import com.bilwater.winnow.formats.schema.InputLimits;
+import java.util.Arrays;
+import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the decoders of the encodings that need no dictionary. */
+final class ValueDecoders {
+  private ValueDecoders() {}
+
+  /** Decodes the values in [startOffset, endOffset) of {@code body}. */
+  static ValueDecoder createDecoder(
+      ParquetColumn column, Encoding encoding, PageBody body, long startOffset, long endOffset) {
+    int valueBytes = column.getValueBytes();
+    if (encoding == Encoding.PLAIN) {
+      PageInput input = body.openInputAt(startOffset);
+      if (column.isBinary()) {
+        return (ValueDecoder.Binaries)
+            target -> readSuffix(input, target, 0, valueBytes == 0 ? input.readInt() : valueBytes);
+      }
+      return (ValueDecoder.Words) (target, count) -> input.readWords(valueBytes, target, count);
+    }
+    if (column.isBinary()
+        && (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY
+            || encoding == Encoding.DELTA_BYTE_ARRAY)) {
+      return new DeltaBinaryDecoder(body, startOffset, encoding == Encoding.DELTA_BYTE_ARRAY);
+    }
+    if (!column.isBinary() && encoding == Encoding.DELTA_BINARY_PACKED) {
+      return new DeltaDecoder(body.openInputAt(startOffset));
+    }
+    if (!column.isBinary() && encoding == Encoding.BYTE_STREAM_SPLIT) {
+      return createByteStreamDecoder(
+          body, valueBytes, startOffset, (endOffset - startOffset) / valueBytes);
+    }
+    throw new ParquetException(
+        "the encoding %s of type %s cannot be read".formatted(encoding, column.getType()));
+  }
+
+  private static ValueDecoder.Words createByteStreamDecoder(
+      PageBody body, int valueBytes, long startOffset, long valueCount) {
+    PageInput[] streams = new PageInput[valueBytes];
+    Arrays.setAll(streams, stream -> body.openInputAt(startOffset + stream * valueCount));
+    byte[] bytes = new byte[ValueDecoder.Words.MAX_COUNT];
+    return (target, count) -> {
+      for (int stream = valueBytes - 1; stream >= 0; stream--) {
+        streams[stream].readBytes(bytes, 0, count);
+        for (int index = 0; index < count; index++) {
+          target[index] = (target[index] << Byte.SIZE) | (bytes[index] & 0xffL);
+        }
+      }
+    };
+  }
+
+  /** Appends to a prefix in {@code target}, if the suffix fits, and returns the total length. */
+  private static long readSuffix(
+      PageInput input, byte[] target, int prefixLength, int suffixLength) {
+    long length = prefixLength + Integer.toUnsignedLong(suffixLength);
+    if (length <= target.length) {
+      input.readBytes(target, prefixLength, suffixLength);
+    }
+    return length;
+  }
+
+  /** Decodes optional prefix lengths, then suffix lengths, then the concatenated suffixes. */
+  private static final class DeltaBinaryDecoder implements ValueDecoder.Binaries {
+    private final @Nullable DeltaDecoder prefixLengths;
+    private final DeltaDecoder suffixLengths;
+    private final PageInput suffixes;
+    private final byte[] value = new byte[InputLimits.MAX_ID_BYTES];
+    private long length;
+
+    DeltaBinaryDecoder(PageBody body, long startOffset, boolean hasPrefixes) {
+      prefixLengths = hasPrefixes ? new DeltaDecoder(body.openInputAt(startOffset)) : null;
+      long lengthsOffset =
+          hasPrefixes ? new DeltaDecoder(body.openInputAt(startOffset)).skipValues() : startOffset;
+      suffixLengths = new DeltaDecoder(body.openInputAt(lengthsOffset));
+      suffixes = body.openInputAt(lengthsOffset);
+      new DeltaDecoder(suffixes).skipValues();
+    }
+
+    @Override
+    public long readBinary(byte[] target) {
+      int prefixLength = prefixLengths == null ? 0 : (int) prefixLengths.readValue();
+      checkFormat(
+          prefixLength >= 0 && prefixLength <= length, "a prefix exceeds the previous value");
+      length = readSuffix(suffixes, value, prefixLength, (int) suffixLengths.readValue());
+      System.arraycopy(value, 0, target, 0, (int) Math.min(length, value.length));
+      return length;
+    }
+  }
+}
