@@ -9,7 +9,6 @@ import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.text.TextLayout;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +44,8 @@ public record InputLayout(
     if (text == null) {
       return ParquetReader.WORKSPACE_BYTES;
     }
-    String name = file.location().toLowerCase(Locale.ROOT);
-    boolean zstd =
-        signature == FileSignature.ZSTD || name.endsWith(".zst") || name.endsWith(".zstd");
-    return zstd ? ZstdInputStream.MAX_WORKSPACE_BYTES : 0;
+    return signature == FileSignature.ZSTD
+        ? ZstdInputStream.MAX_WORKSPACE_BYTES
+        : InputReader.getInspectionMemoryBytes(file);
   }
 }

@@ -26,6 +26,7 @@ import com.bilwater.winnow.formats.text.TextSplitReader;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * WinnowException} that names the file; the exceptions of a {@link RecordWriter} pass through.
  */
 public final class InputReader {
-  /** The task memory to reserve for an inspection. */
-  public static final long INSPECTION_MEMORY_BYTES = ZstdInputStream.MAX_WORKSPACE_BYTES;
-
   private final ByteSourceOpener opener;
   private final @Nullable TaskMemory taskMemory;
 
@@ -50,6 +48,14 @@ public final class InputReader {
   public InputReader(ByteSourceOpener opener, @Nullable TaskMemory taskMemory) {
     this.opener = opener;
     this.taskMemory = taskMemory;
+  }
+
+  /** Returns the task memory to reserve for an inspection that may open {@code file}. */
+  public static long getInspectionMemoryBytes(InputFile file) {
+    String name = file.location().toLowerCase(Locale.ROOT);
+    return name.endsWith(".zst") || name.endsWith(".zstd")
+        ? ZstdInputStream.MAX_WORKSPACE_BYTES
+        : 0;
   }
 
   /** Detects the layout of an input. Opens its files in order, up to the first with a record. */

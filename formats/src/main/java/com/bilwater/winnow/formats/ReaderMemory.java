@@ -21,6 +21,7 @@ final class ReaderMemory implements AutoCloseable {
    * Allocates on the first call. A reservation may give fewer than {@code preferredBytes}, but not
    * fewer than a zstd stream needs.
    */
+  @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
   MemorySegment getSegment(long preferredBytes) {
     if (segment.byteSize() > 0) {
       return segment;

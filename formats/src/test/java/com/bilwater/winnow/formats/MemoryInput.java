@@ -12,7 +12,9 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.ByteSourceOpener;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,13 +23,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** An input whose parts are byte arrays, read through the public API. */
 final class MemoryInput {
   private final InputShape shape;
   private final Map<InputFile, byte[]> parts = new LinkedHashMap<>();
   private final Map<String, String> options = new HashMap<>();
-  private final InputReader reader = new InputReader(file -> new ArraySource(parts.get(file)));
+  private final ByteSourceOpener opener = file -> new ArraySource(parts.get(file));
+  private InputReader reader = new InputReader(opener);
 
   MemoryInput(InputShape shape, byte[]... contents) {
     this.shape = shape;
@@ -48,6 +52,11 @@ final class MemoryInput {
     return Stream.of(texts)
         .map(text -> text.getBytes(StandardCharsets.UTF_8))
         .toArray(byte[][]::new);
+  }
+
+  MemoryInput setTaskMemory(TaskMemory memory) {
+    reader = new InputReader(opener, memory);
+    return this;
   }
 
   MemoryInput setOption(String name, String value) {
@@ -79,8 +88,13 @@ final class MemoryInput {
   }
 
   List<List<Object>> readRows(InputLayout layout, int splitBytes) {
+    return readSplits(reader, layout, List.copyOf(parts.keySet()), splitBytes);
+  }
+
+  static List<List<Object>> readSplits(
+      InputReader reader, InputLayout layout, List<InputFile> files, int splitBytes) {
     List<List<Object>> rows = new ArrayList<>();
-    for (InputFile file : parts.keySet()) {
+    for (InputFile file : files) {
       for (long start = 0; start < file.sizeBytes(); start += splitBytes) {
         reader.readSplit(layout, file, start, start + splitBytes, createCollector(rows));
       }
@@ -88,7 +102,7 @@ final class MemoryInput {
     return rows;
   }
 
-  static RecordWriter createCollector(List<List<Object>> rows) {
+  private static RecordWriter createCollector(List<List<Object>> rows) {
     return batch -> {
       for (int row = 0; row < batch.getRowCount(); row++) {
         List<Object> values = new ArrayList<>();
@@ -117,7 +131,12 @@ final class MemoryInput {
   }
 
   void assertRefused(ErrorCode expectedCode, String... expectedTexts) {
-    assertThatThrownBy(this::readRows)
+    assertRefused(this::readRows, expectedCode, expectedTexts);
+  }
+
+  static void assertRefused(
+      ThrowingCallable action, ErrorCode expectedCode, String... expectedTexts) {
+    assertThatThrownBy(action)
         .hasMessageContainingAll(expectedTexts)
         .isInstanceOfSatisfying(
             WinnowException.class,

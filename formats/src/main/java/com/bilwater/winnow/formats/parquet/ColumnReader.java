@@ -64,7 +64,7 @@ final class ColumnReader implements AutoCloseable {
                     file.getLocation(),
                     "the dictionary and a page of column %s need at least %d bytes, but the limit is %d; write smaller pages or row groups, use Snappy compression, or select fewer columns"
                         .formatted(column.name(), requiredBytes, memory.byteSize())));
-    codec = chunk.getCodec();
+    codec = Objects.requireNonNull(chunk.getCodec());
     long startByte = getStartByte(chunk);
     long byteCount = chunk.getTotal_compressed_size();
     checkFormat(
@@ -151,19 +151,20 @@ final class ColumnReader implements AutoCloseable {
   private void readPage() {
     workspace.releaseTo(dictionaryBytes);
     PageHeader header = loader.readHeader();
-    if (header.isSetDictionary_page_header()) {
-      readDictionary(header);
-    } else if (header.isSetData_page_header()) {
+    if (header.getDictionary_page_header() != null) {
+      readDictionary(header, header.getDictionary_page_header().getNum_values());
+    } else if (header.getData_page_header() != null) {
       readVersion1Page(header, header.getData_page_header());
-    } else {
-      checkFormat(header.isSetData_page_header_v2(), "a page has an unknown type");
+    } else if (header.getData_page_header_v2() != null) {
       readVersion2Page(header, header.getData_page_header_v2());
+    } else {
+      throw new ParquetException("a page has an unknown type");
     }
     checkFormat(remainingPageRows >= 0, "a page has a negative value count");
     loader.verifyChecksum();
   }
 
-  private void readDictionary(PageHeader header) {
+  private void readDictionary(PageHeader header, int valueCount) {
     checkFormat(
         dictionary == null && header.getUncompressed_page_size() >= 0,
         "a dictionary page is invalid");
@@ -174,9 +175,7 @@ final class ColumnReader implements AutoCloseable {
         .openInput()
         .readSegment(entries);
     workspace.releaseTo(entriesEnd);
-    dictionary =
-        new PageDictionary(
-            column, entries, header.getDictionary_page_header().getNum_values(), workspace);
+    dictionary = new PageDictionary(column, entries, valueCount, workspace);
     dictionaryBytes = workspace.getAllocatedBytes();
   }
 
@@ -195,7 +194,11 @@ final class ColumnReader implements AutoCloseable {
       checkNotNull(levels, page.getNum_values());
       workspace.releaseTo(bodyEnd);
     }
-    openValues(page.getEncoding(), body, valuesOffset, header.getUncompressed_page_size());
+    openValues(
+        Objects.requireNonNull(page.getEncoding()),
+        body,
+        valuesOffset,
+        header.getUncompressed_page_size());
     remainingPageRows = page.getNum_values();
   }
 
@@ -214,7 +217,7 @@ final class ColumnReader implements AutoCloseable {
             page.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED,
             header.getCompressed_page_size() - levelBytes,
             bodyBytes);
-    openValues(page.getEncoding(), body, 0, bodyBytes);
+    openValues(Objects.requireNonNull(page.getEncoding()), body, 0, bodyBytes);
     remainingPageRows = page.getNum_values();
   }
 

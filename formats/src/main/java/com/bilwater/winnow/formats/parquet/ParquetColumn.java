@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.formats.schema.SourceField;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
@@ -18,7 +19,7 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
   private static final int UUID_BYTES = 16;
 
   Type getType() {
-    return element.getType();
+    return Objects.requireNonNull(element.getType());
   }
 
   boolean isBinary() {
@@ -52,7 +53,7 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
   /** Returns the count of decimal places, which is 0 unless the column is a decimal. */
   int getScale() {
     if (hasLogicalType(LogicalType::isSetDECIMAL)) {
-      return element.getLogicalType().getDECIMAL().getScale();
+      return Objects.requireNonNull(element.getLogicalType()).getDECIMAL().getScale();
     }
     return isDecimal() ? element.getScale() : 0;
   }

@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -63,7 +66,7 @@ final class ParquetFooter {
       FieldRepetitionType repetition = element.getRepetition_type();
       ParquetColumn child =
           new ParquetColumn(
-              depth == 0 ? element.getName() : parent.name() + "." + element.getName(),
+              (depth == 0 ? "" : parent.name() + ".") + element.getName(),
               element,
               parent.maxDefinitionLevel() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
               parent.repeated() || repetition == FieldRepetitionType.REPEATED);
@@ -90,19 +93,22 @@ final class ParquetFooter {
     return rowGroupCount;
   }
 
+  /** The row count of a row group, and its chunk of each column. */
+  record RowGroupMetadata(long rowCount, List<ColumnMetaData> chunks) {}
+
   /** Reads the next of {@link #getRowGroupCount} row groups. */
-  RowGroup readRowGroup() {
+  RowGroupMetadata readRowGroup() {
     RowGroup group = thrift.readRowGroup();
     checkFormat(
         group.getColumnsSize() == columns.size() && group.getNum_rows() >= 0,
         "a row group does not match the schema");
-    checkFormat(
-        group.getColumns().stream()
-            .allMatch(
-                chunk ->
-                    chunk.isSetMeta_data()
-                        && (!chunk.isSetFile_path() || chunk.getFile_path().isEmpty())),
-        "a column is encrypted or in another file");
-    return group;
+    List<ColumnMetaData> chunks = new ArrayList<>();
+    for (ColumnChunk chunk : Objects.requireNonNull(group.getColumns())) {
+      if (chunk.getMeta_data() == null || !Objects.toString(chunk.getFile_path(), "").isEmpty()) {
+        throw new ParquetException("a column is encrypted or in another file");
+      }
+      chunks.add(chunk.getMeta_data());
+    }
+    return new RowGroupMetadata(group.getNum_rows(), chunks);
   }
 }

@@ -10,7 +10,6 @@ import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Supplier;
-import org.apache.parquet.format.RowGroup;
 
 /**
  * Reads Parquet one page per column at a time, so memory is independent of the row group size. The
@@ -58,18 +57,16 @@ public final class ParquetReader {
       long rowIndex = 0;
       long recordCount = 0;
       for (int index = 0; index < footer.getRowGroupCount(); index++) {
-        RowGroup group = footer.readRowGroup();
+        ParquetFooter.RowGroupMetadata group = footer.readRowGroup();
         // Clamping gives a row group with a corrupt offset an owner, which reports it.
         long groupStart =
             Math.clamp(
-                ColumnReader.getStartByte(group.getColumns().getFirst().getMeta_data()),
-                0,
-                file.getSizeBytes() - 1);
-        if (groupStart >= startByte && groupStart < endByte && group.getNum_rows() > 0) {
+                ColumnReader.getStartByte(group.chunks().getFirst()), 0, file.getSizeBytes() - 1);
+        if (groupStart >= startByte && groupStart < endByte && group.rowCount() > 0) {
           reader.readRowGroup(group, rowIndex, workspace.get());
-          recordCount += group.getNum_rows();
+          recordCount += group.rowCount();
         }
-        rowIndex += group.getNum_rows();
+        rowIndex += group.rowCount();
       }
       reader.flushBatch();
       return recordCount;

@@ -9,7 +9,6 @@ import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.parquet.format.RowGroup;
 
 /** Advances the selected columns of row groups together, to fill batches. */
 final class RowGroupReader {
@@ -34,7 +33,7 @@ final class RowGroupReader {
   }
 
   /** Reads {@code group}, whose first row has the 0-based {@code rowIndex} in the file. */
-  void readRowGroup(RowGroup group, long rowIndex, MemorySegment workspace) {
+  void readRowGroup(ParquetFooter.RowGroupMetadata group, long rowIndex, MemorySegment workspace) {
     List<ColumnReader> readers = new ArrayList<>();
     long columnBytes = (workspace.byteSize() / selection.fieldIndexes().size()) & -Long.BYTES;
     try {
@@ -45,13 +44,13 @@ final class RowGroupReader {
             new ColumnReader(
                 file,
                 columns.get(field),
-                group.getColumns().get(field).getMeta_data(),
+                group.chunks().get(field),
                 rowIndex,
                 converter,
                 workspace.asSlice(readers.size() * columnBytes, columnBytes),
                 scratch));
       }
-      for (long remainingRows = group.getNum_rows(); remainingRows > 0; ) {
+      for (long remainingRows = group.rowCount(); remainingRows > 0; ) {
         int rowCount = (int) Math.min(remainingRows, reserveRows());
         int startRow = batch.getRowCount();
         for (ColumnReader reader : readers) {

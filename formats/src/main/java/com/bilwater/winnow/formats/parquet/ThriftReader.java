@@ -10,21 +10,17 @@ import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
 import shaded.parquet.org.apache.thrift.protocol.TProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
-import shaded.parquet.org.apache.thrift.protocol.TType;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * Reads the Thrift structures of Parquet one at a time. Unlike the library's entry points, it
- * bounds lengths and nesting, so a corrupt file cannot exhaust a worker's heap or stack.
+ * bounds lengths, so a corrupt file cannot exhaust a worker's heap.
  */
 final class ThriftReader {
   private static final int MAX_BINARY_BYTES = 1 << 20;
   private static final int MAX_LIST_SIZE = 1 << 17;
-  private static final int MAX_DEPTH = 32;
-
-  static {
-    TProtocolUtil.setMaxSkipDepth(MAX_DEPTH);
-  }
+  private static final byte STOP_TYPE = 0;
+  private static final byte LIST_TYPE = 15;
 
   private final TProtocol protocol;
 
@@ -47,9 +43,9 @@ final class ThriftReader {
     return callThrift(
         () -> {
           for (TField field = protocol.readFieldBegin();
-              field.type != TType.STOP;
+              field.type != STOP_TYPE;
               field = protocol.readFieldBegin()) {
-            if (field.id == fieldId && field.type == TType.LIST) {
+            if (field.id == fieldId && field.type == LIST_TYPE) {
               return protocol.readListBegin().size;
             }
             TProtocolUtil.skip(protocol, field.type);

@@ -84,7 +84,7 @@ public final class CsvWriter implements ResultWriter {
   }
 
   private static boolean needsQuotes(byte[] bytes, int start, int end) {
-    if (start == end || " #%`".indexOf(bytes[start]) >= 0 || bytes[end - 1] == ' ') {
+    if (start == end || " #%`/".indexOf(bytes[start]) >= 0 || bytes[end - 1] == ' ') {
       return true;
     }
     for (int index = start; index < end; index++) {

@@ -7,11 +7,12 @@ import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.source.SourceInputStream;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Supplier;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * The decompressed text of a file. Line numbers are counted only to report an error.
@@ -74,7 +75,12 @@ public record TextFile(OpenFile file, Supplier<MemorySegment> zstdMemory) {
   private InputStream openStream(long startByte) throws IOException {
     SourceInputStream input = file.openRange(startByte, file.getSizeBytes());
     return switch (file.signature()) {
-      case GZIP -> new GZIPInputStream(input, BUFFER_BYTES);
+      // The JDK's gzip stream takes a damaged header of a later member for the end of the file.
+      case GZIP ->
+          GzipCompressorInputStream.builder()
+              .setInputStream(new BufferedInputStream(input, BUFFER_BYTES))
+              .setDecompressConcatenated(true)
+              .get();
       case ZSTD ->
           new ZstdInputStream(input, new Workspace(zstdMemory.get(), this::createWindowError));
       case PLAIN, PARQUET -> input;

@@ -25,7 +25,7 @@ final class InputTask {
   private final InputStore store;
   private final ReadSession session;
   private final MemoryReservation memory;
-  private final InputReader reader = new InputReader(this::openFile);
+  private final InputReader reader;
 
   /** The chunks of the uploaded files that are being read, by location. */
   private final Map<String, List<TaskWork.StoredChunk>> chunksByLocation = new HashMap<>();
@@ -39,16 +39,20 @@ final class InputTask {
     this.store = store;
     this.session = session;
     this.memory = memory;
-    if (memory.getAvailableBytes() > UploadedFileSource.BUFFER_BYTES) {
-      // Decompressors allocate their own memory; the reservation only makes room for it.
-      memory.discardFreePages();
-    }
+    reader = new InputReader(this::openFile, memory);
   }
 
   static long getInspectionMemoryBytes(List<TaskWork.SourceFile> files) {
-    return files.stream().anyMatch(file -> file.chunks() != null)
-        ? UploadedFileSource.BUFFER_BYTES
-        : 0;
+    return files.stream()
+        .mapToLong(
+            source ->
+                getUploadBufferBytes(source) + InputReader.getInspectionMemoryBytes(source.file()))
+        .max()
+        .orElse(0);
+  }
+
+  private static long getUploadBufferBytes(TaskWork.SourceFile source) {
+    return source.chunks() == null ? 0 : UploadedFileSource.BUFFER_BYTES;
   }
 
   static long getReadMemoryBytes(
@@ -56,7 +60,7 @@ final class InputTask {
     InputLayout layout = decodeLayout(inspection);
     long memoryBytes = 0;
     for (TaskWork.SourceSplit split : splits) {
-      long bufferBytes = split.source().chunks() == null ? 0 : UploadedFileSource.BUFFER_BYTES;
+      long bufferBytes = getUploadBufferBytes(split.source());
       memoryBytes =
           Math.max(memoryBytes, bufferBytes + layout.getNativeMemoryBytes(split.source().file()));
     }

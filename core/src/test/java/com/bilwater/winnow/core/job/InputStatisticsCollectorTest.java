@@ -1,0 +1,95 @@
+package com.bilwater.winnow.core.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InputStatisticsCollectorTest {
+  private static InputSchema createSchema(ColumnType idType) {
+    return new InputSchema(
+        List.of(
+            new Column("source", idType),
+            new Column("target", idType),
+            new Column("weight", ColumnType.FLOAT64)),
+        true,
+        false,
+        0);
+  }
+
+  /** Adds a self-loop for each id, with the id as its weight. */
+  private static InputStatisticsCollector collectIds(long... ids) {
+    InputSchema schema = createSchema(ColumnType.INT64);
+    RecordBatch batch = new RecordBatch(schema.getTypes(), ids.length);
+    Arrays.setAll(batch.getLongs(0), row -> ids[row]);
+    Arrays.setAll(batch.getLongs(1), row -> ids[row]);
+    Arrays.setAll(batch.getDoubles(2), row -> ids[row]);
+    batch.setRowCount(ids.length);
+    InputStatisticsCollector collector = new InputStatisticsCollector(schema);
+    collector.addBatch(batch);
+    return collector;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 300, 5000, 40_000, 500_000})
+  void boundsDistinctIdsTightly(int idCount) {
+    for (int shift = 0; shift < 40; shift++) {
+      long stride = 1L << shift;
+      for (LongStream ids :
+          List.of(
+              new SplittableRandom(shift).longs(idCount),
+              LongStream.range(0, idCount).map(index -> index * stride))) {
+        assertThat(collectIds(ids.toArray()).getStatistics(0).maxVertexCount())
+            .isBetween((long) idCount, (long) (1.1 * idCount + 17));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 5000, 25_000})
+  void mergesIndependentOfSplitsAndOrder(int splitSize) {
+    long[] ids = new SplittableRandom(1).longs(50_000).toArray();
+    InputStatisticsCollector merged = collectIds();
+    for (int end = ids.length; end > 0; end -= splitSize) {
+      merged.mergeState(collectIds(Arrays.copyOfRange(ids, end - splitSize, end)).encodeState());
+      merged.mergeState(collectIds().encodeState());
+    }
+    assertThat(merged.getStatistics(9)).isEqualTo(collectIds(ids).getStatistics(9));
+  }
+
+  @Test
+  void clampsTheBoundAndReportsExtremes() {
+    InputSchema schema = createSchema(ColumnType.INT64);
+    assertThat(collectIds(3, -1, 2, 0).getStatistics(9))
+        .isEqualTo(new InputStatistics(schema, 4, 9, -1, 3, 5, List.of(-1.0), List.of(3.0)));
+    assertThat(collectIds().getStatistics(0))
+        .isEqualTo(new InputStatistics(schema, 0, 0, 0, 0, 0, List.of(0.0), List.of(0.0)));
+    assertThat(collectIds(Long.MIN_VALUE, Long.MAX_VALUE).getStatistics(0).maxVertexCount())
+        .isEqualTo(4);
+    assertThat(collectIds(1, 2, 3).encodeState()).hasSizeLessThan(64);
+  }
+
+  @Test
+  void boundsDistinctStringIds() {
+    InputSchema schema = createSchema(ColumnType.STRING);
+    InputStatisticsCollector collector = new InputStatisticsCollector(schema);
+    RecordBatch batch = new RecordBatch(schema.getTypes(), 1);
+    batch.setRowCount(1);
+    for (int row = 0; row < 30_000; row++) {
+      byte[] name = ("host-" + row % 10_000).getBytes(StandardCharsets.UTF_8);
+      batch.getStrings(0).setValue(0, name, 0, name.length);
+      batch.getStrings(1).setValue(0, name, 0, name.length);
+      collector.addBatch(batch);
+    }
+    assertThat(collector.getStatistics(0).maxVertexCount()).isBetween(10_000L, 11_000L);
+  }
+}

@@ -1,0 +1,120 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LocalInputTest {
+  @TempDir Path directory;
+  private Path root;
+  private InputStore store;
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    root = directory.resolve("night [2]");
+    for (String name :
+        List.of(
+            "b.csv",
+            "a.csv",
+            "c.txt",
+            "day=1/d.csv",
+            "_SUCCESS",
+            ".a.csv.crc",
+            "_temporary/e.csv",
+            "../other.csv")) {
+      Files.createDirectories(root.resolve(name).getParent());
+      Files.writeString(root.resolve(name), "1,2\n");
+    }
+    store = new InputStores(List.of(root.toString()), Map.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "/;a.csv b.csv c.txt day=1/d.csv",
+        "/*.csv;a.csv b.csv",
+        "/**/*.csv;a.csv b.csv day=1/d.csv",
+        "/day=*;day=1/d.csv",
+        "/*/?.csv;day=1/d.csv",
+        "/{a,c}.*;a.csv c.txt",
+        "/_SUCCESS;_SUCCESS"
+      })
+  void listsPartsInNameOrder(String suffix, String expectedNames) {
+    for (String scheme : List.of("", "worker://")) {
+      assertThat(store.listFiles(scheme + root + suffix))
+          .extracting(file -> root.relativize(Path.of(file.location())).toString())
+          .containsExactly(expectedNames.split(" "));
+    }
+  }
+
+  @Test
+  void refusesMissingInputsAndInvalidLocations() {
+    MemoryInput.assertRefused(
+        () -> store.listFiles(root + "/absent.csv"), ErrorCode.INPUT_NOT_FOUND, "absent.csv");
+    MemoryInput.assertRefused(
+        () -> store.listFiles(root + "/*.parquet"), ErrorCode.INPUT_NOT_FOUND, "*.parquet");
+    MemoryInput.assertRefused(
+        () -> store.listFiles(root + "/[a"), ErrorCode.INVALID_PARAMETER, "glob");
+    MemoryInput.assertRefused(
+        () -> store.listFiles("hdfs:///a"), ErrorCode.INVALID_PARAMETER, "s3://");
+  }
+
+  @Test
+  void readsOnlyUnderTheRoots() throws IOException {
+    Path link = Files.createSymbolicLink(root.resolve("link.csv"), directory.resolve("other.csv"));
+    for (String location :
+        List.of(
+            root + "/../other.csv",
+            root + "/../absent.csv",
+            directory + "/*",
+            link.toString(),
+            root.toString())) {
+      MemoryInput.assertRefused(
+          () -> store.listFiles(location), ErrorCode.INPUT_NOT_ALLOWED, "input roots");
+    }
+    MemoryInput.assertRefused(
+        () -> store.openFile(new InputFile(link.toString(), 4, "")),
+        ErrorCode.INPUT_NOT_ALLOWED,
+        "link.csv");
+  }
+
+  @Test
+  void detectsChangedFiles() throws IOException {
+    Path path = root.resolve("a.csv");
+    List<InputFile> files = store.listFiles(path.toString());
+    List<InputFile> unversionedFiles = List.of(new InputFile(path.toString(), 4, ""));
+    InputReader reader = new InputReader(store);
+    InputLayout layout = reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS);
+    Files.setLastModifiedTime(path, FileTime.fromMillis(0));
+    reader.readFiles(layout, unversionedFiles, _ -> {});
+    MemoryInput.assertRefused(
+        () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_CHANGED, "a.csv");
+    for (String content : List.of("1,2\n3,4\n", "1,", "x,y,z\n")) {
+      Files.writeString(path, content);
+      MemoryInput.assertRefused(
+          () -> reader.readFiles(layout, unversionedFiles, _ -> {}),
+          ErrorCode.INPUT_CHANGED,
+          "a.csv");
+    }
+    Files.delete(path);
+    MemoryInput.assertRefused(
+        () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_NOT_FOUND, "worker://");
+  }
+}

@@ -1,0 +1,222 @@
+package com.bilwater.winnow.formats;
+
+import static com.bilwater.winnow.core.error.ErrorCode.INPUT_LIMIT_EXCEEDED;
+import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.memory.MemoryPool;
+import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.formats.compression.ZstdInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads files from DuckDB, and from parquet-java, which is Spark's writer. */
+class ParquetInputTest {
+  private static final String NUMERIC_EDGES =
+      "SELECT (hash(i) >> 1)::BIGINT * (i % 3 - 1) AS source, (i * i % 997)::BIGINT AS target,"
+          + " (hash(i + 1) % 1000000) / 1000 AS weight FROM range(COUNT) t(i)";
+  private static final String STRING_EDGES =
+      "SELECT 'host-' || hash(i) AS source, 'zürich-' || i % 50 AS target, (i % 7)::DOUBLE AS"
+          + " weight FROM range(COUNT) t(i)";
+
+  @TempDir Path directory;
+
+  private byte[] exportQuery(String query, String options) throws IOException, SQLException {
+    Path path = directory.resolve("input.parquet");
+    DuckDb.runQuery("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, path, options));
+    return Files.readAllBytes(path);
+  }
+
+  private MemoryInput exportEdges(String query) throws IOException, SQLException {
+    return new MemoryInput(InputShape.EDGES, exportQuery(query, ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw"})
+  void readsEveryCodecAndVersion(String codec) throws Exception {
+    for (String template : List.of(NUMERIC_EDGES, STRING_EDGES)) {
+      String query = template.replace("COUNT", "10001");
+      for (String version : List.of("V1", "V2")) {
+        MemoryInput input =
+            new MemoryInput(
+                InputShape.EDGES,
+                exportQuery(
+                    query,
+                    ", ROW_GROUP_SIZE 4096, COMPRESSION %s, PARQUET_VERSION %s"
+                        .formatted(codec, version)));
+        assertThat(input.readRows(input.inspectInput(), 7001)).isEqualTo(DuckDb.runQuery(query));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"uncompressed,V1", "snappy,V1", "snappy,V2", "gzip,V1", "zstd,V1"})
+  void streamsPagesLargerThanTheWorkspace(String codec, String version) throws Exception {
+    String query = NUMERIC_EDGES.replace("COUNT", "450000");
+    MemoryInput input =
+        new MemoryInput(
+            InputShape.EDGES,
+            exportQuery(
+                query,
+                ", ROW_GROUP_SIZE 1000000, COMPRESSION %s, PARQUET_VERSION %s"
+                    .formatted(codec, version)));
+    try (MemoryPool pool = new MemoryPool(ZstdInputStream.MAX_WORKSPACE_BYTES);
+        MemoryReservation memory = pool.tryReserve(pool.getCapacityBytes())) {
+      assertThat(
+              Arrays.mismatch(
+                  input.setTaskMemory(memory).readRows().toArray(),
+                  DuckDb.runQuery(query).toArray()))
+          .isEqualTo(-1);
+      assertThat(memory.getAllocatedBytes()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(WriterVersion.class)
+  void readsSmallPagesAndVerifiesChecksums(WriterVersion version) throws Exception {
+    byte[] bytes = writeWithParquetJava(version, 20_000);
+    MemoryInput input = new MemoryInput(InputShape.EDGES, bytes);
+    assertThat(input.readRows(input.inspectInput(), 10_000))
+        .hasSize(20_000)
+        .isEqualTo(
+            DuckDb.runQuery(
+                "SELECT source, target::VARCHAR, weight::DOUBLE FROM '%s'"
+                    .formatted(directory.resolve(version + ".parquet"))));
+    bytes[100] ^= 1;
+    input.assertRefused(INPUT_MALFORMED, "corrupt");
+  }
+
+  private byte[] writeWithParquetJava(WriterVersion version, int rowCount) throws IOException {
+    Path path = directory.resolve(version + ".parquet");
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message edges { optional binary source (STRING); required int32 target; optional float"
+                + " weight; }");
+    SplittableRandom random = new SplittableRandom(1);
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(path))
+            .withConf(new PlainParquetConfiguration())
+            .withType(schema)
+            .withWriterVersion(version)
+            .withPageSize(2048)
+            .withDictionaryPageSize(4096)
+            .withRowGroupSize(65_536L)
+            .build()) {
+      for (int row = 0; row < rowCount; row++) {
+        writer.write(
+            new SimpleGroup(schema)
+                .append("source", "site-" + random.nextInt(1 + row / 8))
+                .append("target", random.nextInt())
+                .append("weight", random.nextFloat()));
+      }
+    }
+    return Files.readAllBytes(path);
+  }
+
+  @Test
+  void convertsStoredTypes() throws Exception {
+    assertThat(
+            exportEdges("SELECT -3::TINYINT a, 4000000000::UINTEGER b, 1.25::DECIMAL(5, 2) c")
+                .readRows())
+        .containsExactly(List.of(-3L, 4_000_000_000L, 1.25));
+    assertThat(
+            exportEdges("SELECT 7::DOUBLE a, 8::DECIMAL(38, 0) b, -0.1::DECIMAL(38, 18) c")
+                .readRows())
+        .containsExactly(List.of(7L, 8L, -0.1));
+    String uuid = "00112233-4455-6677-8899-aabbccddeeff";
+    assertThat(
+            exportEdges(
+                    "SELECT '%s'::UUID a, 18446744073709551615::UBIGINT b, '1e3' c".formatted(uuid))
+                .readRows())
+        .containsExactly(List.of(uuid, "18446744073709551615", 1000.0));
+    assertThat(
+            exportEdges("SELECT [1, NULL] tags, {'a': 1, 'b': 2} link")
+                .setOption("columns", "link.a,link.b")
+                .readRows())
+        .containsExactly(List.of(1L, 2L));
+    assertThat(exportEdges("SELECT 1 a, 2 b WHERE false").readRows()).isEmpty();
+  }
+
+  @Test
+  void namesRowAndColumnOfInvalidValues() throws Exception {
+    exportEdges("SELECT i a, nullif(i, 130000) b FROM range(140000) t(i)")
+        .assertRefused(INPUT_MALFORMED, "row 130001, column b", "null");
+    exportEdges("SELECT 1 a, 2 b, 'nan'::DOUBLE c")
+        .assertRefused(INPUT_MALFORMED, "row 1, column c", "NaN");
+    exportEdges("SELECT 1 a, 18446744073709551615::UBIGINT b")
+        .assertRefused(INPUT_MALFORMED, "18446744073709551615", "--id-type string");
+    exportEdges("SELECT 1 a, 2.5::DOUBLE b").assertRefused(INPUT_MALFORMED, "2.5");
+    exportEdges("SELECT 'a' a, repeat('b', 2000) b")
+        .assertRefused(INPUT_LIMIT_EXCEEDED, "2000 bytes");
+    exportEdges("SELECT 1 a, [2] b").assertRefused(INPUT_MALFORMED, "a list of INT32");
+    new MemoryInput(InputShape.POINTS, exportQuery("SELECT 5 lon, 91 lat", ""))
+        .assertRefused(INPUT_MALFORMED, "column lat", "[-90, 90]");
+  }
+
+  @Test
+  void refusesMismatchedAndDamagedFiles() throws Exception {
+    byte[] bytes = exportQuery("SELECT 1 a, 2 b", "");
+    new MemoryInput(InputShape.EDGES, bytes, exportQuery("SELECT 1 b, 2 a", ""))
+        .assertRefused(INPUT_MALFORMED, "part-1", "differ");
+    new MemoryInput(InputShape.EDGES, bytes, "a,b\n".getBytes(StandardCharsets.UTF_8))
+        .assertRefused(INPUT_MALFORMED, "part-1", "not Parquet");
+    new MemoryInput(InputShape.EDGES, Arrays.copyOf(bytes, bytes.length - 1))
+        .assertRefused(INPUT_MALFORMED, "truncated");
+    new MemoryInput(InputShape.EDGES, exportQuery("SELECT 1 a, 2 b", ", COMPRESSION brotli"))
+        .assertRefused(INPUT_MALFORMED, "BROTLI");
+    byte[] nestedStructures = new byte[1 << 20];
+    Arrays.fill(nestedStructures, (byte) 0x1c);
+    ByteBuffer deepFooter =
+        ByteBuffer.allocate(nestedStructures.length + 12).order(ByteOrder.LITTLE_ENDIAN);
+    deepFooter
+        .put(bytes, 0, 4)
+        .put(nestedStructures)
+        .putInt(nestedStructures.length)
+        .put(bytes, 0, 4);
+    new MemoryInput(InputShape.EDGES, deepFooter.array()).assertRefused(INPUT_MALFORMED, "corrupt");
+  }
+
+  @Test
+  void readsOrRefusesMutatedFiles() throws Exception {
+    List<byte[]> samples = new ArrayList<>();
+    for (String template : List.of(NUMERIC_EDGES, STRING_EDGES)) {
+      for (String options :
+          List.of(
+              "uncompressed",
+              "uncompressed, PARQUET_VERSION V2",
+              "snappy",
+              "zstd",
+              "gzip",
+              "lz4_raw")) {
+        samples.add(exportQuery(template.replace("COUNT", "70"), ", COMPRESSION " + options));
+      }
+    }
+    for (WriterVersion version : WriterVersion.values()) {
+      samples.add(writeWithParquetJava(version, 70));
+    }
+    assertThat(MutationFuzzer.countRefusals(samples)).isPositive();
+  }
+}

@@ -1,0 +1,138 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.formats.result.ResultWriter;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResultFormatTest {
+  private static final List<String> NAMES =
+      List.of(
+          "plain",
+          "a,b",
+          "say \"hi\"",
+          " padded ",
+          "#tag",
+          "//host",
+          "two\nlines",
+          "Zürich",
+          "007",
+          "=1+1");
+
+  @TempDir Path directory;
+
+  private static List<List<Object>> generateRows(ColumnType idType) {
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<Object>> rows = new ArrayList<>();
+    for (int row = 0; row < 100_000; row++) {
+      double weight =
+          row % 3 == 0
+              ? Math.scalb(
+                  random.nextDouble(-1, 1),
+                  row % 2 == 0 ? random.nextInt(-1074, 1024) : random.nextInt(-30, 70))
+              : BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(20))
+                  .doubleValue();
+      rows.add(
+          idType == ColumnType.STRING
+              ? List.of(NAMES.get(row % NAMES.size()), "host" + row, weight + 0.0)
+              : List.of(
+                  random.nextLong() >> random.nextInt(64), Long.MAX_VALUE + row, weight + 0.0));
+    }
+    return rows;
+  }
+
+  private static byte[] writeRows(
+      ResultFormat format, ColumnType idType, List<List<Object>> rows, int batchCapacity) {
+    List<Column> columns =
+        List.of(
+            new Column("source", idType),
+            new Column("target", idType),
+            new Column("weight", ColumnType.FLOAT64));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ResultWriter writer = format.openWriter(columns, output);
+    RecordBatch batch = new RecordBatch(Column.getTypes(columns), batchCapacity);
+    for (int start = 0; start < rows.size(); start += batchCapacity) {
+      batch.setRowCount(Math.min(batchCapacity, rows.size() - start));
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        for (int column = 0; column < columns.size(); column++) {
+          switch (rows.get(start + row).get(column)) {
+            case Long value -> batch.getLongs(column)[row] = value;
+            case Double value -> batch.getDoubles(column)[row] = value;
+            case Object value -> {
+              byte[] bytes = value.toString().getBytes(StandardCharsets.UTF_8);
+              batch.getStrings(column).setValue(row, bytes, 0, bytes.length);
+            }
+          }
+        }
+      }
+      writer.writeBatch(batch);
+    }
+    writer.finish();
+    return output.toByteArray();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CSV,INT64", "CSV,STRING", "PARQUET,INT64", "PARQUET,STRING"})
+  void roundTripsAndIgnoresBatchBoundaries(ResultFormat format, ColumnType idType)
+      throws Exception {
+    List<List<Object>> rows = generateRows(idType);
+    byte[] bytes = writeRows(format, idType, rows, 1000);
+    assertThat(Arrays.mismatch(writeRows(format, idType, rows, 7), bytes)).isEqualTo(-1);
+    assertThat(
+            Arrays.mismatch(
+                new MemoryInput(InputShape.EDGES, bytes).readRows().toArray(), rows.toArray()))
+        .isEqualTo(-1);
+    assertThat(
+            new MemoryInput(InputShape.EDGES, writeRows(format, idType, List.of(), 1)).readRows())
+        .isEmpty();
+    Path path = Files.write(directory.resolve("result." + format), bytes);
+    assertThat(
+            Arrays.mismatch(DuckDb.runQuery("FROM '%s'".formatted(path)).toArray(), rows.toArray()))
+        .isEqualTo(-1);
+  }
+
+  private static List<String> formatLines(List<List<Object>> rows) {
+    return new String(
+            writeRows(ResultFormat.CSV, ColumnType.INT64, rows, 1000), StandardCharsets.UTF_8)
+        .lines()
+        .skip(1)
+        .toList();
+  }
+
+  @Test
+  void writesShortestDecimalsIndependentOfEarlierRows() {
+    List<List<Object>> rows = generateRows(ColumnType.INT64);
+    List<String> lines = formatLines(rows);
+    assertThat(Arrays.mismatch(formatLines(rows.reversed()).reversed().toArray(), lines.toArray()))
+        .isEqualTo(-1);
+    for (int row = 0; row < rows.size(); row++) {
+      assertThat(new BigDecimal(lines.get(row).split(",")[2]))
+          .isEqualByComparingTo(rows.get(row).get(2).toString());
+    }
+    assertThat(
+            formatLines(
+                List.of(
+                    List.of(0L, -5L, 3.0),
+                    List.of(1L, 2L, -0.0),
+                    List.of(1L, 2L, -0.05),
+                    List.of(1L, 2L, 1e300))))
+        .containsExactly("0,-5,3", "1,2,0", "1,2,-0.05", "1,2,1E300");
+  }
+}

@@ -1,0 +1,156 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.gaul.s3proxy.AuthenticationType;
+import org.gaul.s3proxy.S3Proxy;
+import org.jclouds.ContextBuilder;
+import org.jclouds.blobstore.BlobStore;
+import org.jclouds.blobstore.BlobStoreContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads from an S3Proxy on loopback that verifies Signature Version 4. */
+class S3InputTest {
+  private static final String SECRET_KEY = "test-secret";
+
+  private static BlobStore objects;
+  private static S3Proxy server;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    objects =
+        ContextBuilder.newBuilder("transient")
+            .credentials("local", "local")
+            .build(BlobStoreContext.class)
+            .getBlobStore();
+    objects.createContainerInLocation(null, "bucket");
+    server =
+        S3Proxy.builder()
+            .blobStore(objects)
+            .endpoint(URI.create("http://127.0.0.1:0"))
+            .awsAuthentication(AuthenticationType.AWS_V4, "test-key", SECRET_KEY)
+            .build();
+    server.start();
+  }
+
+  @AfterAll
+  static void stopServer() throws Exception {
+    server.stop();
+    objects.getContext().close();
+  }
+
+  private static InputStore createStore(String root, String secretKey) {
+    return new InputStores(
+        List.of(root),
+        Map.of(
+            "AWS_ENDPOINT_URL",
+            "http://127.0.0.1:" + server.getPort(),
+            "AWS_ACCESS_KEY_ID",
+            "test-key",
+            "AWS_SECRET_ACCESS_KEY",
+            secretKey));
+  }
+
+  private static void putObject(String key, byte[] content) {
+    objects.putBlob("bucket", objects.blobBuilder(key).payload(content).build());
+  }
+
+  private static void putObject(String key, String content) {
+    putObject(key, content.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static List<List<Object>> readRows(String location) {
+    InputStore store = createStore("s3://bucket", SECRET_KEY);
+    InputReader reader = new InputReader(store);
+    List<InputFile> files = store.listFiles(location);
+    return MemoryInput.readSplits(
+        reader,
+        reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS),
+        files,
+        300_000);
+  }
+
+  @Test
+  void readsObjectsPrefixesAndGlobs() {
+    putObject("parts/a b+c~.csv", "source,target\n1,2\n");
+    putObject("parts/day=1/é&(2).csv", "source,target\n3,4\n");
+    putObject("parts/empty.txt", "");
+    putObject("parts/_SUCCESS", "done");
+    putObject("parts-old/a.csv", "source,target\n5,6\n");
+    for (String location : List.of("parts", "parts/", "parts/**/*.csv")) {
+      assertThat(readRows("s3://bucket/" + location))
+          .containsExactly(List.of(1L, 2L), List.of(3L, 4L));
+    }
+    assertThat(readRows("s3://bucket/parts/a b+c~.csv")).containsExactly(List.of(1L, 2L));
+    assertThat(readRows("s3://bucket/parts/day=*")).containsExactly(List.of(3L, 4L));
+  }
+
+  @Test
+  void readsRangesOfTextAndParquet(@TempDir Path directory) throws Exception {
+    String query = "SELECT i AS source, (hash(i) >> 1)::BIGINT AS target FROM range(150000) t(i)";
+    for (String name : List.of("edges.csv", "edges.parquet", "edges.csv.zst")) {
+      DuckDb.runQuery("COPY (%s) TO '%s'".formatted(query, directory.resolve(name)));
+      putObject(name, Files.readAllBytes(directory.resolve(name)));
+      assertThat(
+              Arrays.mismatch(
+                  readRows("s3://bucket/" + name).toArray(), DuckDb.runQuery(query).toArray()))
+          .isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void listsEveryPage() {
+    List<String> keys = IntStream.range(0, 1100).mapToObj("many/part-%05d.csv"::formatted).toList();
+    keys.forEach(key -> putObject(key, "1,2\n"));
+    assertThat(createStore("s3://bucket/many", SECRET_KEY).listFiles("s3://bucket/many"))
+        .extracting(file -> file.location().substring("s3://bucket/".length()))
+        .isEqualTo(keys);
+  }
+
+  @Test
+  void detectsReplacedObject() {
+    putObject("changing.csv", "1,2\n");
+    InputStore store = createStore("s3://bucket", SECRET_KEY);
+    List<InputFile> files = store.listFiles("s3://bucket/changing.csv");
+    putObject("changing.csv", "3,4\n");
+    MemoryInput.assertRefused(
+        () -> new InputReader(store).inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS),
+        ErrorCode.INPUT_CHANGED,
+        "changing.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "s3://bucket/parts,s3://bucket/parts-old,test-secret,INPUT_NOT_ALLOWED,input roots",
+    "/,s3://bucket/parts,test-secret,INPUT_NOT_ALLOWED,input roots",
+    "s3://bucket/parts,s3://bucket/parts/../many,test-secret,INVALID_PARAMETER,segments",
+    "s3://bucket,s3://bucket/absent,test-secret,INPUT_NOT_FOUND,absent",
+    "s3://absent,s3://absent/parts,test-secret,INPUT_NOT_FOUND,NoSuchBucket",
+    "s3://bucket,s3://bucket/parts,wrong-secret,INPUT_NOT_ALLOWED,SignatureDoesNotMatch",
+    "s3://bucket,s3://bucket/parts,'',INVALID_PARAMETER,AWS_SECRET_ACCESS_KEY"
+  })
+  void explainsRefusals(
+      String root, String location, String secretKey, ErrorCode expectedCode, String expectedText) {
+    MemoryInput.assertRefused(
+        () -> createStore(root, secretKey).listFiles(location), expectedCode, expectedText);
+  }
+}
