@@ -1,5 +1,6 @@
 package com.bilwater.winnow.cli;
 
+import com.bilwater.winnow.algorithms.kmeans.KMeansAlgorithm;
 import com.bilwater.winnow.algorithms.matching.MatchingAlgorithm;
 import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.names.NamedVertexAlgorithm;
@@ -14,6 +15,7 @@ public final class Algorithms {
     return new AlgorithmRegistry(
         List.of(
             new NamedVertexAlgorithm(new MsfAlgorithm()),
-            new NamedVertexAlgorithm(new MatchingAlgorithm())));
+            new NamedVertexAlgorithm(new MatchingAlgorithm()),
+            new KMeansAlgorithm()));
   }
 }
