@@ -24,7 +24,6 @@ final class SocketStream implements ByteStream {
   private final ByteBuffer lookahead = ByteBuffer.allocate(LOOKAHEAD_BYTES).limit(0);
   private volatile long deadlineNanos = DeadlineWatchdog.NO_DEADLINE;
   private volatile @Nullable Kind abortReason;
-  private boolean transferringFile;
 
   SocketStream(SocketChannel channel) {
     this.channel = channel;
@@ -116,13 +115,7 @@ final class SocketStream implements ByteStream {
     long offset = position;
     long endOffset = position + byteCount;
     while (offset < endOffset) {
-      long sentBytes;
-      setTransferringFile(true);
-      try {
-        sentBytes = file.transferTo(offset, endOffset - offset, channel);
-      } finally {
-        setTransferringFile(false);
-      }
+      long sentBytes = file.transferTo(offset, endOffset - offset, channel);
       if (sentBytes == 0) {
         // The JDK makes the descriptor non-blocking for virtual threads and timed reads, and
         // transferTo does not wait for buffer space. An ordinary write does.
@@ -150,12 +143,7 @@ final class SocketStream implements ByteStream {
     }
     clearDeadline();
     try {
-      if (transferringFile) {
-        // Closing would not wake sendfile, and would free the descriptor while it is in use.
-        channel.shutdownOutput();
-      } else {
-        channel.close();
-      }
+      channel.close();
     } catch (IOException _) {
       // The socket has already failed, which its owner finds on the next operation.
     }
@@ -181,13 +169,6 @@ final class SocketStream implements ByteStream {
         throw new EOFException("The file of a body ends before offset " + offset);
       }
       offset += byteCount;
-    }
-  }
-
-  private synchronized void setTransferringFile(boolean transferringFile) {
-    this.transferringFile = transferringFile;
-    if (!transferringFile && abortReason != null) {
-      close();
     }
   }
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One request to an {@link HttpEndpoint} and its response. Every read and write has a timeout. */
 public final class HttpCall {
+  private static final long MAX_DISCARDED_BYTES = 256L << 20;
+
   private final HttpExchange exchange;
   private final StallWatchdog.Deadline deadline;
   private Map<String, String> pathParameters = Map.of();
@@ -140,6 +142,10 @@ public final class HttpCall {
     if (exchange.getResponseCode() != -1) {
       throw new IOException("The response failed after it had started: " + reason.message());
     }
+    if (status != 401) {
+      // Closing a connection with unread input resets it, and the client would lose the reason.
+      discardRequestBody();
+    }
     JsonObject json = new JsonObject();
     json.addProperty("code", reason.code().name());
     json.addProperty("message", reason.message());
@@ -148,6 +154,15 @@ public final class HttpCall {
 
   void setPathParameters(Map<String, String> pathParameters) {
     this.pathParameters = pathParameters;
+  }
+
+  private void discardRequestBody() throws IOException {
+    InputStream body = openRequestBody();
+    byte[] buffer = new byte[8192];
+    long discardedBytes = 0;
+    while (discardedBytes < MAX_DISCARDED_BYTES && body.readNBytes(buffer, 0, buffer.length) > 0) {
+      discardedBytes += buffer.length;
+    }
   }
 
   private static long parseLong(String name, String value) {

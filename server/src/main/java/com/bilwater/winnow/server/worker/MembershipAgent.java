@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.worker;
 
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -113,9 +112,7 @@ final class MembershipAgent implements AutoCloseable {
     Message reply = coordinators.callLeader(registration);
     if (reply instanceof Message.Failure(Reason reason)) {
       LOG.warn("Registration was rejected with {}: {}", reason.code(), reason.message());
-      return reason.code() == ErrorCode.CLUSTER_UNAVAILABLE
-          ? RETRY_DELAY_MILLIS
-          : REJECTION_DELAY_MILLIS;
+      return REJECTION_DELAY_MILLIS;
     }
     if (reply instanceof Message.Unreachable) {
       return RETRY_DELAY_MILLIS;

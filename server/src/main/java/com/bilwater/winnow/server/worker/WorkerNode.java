@@ -24,6 +24,7 @@ import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.ProcessInfo;
+import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.task.TaskService;
@@ -31,8 +32,6 @@ import com.bilwater.winnow.server.worker.task.WorkExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
 
-  /** Closed in the reverse order of creation. */
-  private final Deque<AutoCloseable> resources;
+  private final ResourceStack resources;
 
   private final CountDownLatch termination = new CountDownLatch(1);
   private final EpochFences fences = new EpochFences();
@@ -59,30 +57,29 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerReporter reporter;
 
   private WorkerNode(
-      WorkerConfiguration configuration,
-      AlgorithmRegistry algorithms,
-      Deque<AutoCloseable> resources)
+      WorkerConfiguration configuration, AlgorithmRegistry algorithms, ResourceStack resources)
       throws IOException {
     this.resources = resources;
     int coreCount = configuration.coreCount();
     MemoryBudget budget = MemoryBudget.create(configuration.memoryBytes(), coreCount);
     ClusterCredentials credentials = ClusterCredentials.load(configuration.credentialsDirectory());
     Path directory = configuration.dataDirectory();
-    addResource(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
+    resources.add(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
 
     TransportOptions options = TransportOptions.createDefault(configuration.tlsEnabled());
     String nodeAddress = Addresses.formatAddress(configuration.bindHost(), configuration.port());
     String httpAddress =
         Addresses.formatAddress(configuration.bindHost(), configuration.httpPort());
-    RpcClient<Message> client = addResource(RpcClient.create(Message.class, credentials, options));
-    server = addResource(RpcServer.bind(nodeAddress, Message.class, credentials, options));
-    endpoint = addResource(HttpEndpoint.bind(httpAddress, credentials, options.tlsEnabled()));
+    RpcClient<Message> client =
+        resources.add(RpcClient.create(Message.class, credentials, options));
+    server = resources.add(RpcServer.bind(nodeAddress, Message.class, credentials, options));
+    endpoint = resources.add(HttpEndpoint.bind(httpAddress, credentials, options.tlsEnabled()));
     String address = Addresses.formatAddress(configuration.advertisedHost(), server.getPort());
 
     var coordinators = new CoordinatorClient(client, configuration.coordinatorAddresses());
-    membership = addResource(new MembershipAgent(coordinators));
+    membership = resources.add(new MembershipAgent(coordinators));
     storage =
-        addResource(
+        resources.add(
             new StorageService(
                 directory.resolve("blocks"),
                 configuration.maxDiskBytes(),
@@ -103,19 +100,19 @@ public final class WorkerNode implements AutoCloseable {
             WorkerInfo.State.UP);
     InputStore inputs = new InputStores(configuration.inputRoots(), configuration.environment());
     WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, coreCount);
-    tasks = addResource(new TaskService(budget, executor, fences::checkLease, client));
+    tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     DriverSettings settings =
         new DriverSettings(
             configuration.waitTimeout().toMillis(),
             DriverSettings.DEFAULTS.thirdReplicaDelayMillis());
     drivers =
-        addResource(
+        resources.add(
             new DriverHost(
                 workerInfo, algorithms, settings, client, coordinators, membership, fences));
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
-    JobCollector collector = addResource(new JobCollector(coordinators, fences, storage));
-    reporter = addResource(new WorkerReporter(workerInfo, storage, tasks, drivers, collector));
+    JobCollector collector = resources.add(new JobCollector(coordinators, fences, storage));
+    reporter = resources.add(new WorkerReporter(workerInfo, storage, tasks, drivers, collector));
 
     endpoint.addRoute(
         "PUT",
@@ -130,13 +127,13 @@ public final class WorkerNode implements AutoCloseable {
   /** Starts a worker. It registers in the background, and keeps trying until a leader answers. */
   public static WorkerNode start(WorkerConfiguration configuration, AlgorithmRegistry algorithms)
       throws IOException {
-    Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+    ResourceStack resources = new ResourceStack();
     try {
       WorkerNode node = new WorkerNode(configuration, algorithms, resources);
       node.startServices(configuration);
       return node;
     } catch (IOException | RuntimeException e) {
-      closeResources(resources);
+      resources.close();
       throw e;
     }
   }
@@ -160,7 +157,7 @@ public final class WorkerNode implements AutoCloseable {
   @Override
   public void close() {
     server.close();
-    closeResources(resources);
+    resources.close();
     termination.countDown();
   }
 
@@ -216,21 +213,6 @@ public final class WorkerNode implements AutoCloseable {
       };
     } catch (WinnowException e) {
       return Reply.of(new Message.Failure(e.getReason()));
-    }
-  }
-
-  private <T extends AutoCloseable> T addResource(T resource) {
-    resources.push(resource);
-    return resource;
-  }
-
-  private static void closeResources(Deque<AutoCloseable> resources) {
-    for (AutoCloseable next = resources.poll(); next != null; next = resources.poll()) {
-      try {
-        next.close();
-      } catch (Exception e) {
-        LOG.warn("Cannot close {}", next.getClass().getSimpleName(), e);
-      }
     }
   }
 

@@ -1,0 +1,163 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.node.ResourceStack;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two real workers on loopback ports of this process, under a minimal coordinator that keeps its
+ * state in memory and handles no failure. It exercises all of a worker's code without Raft, in
+ * order to warm up the JIT compiler.
+ */
+public final class EmbeddedCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final int WORKER_COUNT = 2;
+  private static final long WORKER_MEMORY_BYTES = 180L << 20;
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 50;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final ResourceStack resources = new ResourceStack();
+  private final Map<String, WorkerInfo> workers = new ConcurrentSkipListMap<>();
+  private final Map<Long, CompletableFuture<ResultManifest>> results = new ConcurrentHashMap<>();
+  private final CountDownLatch workersStarted = new CountDownLatch(1);
+  private final RpcClient<Message> client;
+  private final AlgorithmRegistry algorithms;
+
+  private EmbeddedCluster(
+      ClusterCredentials credentials, TransportOptions options, AlgorithmRegistry algorithms) {
+    this.algorithms = algorithms;
+    client = resources.add(RpcClient.create(Message.class, credentials, options));
+  }
+
+  /** Starts a cluster that stores its data, and may read inputs, under {@code directory}. */
+  public static EmbeddedCluster start(
+      Path directory, Path credentialsDirectory, boolean tlsEnabled, AlgorithmRegistry algorithms)
+      throws IOException {
+    ClusterCredentials credentials = ClusterCredentials.load(credentialsDirectory);
+    TransportOptions options = TransportOptions.createDefault(tlsEnabled);
+    EmbeddedCluster cluster = new EmbeddedCluster(credentials, options, algorithms);
+    try {
+      RpcServer<Message> server =
+          cluster.resources.add(RpcServer.bind(HOST + ":0", Message.class, credentials, options));
+      server.start((request, _) -> Reply.of(cluster.handleRequest(request)));
+      for (int index = 0; index < WORKER_COUNT; index++) {
+        String id = "embedded-" + index;
+        WorkerConfiguration configuration =
+            new WorkerConfiguration(
+                id,
+                directory.resolve(id),
+                credentialsDirectory,
+                List.of(HOST + ":" + server.getPort()),
+                HOST,
+                HOST,
+                0,
+                0,
+                tlsEnabled,
+                id,
+                "",
+                WORKER_MEMORY_BYTES,
+                1,
+                Long.MAX_VALUE,
+                List.of(directory.toString()),
+                Map.of(),
+                false,
+                TIMEOUT);
+        cluster.workers.put(
+            id, cluster.resources.add(WorkerNode.start(configuration, algorithms)).getWorkerInfo());
+      }
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    } finally {
+      cluster.workersStarted.countDown();
+    }
+  }
+
+  public List<WorkerInfo> getWorkers() {
+    return List.copyOf(workers.values());
+  }
+
+  /** Starts a job with epoch 1. Job ids count from 0, and the workers take turns to drive them. */
+  public synchronized CompletableFuture<ResultManifest> submitJob(
+      JobSpec spec, @Nullable UploadOffer upload) throws IOException {
+    JobLease lease = new JobLease(results.size(), 1);
+    WorkerInfo host = getWorkers().get(results.size() % WORKER_COUNT);
+    CompletableFuture<ResultManifest> result = new CompletableFuture<>();
+    results.put(lease.jobId(), result);
+    int algorithmVersion = algorithms.getAlgorithm(spec.type()).getVersion();
+    JobAssignment assignment =
+        new JobAssignment(
+            lease, spec, algorithmVersion, 1, upload, List.of(), null, JobCounters.ZERO);
+    Message request = new DriverMessage.StartDriver(assignment, host.incarnation());
+    CoordinatorClient.requireReply(
+        client.call(host.address(), request, TIMEOUT), Message.Ack.class);
+    return result;
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private Message handleRequest(Message request) throws InterruptedException {
+    workersStarted.await();
+    switch (request) {
+      case MembershipMessage.Heartbeat heartbeat -> {
+        List<WorkerInfo> changed = heartbeat.membershipVersion() < 0 ? getWorkers() : List.of();
+        return new MembershipMessage.HeartbeatReply(
+            0, changed, List.of(), List.of(), List.of(), 0, HEARTBEAT_INTERVAL_MILLIS);
+      }
+      case MembershipMessage.ResolveJobs _ -> {
+        return new MembershipMessage.RetiredJobs(List.of());
+      }
+      case CatalogMessage.GetResult(long jobId) -> {
+        CompletableFuture<ResultManifest> result = getResult(jobId);
+        return result.state() == Future.State.SUCCESS
+            ? new CatalogMessage.PublishedResult(result.resultNow())
+            : new Message.Failure(
+                new Reason(ErrorCode.JOB_NOT_FOUND, "Job " + jobId + " has no result"));
+      }
+      case CatalogMessage.PublishResult publication ->
+          getResult(publication.lease().jobId()).complete(publication.manifest());
+      case CatalogMessage.FailJob failure ->
+          getResult(failure.lease().jobId())
+              .completeExceptionally(new WinnowException(failure.reason()));
+      default -> {}
+    }
+    return new Message.Ack();
+  }
+
+  private CompletableFuture<ResultManifest> getResult(long jobId) {
+    return results.getOrDefault(jobId, new CompletableFuture<>());
+  }
+}

@@ -1,0 +1,218 @@
+package com.bilwater.winnow.server.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.UploadChunk;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.security.ClientCredentials;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.node.ResourceStack;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass(name = "tlsEnabled={0}")
+@ValueSource(booleans = {false, true})
+@Timeout(120)
+class WorkerNodeTest {
+  private static final String CSV =
+      "source,target\n"
+          + IntStream.range(0, 100_000)
+              .mapToObj(row -> row + "," + 31L * row + "\n")
+              .collect(Collectors.joining());
+
+  private final boolean tlsEnabled;
+  private final ResourceStack resources = new ResourceStack();
+  @TempDir private Path directory;
+  @TempDir private Path credentialsDirectory;
+  private ClusterCredentials credentials;
+  private EmbeddedCluster cluster;
+  private HttpClient httpClient;
+  private String workerUrl;
+
+  WorkerNodeTest(boolean tlsEnabled) {
+    this.tlsEnabled = tlsEnabled;
+  }
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    credentials = ClusterCredentials.generateWithCertificates(credentialsDirectory, List.of());
+    AlgorithmRegistry algorithms = new AlgorithmRegistry(List.of(new CopyAlgorithm()));
+    cluster =
+        resources.add(
+            EmbeddedCluster.start(directory, credentialsDirectory, tlsEnabled, algorithms));
+    SSLContext context = ClientCredentials.load(credentialsDirectory).createSslContext();
+    httpClient =
+        resources.add(
+            HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(context)
+                .build());
+    workerUrl = cluster.getWorkers().getFirst().httpUrl();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    resources.close();
+  }
+
+  @Test
+  void loadsFileAndServesResultWithItsDigest() throws Exception {
+    Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
+    ResultManifest manifest = cluster.submitJob(createSpec(input), null).get();
+    assertThat(sendGet("/v1/jobs/0/result").body()).isEqualTo(CSV);
+    byte[] expectedDigest = MessageDigest.getInstance("SHA-256").digest(CSV.getBytes(UTF_8));
+    assertThat(manifest.tables().getFirst().digest())
+        .isEqualTo(HexFormat.of().formatHex(expectedDigest));
+    assertThat(sendGet("/v1/jobs/0/result?format=parquet").body())
+        .startsWith("PAR1")
+        .endsWith("PAR1");
+    assertThat(sendGet("/v1/jobs/0/result?table=other").body()).contains("must be one of [result]");
+    assertThat(sendGet("/v1/jobs/1/result").statusCode()).isEqualTo(404);
+    assertThat(sendGet("/v1/jobs/x/result").statusCode()).isEqualTo(400);
+    assertThat(sendGet("/metrics").body())
+        .containsPattern("\nwinnow_worker_attempts_total\\{outcome=\"SUCCEEDED\"} [1-9]");
+  }
+
+  @Test
+  void acceptsOnlyTheChunksThatTheDriverExpects() throws Exception {
+    Path input = directory.resolve("only-on-client.csv");
+    UploadOffer offer =
+        new UploadOffer(
+            List.of(new InputFile(input.toString(), CSV.length(), "1")), List.of(), true);
+    CompletableFuture<ResultManifest> result = cluster.submitJob(createSpec(input), offer);
+    for (UploadChunk chunk : waitForChunks()) {
+      String content = CSV.substring((int) chunk.offset(), (int) (chunk.offset() + chunk.length()));
+      assertThat(sendPut(chunk.url().replace("/0/1/", "/0/9/"), content)).isEqualTo(409);
+      assertThat(sendPut(chunk.url().replace("?", "0?"), content)).isEqualTo(409);
+      assertThat(sendPut(chunk.url(), "short")).isEqualTo(400);
+      assertThat(sendPut(chunk.url(), content)).isEqualTo(200);
+    }
+    result.get();
+    assertThat(sendGet("/v1/jobs/0/result").body()).isEqualTo(CSV);
+  }
+
+  @Test
+  void refusesInputOutsideItsRoots() throws IOException {
+    Path input = Files.writeString(credentialsDirectory.resolve("edges.csv"), CSV);
+    assertThatThrownBy(cluster.submitJob(createSpec(input), null)::get)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_ALLOWED);
+  }
+
+  @Test
+  void requiresClientTokenExceptForHealth() throws Exception {
+    String nodeSecret = Files.readString(credentialsDirectory.resolve("node.secret")).strip();
+    for (String token : List.of("", "wrong", nodeSecret)) {
+      for (String path : List.of("/metrics", "/v1/jobs/0/result", "/unknown")) {
+        assertThat(sendRequest("GET", workerUrl + path, "", token).statusCode()).isEqualTo(401);
+      }
+      assertThat(sendRequest("PUT", workerUrl + "/v1/uploads/0/1/1", "x", token).statusCode())
+          .isEqualTo(401);
+    }
+    assertThat(sendRequest("GET", workerUrl + "/health", "", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void survivesMalformedHttpRequests() throws Exception {
+    String hugeHeader = "GET /health HTTP/1.1\r\nX: " + "x".repeat(20_000) + "\r\n\r\n";
+    for (String request : List.of("\0\1\2garbage\r\n\r\n", "GET /% HTTP/1.1\r\n\r\n", hugeHeader)) {
+      try (Socket socket = new Socket("127.0.0.1", URI.create(workerUrl).getPort())) {
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        socket.shutdownOutput();
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .doesNotContain("200 OK");
+      } catch (SocketException e) {
+        assertThat(e.getMessage()).containsAnyOf("reset", "Broken pipe", "not connected");
+      }
+    }
+    assertThat(sendGet("/health").statusCode()).isEqualTo(200);
+  }
+
+  private List<UploadChunk> waitForChunks() throws Exception {
+    TransportOptions options = TransportOptions.createDefault(tlsEnabled);
+    RpcClient<Message> client =
+        resources.add(RpcClient.create(Message.class, credentials, options));
+    String address = cluster.getWorkers().getFirst().address();
+    while (true) {
+      Message reply =
+          client.call(
+              address, new DriverMessage.ListUploads(new JobLease(0, 1)), Duration.ofMinutes(1));
+      if (reply instanceof DriverMessage.PendingUploads(var chunks) && !chunks.isEmpty()) {
+        return chunks;
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private static JobSpec createSpec(Path input) {
+    return new JobSpec(
+        "test",
+        "copy",
+        input.toString(),
+        InputOptions.DEFAULTS,
+        null,
+        0,
+        6,
+        null,
+        null,
+        0,
+        0,
+        null,
+        Map.of());
+  }
+
+  private HttpResponse<String> sendGet(String path) throws Exception {
+    return sendRequest("GET", workerUrl + path, "", credentials.getClientToken());
+  }
+
+  private int sendPut(String url, String body) throws Exception {
+    return sendRequest("PUT", url, body, credentials.getClientToken()).statusCode();
+  }
+
+  private HttpResponse<String> sendRequest(String method, String url, String body, String token)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}
