@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
 final class Acceptance implements CommitQueue.Commit {
   private final Engine engine;
-  private final Algorithm algorithm;
+  private final Phase computePhase;
   private final Stage loadStage;
   private final int fileCount;
   private final InputStatistics statistics;
@@ -40,7 +40,7 @@ final class Acceptance implements CommitQueue.Commit {
       InputStatisticsCollector collector,
       int machineCount) {
     this.engine = engine;
-    this.algorithm = algorithm;
+
     this.loadStage = loadStage;
     fileCount = files.size();
     statistics = collector.getStatistics(SourceSet.countBytes(files));
@@ -61,10 +61,11 @@ final class Acceptance implements CommitQueue.Commit {
             current.slotMemoryBytes(),
             current.maxInputFraction());
     plan = Admission.admitJob(algorithm, spec, statistics, limits);
+    computePhase = new ComputePhase(engine, algorithm, loadStage, statistics, limits, plan);
   }
 
-  Phase createComputePhase() {
-    return new ComputePhase(engine, algorithm, loadStage, statistics, limits, plan);
+  Phase getComputePhase() {
+    return computePhase;
   }
 
   @Override

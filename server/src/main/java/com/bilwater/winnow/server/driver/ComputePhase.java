@@ -21,6 +21,7 @@ final class ComputePhase implements Phase {
   private final Stage loadStage;
   private final JobProgram program;
   private final long startMillis;
+  private final RecordCap cap;
 
   /** Whether the cap has room for all rounds at once, so that none waits for an earlier commit. */
   private final boolean pipelined;
@@ -41,8 +42,7 @@ final class ComputePhase implements Phase {
     this.engine = engine;
     this.loadStage = loadStage;
     startMillis = engine.context.getTimeMillis();
-    RecordCap cap = limits.getRecordCap(statistics.recordCount());
-    engine.placement.setCap(cap);
+    cap = limits.getRecordCap(statistics.recordCount());
     engine.dispatcher.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);
@@ -87,6 +87,7 @@ final class ComputePhase implements Phase {
 
   @Override
   public Phase advancePhase() {
+    engine.placement.setCap(cap);
     if (thirdReplicaPending
         && engine.commits.isEmpty()
         && engine.context.getTimeMillis() - startMillis

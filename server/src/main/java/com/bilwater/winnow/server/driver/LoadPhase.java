@@ -81,7 +81,7 @@ final class LoadPhase implements Phase {
         && !(engine.commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
       return this;
     }
-    return acceptance.createComputePhase();
+    return acceptance.getComputePhase();
   }
 
   /** Returns the load stage once it has finished. */
