@@ -19,6 +19,9 @@ public final class EdgeBuffer {
   private final long minId;
   private long size;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchEdges}. */
+  private long prefetchedBits;
+
   /** Allocates {@code capacity} times {@link #getEdgeBytes} from {@code memory}. */
   public EdgeBuffer(TaskMemory memory, VertexDomain domain, long capacity) {
     this.capacity = capacity;
@@ -56,14 +59,20 @@ public final class EdgeBuffer {
 
   /** Replaces the contents of {@code edges} with {@code count} edges from {@code position}. */
   public void readEdges(long position, int count, EdgeBatch edges) {
-    for (int index = 0; index < count; index++) {
-      readEdge(position + index, edges, index);
-    }
-    edges.setSize(count);
+    edges.setSize(0);
+    copyEdges(position, count, edges);
   }
 
-  /** Copies the edge at {@code position} to {@code index} of {@code edges}. */
-  public void readEdge(long position, EdgeBatch edges, int index) {
+  /** Appends {@code count} edges from {@code position} to {@code edges}. */
+  public void copyEdges(long position, int count, EdgeBatch edges) {
+    int start = edges.getSize();
+    for (int index = 0; index < count; index++) {
+      readEdge(position + index, edges, start + index);
+    }
+    edges.setSize(start + count);
+  }
+
+  private void readEdge(long position, EdgeBatch edges, int index) {
     edges.getKeys()[index] = getWord(position, 0);
     long ids = getWord(position, 1);
     if (packed) {
@@ -75,7 +84,8 @@ public final class EdgeBuffer {
     }
   }
 
-  void writeEdges(long position, EdgeBatch edges, int start, int count) {
+  /** Overwrites the edges at {@code position} with {@code count} edges from {@code start} on. */
+  public void writeEdges(long position, EdgeBatch edges, int start, int count) {
     long[] keys = edges.getKeys();
     long[] lowerIds = edges.getLowerIds();
     long[] higherIds = edges.getHigherIds();
@@ -123,6 +133,16 @@ public final class EdgeBuffer {
 
   private void setWord(long position, int word, long value) {
     words.set(JAVA_LONG_UNALIGNED, position * edgeBytes + (long) word * Long.BYTES, value);
+  }
+
+  /** Loads {@code count} edges into the cache, in a loop short enough to overlap the misses. */
+  void prefetchEdges(long[] positions, int count) {
+    int lastWord = getWordCount() - 1;
+    long bits = prefetchedBits;
+    for (int index = 0; index < count; index++) {
+      bits ^= getWord(positions[index], lastWord);
+    }
+    prefetchedBits = bits;
   }
 
   void swapEdges(long first, long second) {

@@ -22,6 +22,7 @@ public final class EdgeSorter {
   private final Runnable cancellationCheck;
   private final EdgeBatch batch;
   private final BatchSorter batchSorter;
+  private final long[] targets = new long[SLICE_EDGES];
 
   /** Creates a sorter that often calls {@code cancellationCheck}, which may throw. */
   public EdgeSorter(EdgeBuffer buffer, Runnable cancellationCheck) {
@@ -184,10 +185,20 @@ public final class EdgeSorter {
    * so that, unlike in a cycle-following permutation, no load depends on the previous swap.
    */
   private void swapIntoBuckets(long start, int count, RadixDigit digit, long[] heads) {
+    assignTargets(start, count, digit, heads);
+    buffer.prefetchEdges(targets, count);
+    swapWithTargets(start, count);
+  }
+
+  private void assignTargets(long start, int count, RadixDigit digit, long[] heads) {
     for (int index = 0; index < count; index++) {
-      long position = start + index;
-      buffer.swapEdges(
-          position, heads[digit.getClampedBucket(buffer.getWord(position, digit.word()))]++);
+      targets[index] = heads[digit.getClampedBucket(buffer.getWord(start + index, digit.word()))]++;
+    }
+  }
+
+  private void swapWithTargets(long start, int count) {
+    for (int index = 0; index < count; index++) {
+      buffer.swapEdges(start + index, targets[index]);
     }
   }
 }

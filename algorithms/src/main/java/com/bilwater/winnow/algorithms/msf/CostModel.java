@@ -1,7 +1,6 @@
 package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
-import com.bilwater.winnow.algorithms.graph.VertexTable;
 import com.bilwater.winnow.core.job.ClusterLimits;
 
 /**

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.msf;
 
-import com.bilwater.winnow.algorithms.graph.VertexTable;
 import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.ColumnType;

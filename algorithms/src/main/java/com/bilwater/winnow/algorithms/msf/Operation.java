@@ -3,7 +3,6 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
-import com.bilwater.winnow.algorithms.graph.VertexTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -27,7 +26,7 @@ sealed interface Operation {
    * Reads unsorted edges in chunks of {@code chunkCapacity}.
    *
    * @param pruned whether each chunk is replaced by its sorted forest
-   * @param partitioned whether the output is partitioned, which takes 4 more bytes per edge
+   * @param partitioned whether the output is partitioned, which takes 2 more bytes per edge
    * @param readerRecords the reader's prefetch limit
    */
   record Scan(
@@ -38,10 +37,11 @@ sealed interface Operation {
       long readerRecords,
       int batchRows)
       implements Operation {
-    static final int PADDING_BYTES = 4 * TaskMemory.ALIGNMENT_BYTES;
+    static final int PADDING_BYTES = ChunkWriter.SLICE_INDEX_BYTES + 4 * TaskMemory.ALIGNMENT_BYTES;
 
     static long getEdgeBytes(VertexDomain domain, boolean partitioned) {
-      return EdgeBuffer.getEdgeBytes(domain) + (partitioned ? (long) Integer.BYTES : 0);
+      return EdgeBuffer.getEdgeBytes(domain)
+          + (partitioned ? (long) ChunkWriter.INDEX_BYTES_PER_EDGE : 0);
     }
 
     VertexDomain getChunkDomain(VertexGroups groups) {

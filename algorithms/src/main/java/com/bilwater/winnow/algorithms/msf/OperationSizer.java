@@ -3,7 +3,6 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
-import com.bilwater.winnow.algorithms.graph.VertexTable;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.TaskContext;

@@ -4,7 +4,6 @@ import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.EdgeReader;
 import com.bilwater.winnow.algorithms.graph.EdgeSorter;
-import com.bilwater.winnow.algorithms.graph.VertexTable;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.TaskContext;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.SortedEdgeSink;
-import com.bilwater.winnow.algorithms.graph.VertexTable;
 import java.util.function.Consumer;
 
 /**
@@ -12,42 +11,41 @@ import java.util.function.Consumer;
  * edge (see {@link MsfTask#excludedKey}) joins nothing, and is kept only if it is the first to
  * mention a vertex, so that the last task can count vertices. The output on n vertices thus has at
  * most n records.
- *
- * <p>The union-find uses union by size and path compression. A vertex's value is 0 until it is
- * seen, then its set's size while it is a root, and then the complement of its parent's slot.
  */
 final class SpanningForestFilter implements SortedEdgeSink {
   private final MsfTask task;
   private final VertexTable vertices;
+  private final UnionFind components;
   private final Consumer<EdgeBatch> output;
   private final long[] localIds = new long[EdgeBatch.MAX_CAPACITY];
+
+  // The edges of a batch that are not yet rejected, with a vertex of each endpoint's component.
+  private final int[] candidates = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] lowerSlots = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] higherSlots = new int[EdgeBatch.MAX_CAPACITY];
-  private final int[] candidates = new int[EdgeBatch.MAX_CAPACITY];
-  private long vertexCount;
+  private final int[] lowerValues = new int[EdgeBatch.MAX_CAPACITY];
+  private final int[] higherValues = new int[EdgeBatch.MAX_CAPACITY];
 
   SpanningForestFilter(MsfTask task, VertexTable vertices, Consumer<EdgeBatch> output) {
     this.task = task;
     this.vertices = vertices;
+    components = new UnionFind(vertices);
     this.output = output;
   }
 
   /** Returns the number of distinct vertices in the edges accepted since the last reset. */
   long getVertexCount() {
-    return vertexCount;
+    return components.getSeenCount();
   }
 
   /** Forgets all accepted edges. */
   void resetForest() {
-    if (vertexCount > 0) {
-      vertices.clear();
-      vertexCount = 0;
-    }
+    components.clear();
   }
 
   @Override
   public void pruneEdges(EdgeBatch edges) {
-    keepCandidates(edges, selectDisconnected(findCandidates(edges)));
+    keepCandidates(edges, findCandidates(edges));
   }
 
   @Override
@@ -56,54 +54,59 @@ final class SpanningForestFilter implements SortedEdgeSink {
     output.accept(edges);
   }
 
+  /** Selects the edges between different components, and self-loops on unseen vertices. */
   private int findCandidates(EdgeBatch edges) {
-    resolveSlots(edges.getLowerIds(), edges.getSize(), lowerSlots);
-    resolveSlots(edges.getHigherIds(), edges.getSize(), higherSlots);
-    return selectDifferentParents(edges.getSize());
+    loadVertices(edges.getLowerIds(), edges.getSize(), lowerSlots, lowerValues);
+    loadVertices(edges.getHigherIds(), edges.getSize(), higherSlots, higherValues);
+    int candidateCount = selectDifferentParents(edges.getSize());
+    components.findRoots(lowerSlots, lowerValues, candidateCount);
+    components.findRoots(higherSlots, higherValues, candidateCount);
+    return selectDifferentRoots(candidateCount);
   }
 
-  private void resolveSlots(long[] ids, int count, int[] slots) {
-    vertices.findOrAddSlots(
+  private void loadVertices(long[] ids, int count, int[] slots, int[] values) {
+    vertices.findSlots(
         task.groups().getLocalIds(task.partition(), ids, count, localIds), count, slots);
+    vertices.getValues(slots, count, values);
   }
 
-  /**
-   * Rejects the edges whose endpoints are seen and share a parent. The loop has no branch, so its
-   * cache misses overlap, and it leaves the endpoints of the other edges in the cache.
-   */
   private int selectDifferentParents(int count) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
-      int lowerValue = vertices.getValue(lowerSlots[index]);
-      int higherValue = vertices.getValue(higherSlots[index]);
-      int difference =
-          getParent(lowerSlots[index], lowerValue) ^ getParent(higherSlots[index], higherValue);
+      int lowerSlot = lowerSlots[index];
+      int higherSlot = higherSlots[index];
+      int lowerValue = lowerValues[index];
+      int higherValue = higherValues[index];
       candidates[selectedCount] = index;
-      selectedCount += (-difference >>> 31) | countUnseen(lowerValue);
+      lowerSlots[selectedCount] = lowerSlot;
+      higherSlots[selectedCount] = higherSlot;
+      lowerValues[selectedCount] = lowerValue;
+      higherValues[selectedCount] = higherValue;
+      selectedCount +=
+          countCandidate(
+              UnionFind.getParent(lowerSlot, lowerValue),
+              UnionFind.getParent(higherSlot, higherValue),
+              lowerValue);
     }
     return selectedCount;
   }
 
-  /** Returns the parent of a vertex, or its own {@code slot} if it is a root. */
-  private static int getParent(int slot, int value) {
-    return slot ^ ((slot ^ ~value) & (value >> 31));
-  }
-
-  /** Returns 1 if {@code value} is 0, and otherwise 0. */
-  private static int countUnseen(int value) {
-    return ((value - 1) & ~value) >>> 31;
-  }
-
-  private int selectDisconnected(int candidateCount) {
+  private int selectDifferentRoots(int candidateCount) {
     int selectedCount = 0;
     for (int candidate = 0; candidate < candidateCount; candidate++) {
-      int index = candidates[candidate];
-      if (findRoot(lowerSlots[index]) != findRoot(higherSlots[index])
-          || lowerSlots[index] == higherSlots[index]) {
-        candidates[selectedCount++] = index;
-      }
+      int lowerRoot = lowerSlots[candidate];
+      int higherRoot = higherSlots[candidate];
+      candidates[selectedCount] = candidates[candidate];
+      lowerSlots[selectedCount] = lowerRoot;
+      higherSlots[selectedCount] = higherRoot;
+      selectedCount += countCandidate(lowerRoot, higherRoot, lowerValues[candidate]);
     }
     return selectedCount;
+  }
+
+  /** Returns 0 if an edge's endpoints are seen and have the same ancestor, and otherwise 1. */
+  private static int countCandidate(int lowerAncestor, int higherAncestor, int lowerValue) {
+    return (-(lowerAncestor ^ higherAncestor) >>> 31) | UnionFind.countUnseen(lowerValue);
   }
 
   private int joinCandidates(long[] keys, int candidateCount) {
@@ -112,8 +115,8 @@ final class SpanningForestFilter implements SortedEdgeSink {
     for (int candidate = 0; candidate < candidateCount; candidate++) {
       int index = candidates[candidate];
       if (keys[index] == excludedKey
-          ? markVertices(lowerSlots[index], higherSlots[index])
-          : joinRoots(findRoot(lowerSlots[index]), findRoot(higherSlots[index]))) {
+          ? components.markVertices(lowerSlots[candidate], higherSlots[candidate])
+          : components.joinSets(lowerSlots[candidate], higherSlots[candidate])) {
         candidates[selectedCount++] = index;
       }
     }
@@ -126,46 +129,6 @@ final class SpanningForestFilter implements SortedEdgeSink {
         edges.copyEdge(index, edges, candidates[index]);
       }
       edges.setSize(candidateCount);
-    }
-  }
-
-  private int findRoot(int slot) {
-    int root = getParent(slot, vertices.getValue(slot));
-    int child = slot;
-    for (int value = vertices.getValue(root); value < 0; value = vertices.getValue(root)) {
-      vertices.setValue(child, value);
-      child = root;
-      root = ~value;
-    }
-    return root;
-  }
-
-  private boolean joinRoots(int first, int second) {
-    if (first == second) {
-      return false;
-    }
-    int firstSize = vertices.getValue(first);
-    int secondSize = vertices.getValue(second);
-    int unseenCount = countUnseen(firstSize) + countUnseen(secondSize);
-    int swapBits = (first ^ second) & ((firstSize - secondSize) >> 31);
-    vertices.setValue(first ^ swapBits, firstSize + secondSize + unseenCount);
-    vertices.setValue(second ^ swapBits, ~(first ^ swapBits));
-    vertexCount += unseenCount;
-    return true;
-  }
-
-  /** Marks two vertices as seen, and returns whether either is new. */
-  private boolean markVertices(int first, int second) {
-    long previousCount = vertexCount;
-    markVertex(first);
-    markVertex(second);
-    return vertexCount > previousCount;
-  }
-
-  private void markVertex(int slot) {
-    if (vertices.getValue(slot) == 0) {
-      vertices.setValue(slot, 1);
-      vertexCount++;
     }
   }
 }
