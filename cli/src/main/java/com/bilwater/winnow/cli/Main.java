@@ -4,6 +4,7 @@ import com.bilwater.winnow.cli.cluster.ClusterCommand;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.job.BatchCommand;
+import com.bilwater.winnow.cli.job.InspectCommand;
 import com.bilwater.winnow.cli.job.JobCommands;
 import com.bilwater.winnow.cli.job.ListCommand;
 import com.bilwater.winnow.cli.job.PlanCommand;
@@ -44,6 +45,7 @@ public final class Main {
           JobCommands.Delete.class,
           ListCommand.class,
           PlanCommand.class,
+          InspectCommand.class,
           VerifyCommand.class,
           VerifyBatchCommand.class,
           GenerateCommand.class,

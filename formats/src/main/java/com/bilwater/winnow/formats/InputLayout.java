@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats;
 
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
@@ -8,7 +9,10 @@ import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.text.TextLayout;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,31 @@ public record InputLayout(
 
   public InputFormat getFormat() {
     return text == null ? InputFormat.PARQUET : text.dialect().format();
+  }
+
+  /** Returns the detected settings by snake-case name, in display order. */
+  public Map<String, String> describeSettings() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put("format", getFormat().getOptionValue());
+    if (text != null) {
+      settings.put(
+          "compression",
+          signature == FileSignature.PLAIN ? "none" : signature.name().toLowerCase(Locale.ROOT));
+      settings.put("delimiter", text.dialect().describeDelimiter());
+      settings.put("decimal_mark", text.dialect().decimalComma() ? "," : ".");
+      settings.put("header", text.headerStyle().name().toLowerCase(Locale.ROOT));
+      settings.put(
+          getFormat().hasCountLines() ? "count_lines" : "title_lines",
+          Integer.toString(text.titleLineCount()));
+    }
+    if (schema().declaredVertexCount() > 0) {
+      settings.put("declared_vertex_count", Long.toString(schema().declaredVertexCount()));
+    }
+    if (schema().columns().getFirst().type() == ColumnType.FLOAT64) {
+      settings.put("metric", schema().geographic() ? "geographic" : "euclidean");
+    }
+    settings.put("weighted", Boolean.toString(schema().weighted()));
+    return settings;
   }
 
   /** Returns the task memory to reserve for a split of {@code file}; 0 for plain and gzip text. */

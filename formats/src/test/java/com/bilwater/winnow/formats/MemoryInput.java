@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
@@ -105,27 +105,11 @@ final class MemoryInput {
   private static RecordWriter createCollector(List<List<Object>> rows) {
     return batch -> {
       for (int row = 0; row < batch.getRowCount(); row++) {
-        List<Object> values = new ArrayList<>();
-        for (int column = 0; column < batch.getTypes().size(); column++) {
-          values.add(getValue(batch, column, row));
-        }
-        rows.add(values);
+        rows.add(BatchRows.getValues(batch, row));
       }
-    };
-  }
-
-  private static Object getValue(RecordBatch batch, int column, int row) {
-    return switch (batch.getTypes().get(column)) {
-      case INT64 -> batch.getLongs(column)[row];
-      case FLOAT64 -> batch.getDoubles(column)[row];
-      case STRING -> {
-        StringColumn strings = batch.getStrings(column);
-        assertThat(strings.getOffset(row)).isLessThan(RecordBatch.MAX_STRING_BYTES);
-        yield new String(
-            strings.getBytes(),
-            strings.getOffset(row),
-            strings.getLength(row),
-            StandardCharsets.UTF_8);
+      if (batch.getTypes().getFirst() == ColumnType.STRING) {
+        assertThat(batch.getStrings(0).getOffset(batch.getRowCount() - 1))
+            .isLessThan(RecordBatch.MAX_STRING_BYTES);
       }
     };
   }

@@ -12,6 +12,14 @@ public record TextDialect(
     InputFormat format, int delimiter, boolean decimalComma, boolean multiline) {
   public static final int WHITESPACE = ' ';
 
+  public String describeDelimiter() {
+    return switch (delimiter) {
+      case WHITESPACE -> "space";
+      case '\t' -> "tab";
+      default -> Character.toString(delimiter);
+    };
+  }
+
   byte getDecimalPoint() {
     return (byte) (decimalComma ? ',' : '.');
   }

@@ -1,0 +1,146 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.Algorithms;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.console.TextTable;
+import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.BatchRows;
+import com.bilwater.winnow.formats.InputLayout;
+import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code winnow inspect}. */
+@Command(name = "inspect", description = "Show how an input will be read, without a cluster.")
+public final class InspectCommand implements Callable<Integer> {
+  private static final int PREVIEW_ROW_COUNT = 5;
+  private static final long SAMPLE_RECORD_COUNT = 1_000_000;
+
+  @Option(names = "--all", description = "Check every record. Default: the first million.")
+  private boolean readAll;
+
+  @Mixin private final JobArguments job = new JobArguments();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  private final List<List<Object>> previewRows = new ArrayList<>();
+  private long recordCount;
+
+  private record ColumnReport(String name, ColumnType type, String sourceColumn) {}
+
+  private record Refusal(Reason reason) {}
+
+  /**
+   * The JSON document. If it is not {@code complete}, then {@code recordCount} is a lower bound.
+   */
+  private record Report(
+      int fileCount,
+      long byteCount,
+      long recordCount,
+      boolean complete,
+      Map<String, String> settings,
+      List<ColumnReport> columns,
+      List<List<Object>> rows) {}
+
+  @Override
+  public Integer call() {
+    JobSpec spec = job.createSpec(Path.of(""));
+    try {
+      Report report = inspectInput(spec);
+      output.printResult(report, () -> formatReport(report));
+      return ExitStatus.SUCCESS;
+    } catch (WinnowException e) {
+      output.printResult(
+          new Refusal(e.getReason()),
+          () ->
+              "The input would be refused (%s): %s"
+                  .formatted(
+                      e.getCode(), TextTable.escapeControlCharacters(e.getReason().message())));
+      return ExitStatus.REFUSED;
+    }
+  }
+
+  private Report inspectInput(JobSpec spec) {
+    InputStore store = InputStores.createUnrestricted(System.getenv());
+    InputReader reader = new InputReader(store);
+    List<InputFile> files = store.listFiles(spec.input());
+    InputShape shape = Algorithms.createRegistry().getAlgorithm(spec.type()).getInputShape();
+    InputLayout layout = reader.inspectInput(files, shape, spec.inputOptions());
+    boolean complete = true;
+    try {
+      reader.readFiles(layout, files, this::addBatch);
+    } catch (SampleCompleteException _) {
+      complete = false;
+    }
+    List<ColumnReport> columns = new ArrayList<>();
+    for (Column column : layout.schema().columns()) {
+      columns.add(
+          new ColumnReport(
+              column.name(), column.type(), layout.selection().describeColumn(columns.size())));
+    }
+    long byteCount = files.stream().mapToLong(InputFile::sizeBytes).sum();
+    return new Report(
+        files.size(),
+        byteCount,
+        recordCount,
+        complete,
+        layout.describeSettings(),
+        columns,
+        previewRows);
+  }
+
+  private void addBatch(RecordBatch batch) {
+    if (!readAll && recordCount >= SAMPLE_RECORD_COUNT) {
+      throw new SampleCompleteException();
+    }
+    recordCount += batch.getRowCount();
+    for (int row = 0; row < batch.getRowCount() && previewRows.size() < PREVIEW_ROW_COUNT; row++) {
+      previewRows.add(BatchRows.getValues(batch, row));
+    }
+  }
+
+  private static String formatReport(Report report) {
+    TextTable summary =
+        new TextTable(
+            "files", "%d (%s)".formatted(report.fileCount(), Units.formatSize(report.byteCount())));
+    String count = Units.formatCount(report.recordCount());
+    summary.addRow(
+        "records",
+        report.complete() ? count : "more than %s (--all checks every record)".formatted(count));
+    report.settings().forEach((name, value) -> summary.addRow(name.replace('_', ' '), value));
+    TextTable columns = new TextTable("COLUMN", "TYPE", "READ FROM", "FIRST VALUES");
+    for (int index = 0; index < report.columns().size(); index++) {
+      List<String> values = new ArrayList<>();
+      for (List<Object> row : report.rows()) {
+        values.add(
+            row.get(index) instanceof String text
+                ? InputErrors.quoteText(text)
+                : row.get(index).toString());
+      }
+      ColumnReport column = report.columns().get(index);
+      columns.addRow(
+          column.name(), column.type(), column.sourceColumn(), String.join(", ", values));
+    }
+    return summary + "\n" + columns;
+  }
+
+  /** Ends a read early. */
+  private static final class SampleCompleteException extends RuntimeException {}
+}
