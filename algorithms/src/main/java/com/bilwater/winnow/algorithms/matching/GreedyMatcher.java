@@ -25,7 +25,7 @@ final class GreedyMatcher implements SortedEdgeSink {
     this.order = order;
     this.ranked = ranked;
     this.run = run;
-    writer = new EdgeWriter(order.weighted(), pageRows);
+    writer = new EdgeWriter(order.isWeighted(), pageRows);
   }
 
   /** Sets the sort keys of {@code edges} as they are read. */
@@ -38,7 +38,7 @@ final class GreedyMatcher implements SortedEdgeSink {
   @Override
   public void pruneEdges(EdgeBatch edges) {
     restoreLiveEdges(edges);
-    if (order.weighted()) {
+    if (order.isWeighted()) {
       assignKeys(edges);
     }
   }
@@ -55,7 +55,7 @@ final class GreedyMatcher implements SortedEdgeSink {
     // The batched lookups fill the cache and make the branches of the sequential pass predictable.
     restoreLiveEdges(edges);
     matchEdges(edges);
-    if (order.weighted()) {
+    if (order.isWeighted()) {
       for (int index = 0; index < edges.getSize(); index++) {
         weightSum.addWeight(WeightKeys.decodeWeight(edges.getKeys()[index]));
       }

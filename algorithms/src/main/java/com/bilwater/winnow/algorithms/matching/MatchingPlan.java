@@ -32,6 +32,7 @@ final class MatchingPlan {
   private static final int LOAD_EDGES_PER_VERTEX = 4;
   private static final long MIN_LIGHT_EDGE_LIMIT = 65_536;
   private static final int MAX_WINDOW_COUNT = 64;
+  private static final List<Integer> FIRST_WINDOW_DIVISORS = List.of(1, 2, 4);
   private static final long VERTEX_PARTITION_RECORDS = 1 << 20;
   private static final int MAX_VERTEX_RUN_COUNT = 8192;
   private static final int PAGE_HEADER_BYTES = TaskContext.getMaxPageBytes(0, 3);
@@ -40,6 +41,8 @@ final class MatchingPlan {
   private static final double ROUND_NANOSECONDS = 20e6;
   private static final double SCAN_EDGE_NANOSECONDS = 5;
   private static final double MERGE_EDGE_NANOSECONDS = 12;
+  private static final double SPARSE_EDGE_FACTOR = 3;
+  private static final double LIVE_FRACTION_AFTER_WEIGHT_PHASE = 0.1;
   private static final double SPARSE_VERTEX_NANOSECONDS = 25;
 
   /** Larger clusters span machines, where the greedy task's network link limits merging. */
@@ -88,7 +91,7 @@ final class MatchingPlan {
           "edge_order weight sends %d edges to one task, but the load limit is %d edges with task memory of %d bytes"
               .formatted(lightEdgeCount, loadLimit, limits.taskMemoryBytes()));
     }
-    RankSchedule widest = new RankSchedule(vertexCount, distinctEdgeCount, loadLimit);
+    RankSchedule widest = new RankSchedule(vertexCount, distinctEdgeCount, loadLimit, 1);
     int minRoundCount = listRoundNames(widest).size();
     if (minRoundCount > Math.min(spec.maxRounds(), MAX_WINDOW_COUNT)) {
       throw new WinnowException(
@@ -98,8 +101,18 @@ final class MatchingPlan {
     }
     schedule =
         IntStream.rangeClosed(1, Math.min(spec.maxRounds(), MAX_WINDOW_COUNT))
-            .mapToObj(widest::shrinkWindows)
-            .filter(candidate -> listRoundNames(candidate).size() <= spec.maxRounds())
+            .boxed()
+            .flatMap(
+                windowCount ->
+                    FIRST_WINDOW_DIVISORS.stream()
+                        .map(
+                            divisor ->
+                                new RankSchedule(vertexCount, distinctEdgeCount, loadLimit, divisor)
+                                    .shrinkWindows(windowCount)))
+            .filter(
+                candidate ->
+                    listRoundNames(candidate).size()
+                        <= Math.min(spec.maxRounds(), MAX_WINDOW_COUNT))
             .min(Comparator.comparingDouble(this::estimateNanoseconds))
             .orElseThrow();
   }
@@ -111,8 +124,14 @@ final class MatchingPlan {
             + SCAN_EDGE_NANOSECONDS * recordCount / sizes.mapTaskCount()
             + (graph.hasDenseIds() ? 0 : SPARSE_VERTEX_NANOSECONDS * vertexCount)
             + (remote ? REMOTE_TASK_NANOSECONDS * sizes.mapTaskCount() : 0);
+    double edgeNanoseconds =
+        (remote ? REMOTE_EDGE_NANOSECONDS : MERGE_EDGE_NANOSECONDS)
+            * (graph.hasDenseIds() ? 1 : SPARSE_EDGE_FACTOR);
+    double liveEdges =
+        candidate.estimateLiveEdges()
+            * (options.prefersLightEdges() ? LIVE_FRACTION_AFTER_WEIGHT_PHASE : 1);
     return candidate.countWindows(MAX_WINDOW_COUNT) * roundNanoseconds
-        + candidate.windowEdges() * (remote ? REMOTE_EDGE_NANOSECONDS : MERGE_EDGE_NANOSECONDS);
+        + liveEdges * edgeNanoseconds;
   }
 
   private List<String> listRoundNames(RankSchedule candidate) {

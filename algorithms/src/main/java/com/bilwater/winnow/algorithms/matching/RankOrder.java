@@ -9,10 +9,17 @@ import com.bilwater.winnow.core.hash.Hashing;
  * <p>For a given lower id the rank is a bijection of the higher id. So (rank, lower id) identifies
  * an edge, its duplicates are adjacent with the lightest first, and a weighted edge needs only
  * three words while it is sorted.
+ *
+ * <p>Each loop applies one hash, because the JIT compiler does not vectorize a loop with two.
  */
-record RankOrder(long key, boolean weighted) {
-  long computeRank(long lowerId, long higherId) {
-    return Hashing.hashLong(Hashing.hashLong(key, lowerId), higherId);
+final class RankOrder {
+  private final long key;
+  private final boolean weighted;
+  private final long[] lowerHashes = new long[EdgeBatch.MAX_CAPACITY];
+
+  RankOrder(long key, boolean weighted) {
+    this.key = key;
+    this.weighted = weighted;
   }
 
   /** Returns the rank that bounds the smallest {@code fraction} of all ranks, inclusive. */
@@ -20,45 +27,55 @@ record RankOrder(long key, boolean weighted) {
     return (long) ((fraction - 0.5) * 0x1p64);
   }
 
+  boolean isWeighted() {
+    return weighted;
+  }
+
   void computeRanks(EdgeBatch edges, long[] ranks) {
-    long[] lowerIds = edges.getLowerIds();
-    long[] higherIds = edges.getHigherIds();
-    int count = edges.getSize();
-    for (int index = 0; index < count; index++) {
-      ranks[index] = computeRank(lowerIds[index], higherIds[index]);
-    }
+    hashLowerIds(edges.getLowerIds(), edges.getSize());
+    hashHigherIds(edges.getHigherIds(), edges.getSize(), ranks);
   }
 
   /** Makes the rank each edge's key. The weight, if there is one, replaces the higher id. */
   void assignRanks(EdgeBatch edges) {
-    long[] keys = edges.getKeys();
-    if (!weighted) {
-      computeRanks(edges, keys);
-      return;
-    }
-    long[] lowerIds = edges.getLowerIds();
-    long[] higherIds = edges.getHigherIds();
-    int count = edges.getSize();
-    for (int index = 0; index < count; index++) {
-      long rank = computeRank(lowerIds[index], higherIds[index]);
-      higherIds[index] = keys[index];
-      keys[index] = rank;
+    computeRanks(edges, weighted ? edges.getHigherIds() : edges.getKeys());
+    if (weighted) {
+      swapColumns(edges.getKeys(), edges.getHigherIds(), edges.getSize());
     }
   }
 
   /** Restores the higher ids and weights that {@link #assignRanks} replaced. */
   void restoreEdges(EdgeBatch edges) {
-    if (!weighted) {
-      return;
+    if (weighted) {
+      hashLowerIds(edges.getLowerIds(), edges.getSize());
+      invertRanks(edges.getKeys(), edges.getSize());
+      swapColumns(edges.getKeys(), edges.getHigherIds(), edges.getSize());
     }
-    long[] keys = edges.getKeys();
-    long[] lowerIds = edges.getLowerIds();
-    long[] higherIds = edges.getHigherIds();
-    int count = edges.getSize();
+  }
+
+  private void hashLowerIds(long[] lowerIds, int count) {
     for (int index = 0; index < count; index++) {
-      long higherId = HashInverse.invertHash(Hashing.hashLong(key, lowerIds[index]), keys[index]);
-      keys[index] = higherIds[index];
-      higherIds[index] = higherId;
+      lowerHashes[index] = Hashing.hashLong(key, lowerIds[index]);
+    }
+  }
+
+  private void hashHigherIds(long[] higherIds, int count, long[] ranks) {
+    for (int index = 0; index < count; index++) {
+      ranks[index] = Hashing.hashLong(lowerHashes[index], higherIds[index]);
+    }
+  }
+
+  private void invertRanks(long[] ranks, int count) {
+    for (int index = 0; index < count; index++) {
+      ranks[index] = HashInverse.invertHash(lowerHashes[index], ranks[index]);
+    }
+  }
+
+  private static void swapColumns(long[] first, long[] second, int count) {
+    for (int index = 0; index < count; index++) {
+      long value = first[index];
+      first[index] = second[index];
+      second[index] = value;
     }
   }
 }

@@ -8,8 +8,11 @@ package com.bilwater.winnow.algorithms.matching;
  * p)^s, and there are 2^n sets. So at most (n ln 2 + t) / -ln(1 - p) edges are live, except with
  * probability e^-t. Their ranks are uniform above p, so a Chernoff bound limits a window's share.
  * With t = 27, each of the at most three bounds per round fails with probability below 2e-12.
+ *
+ * @param firstWindowDivisor makes the first window smaller. No edge of it is pruned, whereas later
+ *     windows usually hold a small part of their bound.
  */
-record RankSchedule(long vertexCount, long edgeCount, long windowEdges) {
+record RankSchedule(long vertexCount, long edgeCount, long windowEdges, int firstWindowDivisor) {
   private static final double TAIL_EXPONENT = 27;
 
   /** Returns the fraction of all ranks at which the window that starts at {@code start} ends. */
@@ -24,7 +27,21 @@ record RankSchedule(long vertexCount, long edgeCount, long windowEdges) {
       return 1;
     }
     double meanEdges = Math.max(0, windowEdges - getDeviation((double) windowEdges));
-    return start + (1 - start) * meanEdges / liveEdges;
+    return start + (1 - start) * meanEdges / liveEdges / (start == 0 ? firstWindowDivisor : 1);
+  }
+
+  /**
+   * Returns the live edges of all windows of a random graph, in which a fraction 1 / (1 + dp) of
+   * the vertices is unmatched after the prefix p, for mean degree d. The windows must be finite.
+   */
+  double estimateLiveEdges() {
+    double liveEdges = 0;
+    for (double start = 0; start < 1; start = getWindowEnd(start)) {
+      double unmatchedFraction = 1 / (1 + 2 * start * edgeCount / vertexCount);
+      liveEdges +=
+          (getWindowEnd(start) - start) * edgeCount * unmatchedFraction * unmatchedFraction;
+    }
+    return liveEdges;
   }
 
   /**
@@ -55,8 +72,9 @@ record RankSchedule(long vertexCount, long edgeCount, long windowEdges) {
         BinarySearch.findLargest(
             windowEdges - 1,
             edges ->
-                new RankSchedule(vertexCount, edgeCount, windowEdges - edges).countWindows(limit)
+                new RankSchedule(vertexCount, edgeCount, windowEdges - edges, firstWindowDivisor)
+                        .countWindows(limit)
                     <= limit);
-    return new RankSchedule(vertexCount, edgeCount, windowEdges - excess);
+    return new RankSchedule(vertexCount, edgeCount, windowEdges - excess, firstWindowDivisor);
   }
 }

@@ -23,6 +23,7 @@ final class SparseVertexSet extends VertexSet {
   /** Probing does not wrap. At load 2/3 it passes this many extra cells with probability 1e-80. */
   private static final int OVERFLOW_CELL_COUNT = 256;
 
+  private static final int PROBE_GROUP_CELLS = 4;
   private static final int PREFETCH_COUNT = 256;
 
   private final MemorySegment cells;
@@ -30,6 +31,11 @@ final class SparseVertexSet extends VertexSet {
   private final long hashKey;
   private final long[] hashes = new long[PREFETCH_COUNT];
   private final long[] probeStarts = new long[PREFETCH_COUNT];
+
+  /** Keeps the compiler from removing the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
   private long storedCount;
   private long usedCellCount;
   private boolean hasLargestHash;
@@ -74,7 +80,7 @@ final class SparseVertexSet extends VertexSet {
               + countSmaller(index + 2, hash)
               + countSmaller(index + 3, hash);
       index += smallerCount;
-    } while (smallerCount == 4);
+    } while (smallerCount == PROBE_GROUP_CELLS);
     return index;
   }
 
@@ -101,7 +107,7 @@ final class SparseVertexSet extends VertexSet {
   void addIds(long[] ids, int[] rows, int rowCount) {
     for (int start = 0; start < rowCount; start += PREFETCH_COUNT) {
       int count = Math.min(PREFETCH_COUNT, rowCount - start);
-      probeHomeCells(ids, rows, start, count);
+      prefetchCells(ids, rows, start, count);
       for (int index = 0; index < count; index++) {
         addHash(hashes[index]);
       }
@@ -136,7 +142,7 @@ final class SparseVertexSet extends VertexSet {
     int selectedCount = 0;
     for (int start = 0; start < rowCount; start += PREFETCH_COUNT) {
       int count = Math.min(PREFETCH_COUNT, rowCount - start);
-      probeHomeCells(ids, rows, start, count);
+      prefetchCells(ids, rows, start, count);
       for (int index = 0; index < count; index++) {
         selected[selectedCount] = rows[start + index];
         selectedCount += countAbsent(probeStarts[index], hashes[index]);
@@ -145,15 +151,17 @@ final class SparseVertexSet extends VertexSet {
     return selectedCount;
   }
 
-  /** Makes the first probe of {@code count} lookups without a branch, so cache misses overlap. */
-  private void probeHomeCells(long[] ids, int[] rows, int start, int count) {
+  /** Loads the one or two cache lines of {@code count} probe groups, so that the misses overlap. */
+  private void prefetchCells(long[] ids, int[] rows, int start, int count) {
     for (int index = 0; index < count; index++) {
       hashes[index] = Hashing.hashLong(hashKey, ids[rows[start + index]]);
       probeStarts[index] = getHome(hashes[index]);
     }
+    long loadedBits = 0;
     for (int index = 0; index < count; index++) {
-      probeStarts[index] += countSmaller(probeStarts[index], hashes[index]);
+      loadedBits ^= getCell(probeStarts[index]) ^ getCell(probeStarts[index] + PROBE_GROUP_CELLS);
     }
+    prefetchedBits ^= loadedBits;
   }
 
   @Override

@@ -1,10 +1,10 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.Arrays;
 
 /** A map task that shuffles the distinct names of its edges by the first bits of their hashes. */
 record CollectNamesTask(DictionaryPlan plan) implements NameTask {
@@ -14,6 +14,12 @@ record CollectNamesTask(DictionaryPlan plan) implements NameTask {
     table.clearEntries(0);
     NamePageWriter writer = new NamePageWriter(new RecordBatch(NameIds.NAME_TYPES), table);
     RecordBatch edges = new RecordBatch(plan.inputTypes());
+    PrefetchedIds[] ids = new PrefetchedIds[2];
+    Arrays.setAll(
+        ids,
+        column ->
+            new PrefetchedIds(
+                table, edges, row -> plan.hash().hashName(edges.getStrings(column), row)));
     plan.scanRows(
         context,
         0,
@@ -21,9 +27,9 @@ record CollectNamesTask(DictionaryPlan plan) implements NameTask {
         edges,
         row -> {
           for (int column = 0; column < 2; column++) {
-            StringColumn names = edges.getStrings(column);
+            long id = ids[column].getId(row);
             // An empty table holds any name, because its text is as large as any page.
-            while (!table.addName(plan.hash().hashName(names, row), names, row)) {
+            while (!table.addName(id, edges.getStrings(column), row)) {
               writePartitions(context, writer);
               table.clearEntries(0);
             }

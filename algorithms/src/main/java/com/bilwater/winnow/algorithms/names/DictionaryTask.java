@@ -29,6 +29,7 @@ record DictionaryTask(DictionaryPlan plan, int partition) implements NameTask {
     table.clearEntries(prefixBits);
     RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
     StringColumn names = batch.getStrings(0);
+    PrefetchedIds hashes = new PrefetchedIds(table, batch, row -> plan.hash().hashName(names, row));
     boolean fits =
         plan.scanRows(
             context,
@@ -36,7 +37,7 @@ record DictionaryTask(DictionaryPlan plan, int partition) implements NameTask {
             context.getInputs().size(),
             batch,
             row -> {
-              long hash = plan.hash().hashName(names, row);
+              long hash = hashes.getId(row);
               return hash >>> (NameHash.BIT_COUNT - prefixBits) != prefix
                   || table.addName(hash, names, row);
             });

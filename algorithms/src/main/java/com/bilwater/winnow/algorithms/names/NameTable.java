@@ -117,7 +117,21 @@ final class NameTable {
 
   /** Returns the first slot with {@code id}, or the empty slot where it belongs. */
   long findSlot(long id) {
-    return probeSlots((id << (1 + prefixBits)) >>> (Long.SIZE - slotBits), id);
+    return probeSlots(getHome(id), id);
+  }
+
+  /** Loads the home slots of {@code count} ids and their names, with overlapping cache misses. */
+  void prefetchEntries(long[] ids, int count, long[] scratch) {
+    for (int index = 0; index < count; index++) {
+      scratch[index] = getTextOffset(getHome(ids[index]));
+    }
+    for (int index = 0; index < count; index++) {
+      scratch[index] = text.get(JAVA_BYTE, scratch[index]);
+    }
+  }
+
+  private long getHome(long id) {
+    return (id << (1 + prefixBits)) >>> (Long.SIZE - slotBits);
   }
 
   /** Returns whether another name has the id of {@code slot}. */

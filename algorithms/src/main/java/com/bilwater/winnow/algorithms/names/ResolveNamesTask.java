@@ -91,12 +91,13 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
   private boolean resolveIds(TaskContext context, NameIds ids, NameTable table) {
     RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
     StringColumn names = batch.getStrings(0);
+    PrefetchedIds nameIds = new PrefetchedIds(table, batch, row -> ids.getId(names, row));
     return plan.scanRows(
         context,
         sliceRunCount,
         context.getInputs().size(),
         batch,
-        row -> table.resolveId(ids.getId(names, row), names, row));
+        row -> table.resolveId(nameIds.getId(row), names, row));
   }
 
   private void copyRow(RecordBatch rows, int row, NameTable table, NamePageWriter writer) {
