@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Calls the leading coordinator, following redirects and trying the others when it fails. */
-final class CoordinatorClient {
+public final class CoordinatorClient {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
   private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(5);
@@ -24,14 +24,14 @@ final class CoordinatorClient {
   private final List<String> addresses;
   private volatile String leaderAddress;
 
-  CoordinatorClient(RpcClient<Message> client, List<String> addresses) {
+  public CoordinatorClient(RpcClient<Message> client, List<String> addresses) {
     this.client = client;
     this.addresses = List.copyOf(addresses);
     this.leaderAddress = addresses.getFirst();
   }
 
   /** Blocks for a few seconds at most; returns {@link Message.Unreachable} if no leader answers. */
-  Message callLeader(Message request) {
+  public Message callLeader(Message request) {
     long startNanos = System.nanoTime();
     String address = leaderAddress;
     int addressIndex = addresses.indexOf(address);

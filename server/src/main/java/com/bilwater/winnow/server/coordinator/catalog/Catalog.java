@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -60,11 +61,7 @@ public final class Catalog {
       case CatalogRecord.InitializeCluster(double fraction) ->
           maxInputFraction = isInitialized() ? maxInputFraction : fraction;
       case CatalogRecord.AdvanceClock _ -> {}
-      case CatalogRecord.AddWorker(var registration) -> {
-        if (workers.addWorker(registration)) {
-          requestRepairs(List.of(registration.worker().id()), true);
-        }
-      }
+      case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations);
       case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
         if (workers.markDown(process)) {
           requestRepairs(List.of(process.workerId()), false);
@@ -91,6 +88,18 @@ public final class Catalog {
       case CatalogRecord.RequestRepair(List<Long> jobIds) ->
           jobIds.forEach(jobId -> updateJob(jobId, job -> job.withRepairRequested(true)));
       case CatalogRecord.DeleteJobs(List<Long> jobIds) -> jobIds.forEach(this::deleteJob);
+    }
+  }
+
+  private void addWorkers(List<MembershipMessage.RegisterWorker> registrations) {
+    List<String> addedIds = new ArrayList<>();
+    for (MembershipMessage.RegisterWorker registration : registrations) {
+      if (workers.addWorker(registration)) {
+        addedIds.add(registration.worker().id());
+      }
+    }
+    if (!addedIds.isEmpty()) {
+      requestRepairs(addedIds, true);
     }
   }
 

@@ -16,8 +16,9 @@ public sealed interface CatalogRecord {
   /** Only records the time, so that a failover loses little of it. */
   record AdvanceClock() implements CatalogRecord {}
 
-  /** Adds a worker, or replaces its previous process. */
-  record AddWorker(MembershipMessage.RegisterWorker registration) implements CatalogRecord {}
+  /** Adds workers, or replaces their previous processes. */
+  record AddWorkers(List<MembershipMessage.RegisterWorker> registrations)
+      implements CatalogRecord {}
 
   /** Declares a process down. */
   record MarkWorkerDown(WorkerProcess process) implements CatalogRecord {}

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
@@ -15,12 +16,10 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the workers' membership and catalog requests. */
 final class WorkerRequestHandler {
-  private static final Logger LOG = LoggerFactory.getLogger(WorkerRequestHandler.class);
 
   /**
    * Starting n workers distributes n x n entries. This limit spreads them over time, so that
@@ -33,6 +32,7 @@ final class WorkerRequestHandler {
   private final RecordAppender appender;
   private final FailureDetector detector;
   private final DriverSupervisor supervisor;
+  private final RegistrationQueue registrations;
   private int sentViewEntryCount;
 
   WorkerRequestHandler(
@@ -46,6 +46,7 @@ final class WorkerRequestHandler {
     this.appender = appender;
     this.detector = detector;
     this.supervisor = supervisor;
+    registrations = new RegistrationQueue(catalog.getWorkers(), appender);
   }
 
   void resetViewLimit() {
@@ -57,11 +58,8 @@ final class WorkerRequestHandler {
       case MembershipMessage.Heartbeat heartbeat -> onReply.accept(handleHeartbeat(heartbeat));
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
-        LOG.info(
-            "worker={} registers at {}",
-            registration.worker().id(),
-            registration.worker().address());
-        appendRecord(new CatalogRecord.AddWorker(registration), onReply);
+        registrations.registerWorker(
+            registration, rejection -> onReply.accept(createReply(rejection)));
       }
       case MembershipMessage.ResolveJobs resolve ->
           onReply.accept(
@@ -71,7 +69,9 @@ final class WorkerRequestHandler {
                       .filter(Objects::nonNull)
                       .toList()));
       case CatalogMessage.DriverRequest driverRequest ->
-          appendRecord(new CatalogRecord.ApplyDriverRequest(driverRequest), onReply);
+          appender.appendRecord(
+              new CatalogRecord.ApplyDriverRequest(driverRequest),
+              rejection -> onReply.accept(createReply(rejection)));
       case CatalogMessage.GetResult(long jobId) ->
           onReply.accept(
               new CatalogMessage.PublishedResult(catalog.getResult(jobId).decodeManifest()));
@@ -82,19 +82,13 @@ final class WorkerRequestHandler {
     }
   }
 
-  private void appendRecord(CatalogRecord record, Consumer<Message> onReply) {
-    appender.appendRecord(
-        record,
-        rejection -> {
-          if (rejection == null) {
-            onReply.accept(new Message.Ack());
-          } else {
-            onReply.accept(
-                rejection.code() == ErrorCode.CLUSTER_UNAVAILABLE
-                    ? new MembershipMessage.NotLeader(null)
-                    : new Message.Failure(rejection));
-          }
-        });
+  private static Message createReply(@Nullable Reason rejection) {
+    if (rejection == null) {
+      return new Message.Ack();
+    }
+    return rejection.code() == ErrorCode.CLUSTER_UNAVAILABLE
+        ? new MembershipMessage.NotLeader(null)
+        : new Message.Failure(rejection);
   }
 
   private void validateRegistration(MembershipMessage.RegisterWorker registration) {

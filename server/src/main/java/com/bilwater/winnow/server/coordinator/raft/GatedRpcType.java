@@ -45,11 +45,18 @@ public final class GatedRpcType implements RpcType {
     }
 
     /**
-     * Wakes the appenders. Ratis checks for entries and then waits without holding a lock, so a
-     * lost signal would otherwise delay an entry until the next heartbeat.
+     * Sends new commit indexes and wakes the appenders. Ratis checks for entries and then waits
+     * without holding a lock, so a lost signal would otherwise delay an entry until the next
+     * heartbeat.
      */
     void signalAppenders() {
-      appenders.values().forEach(LogAppender::notifyLogAppender);
+      for (LogAppender appender : appenders.values()) {
+        if (appender.getFollower().getCommitIndex()
+            < appender.getRaftLog().getLastCommittedIndex()) {
+          appender.triggerHeartbeat();
+        }
+        appender.notifyLogAppender();
+      }
     }
 
     @Override

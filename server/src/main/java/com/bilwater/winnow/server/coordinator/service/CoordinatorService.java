@@ -26,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,6 +62,10 @@ public final class CoordinatorService implements AutoCloseable {
   /** The checks of {@link #waitUntil} callers, which run after every event. */
   private final Set<Runnable> waiters = new HashSet<>();
 
+  /** Lets one request at a time wait for the monitor, so the log never queues behind thousands. */
+  private final ReentrantLock requestLock = new ReentrantLock();
+
+  private volatile boolean initialized;
   private @Nullable Leader leader;
   private long leaderTerm = ReplicatedLog.NOT_LEADER;
 
@@ -92,12 +97,17 @@ public final class CoordinatorService implements AutoCloseable {
    * @throws WinnowException {@code CLUSTER_UNAVAILABLE} if this member does not lead
    */
   public <T> T callLeader(Function<Leader, T> action) {
-    synchronized (catalog) {
-      Leader current = updateLeader();
-      if (current == null || !catalog.isInitialized()) {
-        throw new WinnowException(NOT_LEADING);
+    requestLock.lock();
+    try {
+      synchronized (catalog) {
+        Leader current = updateLeader();
+        if (current == null) {
+          throw new WinnowException(NOT_LEADING);
+        }
+        return action.apply(current);
       }
-      return action.apply(current);
+    } finally {
+      requestLock.unlock();
     }
   }
 
@@ -149,14 +159,13 @@ public final class CoordinatorService implements AutoCloseable {
     CompletableFuture<Boolean> signal = new CompletableFuture<>();
     Runnable waiter =
         () -> {
-          if (leader == null || condition.test(leader)) {
+          Leader current = updateLeader();
+          if (current == null || condition.test(current)) {
             signal.complete(true);
           }
         };
     synchronized (catalog) {
-      if (callLeader(condition::test)) {
-        return;
-      }
+      waiter.run();
       waiters.add(waiter);
     }
     var _ = waitForValue(signal, timeout);
@@ -178,9 +187,7 @@ public final class CoordinatorService implements AutoCloseable {
 
   /** Returns whether this member answers requests itself. */
   public boolean isLeading() {
-    synchronized (catalog) {
-      return updateLeader() != null && catalog.isInitialized();
-    }
+    return initialized && log.getLeaderTerm() != ReplicatedLog.NOT_LEADER;
   }
 
   private @Nullable Leader updateLeader() {
@@ -206,6 +213,7 @@ public final class CoordinatorService implements AutoCloseable {
     synchronized (catalog) {
       try {
         event.run();
+        initialized = catalog.isInitialized();
         waiters.forEach(Runnable::run);
       } catch (RuntimeException exception) {
         LOG.error("A coordinator event failed", exception);
