@@ -50,7 +50,7 @@ record ColumnHeader(
 
   /** Returns the offset of the extra bytes from the start of the column. */
   int getExtraOffset(int rowCount) {
-    return BYTES + Math.ceilDiv(rowCount * bitWidth, Byte.SIZE);
+    return BYTES + BitPacker.getPackedBytes(rowCount, bitWidth);
   }
 
   int getColumnBytes(int rowCount) {

@@ -4,6 +4,7 @@ import static com.bilwater.winnow.core.page.PageFormat.INT32;
 import static com.bilwater.winnow.core.page.PageFormat.INT64;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
  * Represents doubles that were parsed from decimal text as {@code significand / 10^exponent}, after
@@ -25,10 +26,7 @@ final class DecimalEncoding {
     1e17, 1e18
   };
 
-  /** Adding this to a magnitude below 2^51 leaves the rounded integer in the low bits. */
-  private static final double ROUNDING_BIAS = 0x1.8p52;
-
-  private static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
+  private static final double MAX_SIGNIFICAND = 1e15;
   private static final int SAMPLE_SIZE = 16;
   private static final int MAX_SAMPLE_EXCEPTIONS = 3;
 
@@ -53,21 +51,28 @@ final class DecimalEncoding {
     return exponent;
   }
 
+  static void encodeValues(double[] values, int count, int exponent, long[] significands) {
+    double scale = POWERS_OF_TEN[exponent];
+    for (int row = 0; row < count; row++) {
+      significands[row] = (long) Math.rint(values[row] * scale);
+    }
+  }
+
   /**
-   * Computes the significands. An exception gets that of a neighbor, which keeps the range small.
+   * Lists the rows whose {@code decoded} value differs, and gives each the significand of a
+   * neighbor, which keeps the range small.
    *
    * @return the number of rows written to {@code exceptionRows}
    */
-  static int encodeValues(
-      double[] values, int count, int exponent, long[] significands, char[] exceptionRows) {
-    double scale = POWERS_OF_TEN[exponent];
-    if (computeSignificands(values, count, scale, significands)) {
+  static int extractExceptions(
+      double[] values, double[] decoded, int count, long[] significands, char[] exceptionRows) {
+    if (Arrays.equals(values, 0, count, decoded, 0, count)) {
       return 0;
     }
     int exceptionCount = 0;
     int firstExactRow = 0;
     for (int row = 0; row < count; row++) {
-      if (getDifferingBits(values[row], significands[row], scale) != 0) {
+      if (Double.compare(values[row], decoded[row]) != 0) {
         exceptionRows[exceptionCount++] = (char) row;
         firstExactRow += row == firstExactRow ? 1 : 0;
       }
@@ -109,29 +114,9 @@ final class DecimalEncoding {
     }
   }
 
-  /** Returns whether every value is exact. The loop has no branch, so that it is vectorized. */
-  private static boolean computeSignificands(
-      double[] values, int count, double scale, long[] significands) {
-    long differingBits = 0;
-    for (int row = 0; row < count; row++) {
-      long significand = computeSignificand(values[row], scale);
-      significands[row] = significand;
-      differingBits |= getDifferingBits(values[row], significand, scale);
-    }
-    return differingBits == 0;
-  }
-
   private static boolean isExact(double value, int exponent) {
-    double scale = POWERS_OF_TEN[exponent];
-    return getDifferingBits(value, computeSignificand(value, scale), scale) == 0;
-  }
-
-  private static long computeSignificand(double value, double scale) {
-    return Double.doubleToRawLongBits(value * scale + ROUNDING_BIAS) - ROUNDING_BIAS_BITS;
-  }
-
-  private static long getDifferingBits(double value, long significand, double scale) {
-    return Double.doubleToRawLongBits((double) significand / scale)
-        ^ Double.doubleToRawLongBits(value);
+    double significand = Math.rint(value * POWERS_OF_TEN[exponent]);
+    return Math.abs(significand) < MAX_SIGNIFICAND
+        && significand / POWERS_OF_TEN[exponent] == value;
   }
 }

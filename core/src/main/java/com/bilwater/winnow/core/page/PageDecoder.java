@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Objects;
 
@@ -15,6 +16,7 @@ import java.util.Objects;
 public final class PageDecoder {
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(() -> new long[PageEncoder.MAX_ROW_COUNT]);
+  private static final ThreadLocal<BitPacker> PACKER = ThreadLocal.withInitial(BitPacker::new);
 
   private MemorySegment page = MemorySegment.NULL;
   private int firstRow;
@@ -57,6 +59,7 @@ public final class PageDecoder {
     int pageRowCount = PageFormat.getRowCount(page, 0);
     int count = Math.min(batch.getCapacity(), endRow - nextRow);
     long[] scratch = SCRATCH.get();
+    BitPacker packer = PACKER.get();
     long offset = PageFormat.HEADER_BYTES;
     for (int column = 0; column < prefixSums.length; column++) {
       ColumnHeader header = ColumnHeader.readFrom(page, offset);
@@ -66,13 +69,13 @@ public final class PageDecoder {
             "Column %d has type %s in the batch but %s in the page"
                 .formatted(column, type, ColumnType.values()[header.typeIndex()]));
       }
-      long packedOffset = offset + ColumnHeader.BYTES;
+      MemorySegment packed = page.asSlice(offset + ColumnHeader.BYTES);
       if (nextRow == firstRow && (header.delta() || type == ColumnType.STRING)) {
-        BitPacking.unpackValues(header, page, packedOffset, 0, firstRow, scratch);
+        packer.unpackValues(header, packed, pageRowCount, 0, firstRow, scratch);
         prefixSums[column] = computePrefixSums(scratch, firstRow, header.initialValue());
       }
       long[] integers = type == ColumnType.INT64 ? batch.getLongs(column) : scratch;
-      BitPacking.unpackValues(header, page, packedOffset, nextRow, count, integers);
+      packer.unpackValues(header, packed, pageRowCount, nextRow, count, integers);
       if (header.delta()) {
         prefixSums[column] = computePrefixSums(integers, count, prefixSums[column]);
       }
@@ -93,9 +96,8 @@ public final class PageDecoder {
   private void decodeDoubles(
       ColumnHeader header, long[] integers, int count, long extraOffset, double[] values) {
     if (header.exponent() == DecimalEncoding.NO_EXPONENT) {
-      for (int row = 0; row < count; row++) {
-        values[row] = Double.longBitsToDouble(integers[row]);
-      }
+      MemorySegment.copy(
+          MemorySegment.ofArray(integers), ValueLayout.JAVA_DOUBLE, 0, values, 0, count);
       return;
     }
     DecimalEncoding.decodeValues(integers, count, header.exponent(), values);

@@ -16,7 +16,7 @@ import java.util.List;
  *
  * <p>Each column becomes a sequence of integers, which is bit-packed relative to its minimum, or to
  * its minimum difference where that is narrower. A numeric column never takes more than 8 bytes per
- * value and a {@link ColumnHeader}. An encoder has about 100 KiB of scratch arrays and is not
+ * value and a {@link ColumnHeader}. An encoder has about 150 KiB of scratch arrays and is not
  * thread-safe.
  */
 public final class PageEncoder {
@@ -24,9 +24,11 @@ public final class PageEncoder {
 
   private static final int DELTA_SAMPLE_SIZE = 8;
 
+  private final BitPacker packer = new BitPacker();
   private final long[] integers = new long[MAX_ROW_COUNT];
   private final long[] differences = new long[MAX_ROW_COUNT];
   private final double[] doubles = new double[MAX_ROW_COUNT];
+  private final double[] decoded = new double[MAX_ROW_COUNT];
   private final char[] exceptionRows = new char[MAX_ROW_COUNT];
 
   /** The frame of reference of a sequence of integers. */
@@ -51,7 +53,7 @@ public final class PageEncoder {
   /** Returns an upper bound on the size of the page of the given rows. */
   public static long getMaxByteCount(RecordBatch batch, int firstRow, int rowCount) {
     List<ColumnType> types = batch.getTypes();
-    long byteCount = PageFormat.HEADER_BYTES + PageFormat.PADDING_BYTES;
+    long byteCount = PageFormat.HEADER_BYTES;
     for (int column = 0; column < types.size(); column++) {
       byteCount += ColumnHeader.BYTES + (long) rowCount * Long.BYTES;
       if (types.get(column) == ColumnType.STRING) {
@@ -83,10 +85,8 @@ public final class PageEncoder {
           };
       offset += header.getColumnBytes(rowCount);
     }
-    target.set(PageFormat.INT64, offset, 0);
-    int byteCount = offset + PageFormat.PADDING_BYTES;
-    PageFormat.writeHeader(target.asSlice(0, byteCount), rowCount, types.size(), salt);
-    return byteCount;
+    PageFormat.writeHeader(target.asSlice(0, offset), rowCount, types.size(), salt);
+    return offset;
   }
 
   private ColumnHeader encodeLongs(long[] column, int firstRow, int count, MemorySegment target) {
@@ -107,8 +107,10 @@ public final class PageEncoder {
     }
     int exponent = DecimalEncoding.chooseExponent(values, count);
     if (exponent != NO_EXPONENT) {
+      DecimalEncoding.encodeValues(values, count, exponent, integers);
+      DecimalEncoding.decodeValues(integers, count, exponent, decoded);
       int exceptionCount =
-          DecimalEncoding.encodeValues(values, count, exponent, integers, exceptionRows);
+          DecimalEncoding.extractExceptions(values, decoded, count, integers, exceptionRows);
       int extraBytes = exceptionCount * DecimalEncoding.EXCEPTION_BYTES;
       ColumnHeader header =
           encodeIntegers(ColumnType.FLOAT64, integers, count, exponent, extraBytes, target);
@@ -118,7 +120,7 @@ public final class PageEncoder {
         return header;
       }
     }
-    copyBits(values, count, integers);
+    MemorySegment.copy(MemorySegment.ofArray(values), ValueLayout.JAVA_LONG, 0, integers, 0, count);
     return encodeIntegers(ColumnType.FLOAT64, integers, count, NO_EXPONENT, 0, target);
   }
 
@@ -168,7 +170,8 @@ public final class PageEncoder {
             frame.base(),
             delta ? values[0] - differences[0] : 0);
     header.writeTo(target, 0);
-    BitPacking.packValues(header, delta ? differences : values, count, target, ColumnHeader.BYTES);
+    packer.packValues(
+        header, delta ? differences : values, count, target.asSlice(ColumnHeader.BYTES));
     return header;
   }
 
@@ -193,7 +196,7 @@ public final class PageEncoder {
       long difference = values[row] - values[row - 1];
       magnitudes |= difference ^ (difference >> 63);
     }
-    return BitPacking.getBitWidth(magnitudes >>> frame.shift()) + 2 <= frame.bitWidth();
+    return BitPacker.getBitWidth(magnitudes >>> frame.shift()) + 2 <= frame.bitWidth();
   }
 
   private static Frame computeFrame(long[] values, int count) {
@@ -207,12 +210,6 @@ public final class PageEncoder {
       varyingBits |= values[row] ^ first;
     }
     int shift = Long.numberOfTrailingZeros(varyingBits) % Long.SIZE;
-    return new Frame(min, shift, BitPacking.getBitWidth((max - min) >>> shift));
-  }
-
-  private static void copyBits(double[] values, int count, long[] bits) {
-    for (int row = 0; row < count; row++) {
-      bits[row] = Double.doubleToRawLongBits(values[row]);
-    }
+    return new Frame(min, shift, BitPacker.getBitWidth((max - min) >>> shift));
   }
 }

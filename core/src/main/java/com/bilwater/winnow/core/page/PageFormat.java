@@ -22,9 +22,6 @@ public final class PageFormat {
   public static final int HEADER_BYTES = 16;
   public static final int MAX_PAGE_BYTES = TaskContext.MIN_READ_BUFFER_BYTES;
 
-  /** Follows the last column, so that packed values are always accessed as whole words. */
-  static final int PADDING_BYTES = Long.BYTES;
-
   private static final int VERSION = 1;
   private static final int BYTE_COUNT_OFFSET = 4;
   private static final int ROW_COUNT_OFFSET = 8;

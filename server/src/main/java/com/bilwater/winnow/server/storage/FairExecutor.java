@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -10,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -45,7 +48,11 @@ final class FairExecutor implements AutoCloseable {
       synchronized (this) {
         queuesByJobId.computeIfAbsent(jobId, _ -> new ArrayDeque<>()).addLast(action);
       }
-      threads.execute(() -> takeAction().run());
+      try {
+        threads.execute(() -> takeAction().run());
+      } catch (RejectedExecutionException e) {
+        throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, "The worker is shutting down", e);
+      }
     };
   }
 
