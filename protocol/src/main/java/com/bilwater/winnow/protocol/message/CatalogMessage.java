@@ -11,16 +11,19 @@ import com.bilwater.winnow.protocol.api.RoundReport;
  */
 public sealed interface CatalogMessage extends Message {
   /** A change that a driver requests under its lease. */
- sealed interface DriverRequest extends CatalogMessage { JobLease lease(); }
+  sealed interface DriverRequest extends CatalogMessage {
+    JobLease lease();
+  }
 
-/** Moves a job from LOADING to ACCEPTED. */
+  /** Moves a job from LOADING to ACCEPTED. */
   record AcceptJob(
       JobLease lease,
       ManifestPointer manifest,
       InputReport input,
       JobPlan plan,
       long taskMemoryBytes,
-      JobCounters counters) implements DriverRequest {}
+      JobCounters counters)
+      implements DriverRequest {}
 
   /** Commits the round with the 0-based {@code roundIndex}. Rounds commit in order. */
   record CommitRound(
@@ -28,10 +31,12 @@ public sealed interface CatalogMessage extends Message {
       int roundIndex,
       ManifestPointer manifest,
       RoundReport report,
-      JobCounters counters) implements DriverRequest {}
+      JobCounters counters)
+      implements DriverRequest {}
 
   /** Moves a job to SUCCEEDED, or records the replicas after a repair, and ends the lease. */
-  record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters) implements DriverRequest {}
+  record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters)
+      implements DriverRequest {}
 
   /** Ends the lease with a reason: REFUSED if the job is LOADING, otherwise FAILED. */
   record FailJob(JobLease lease, Reason reason, JobCounters counters) implements DriverRequest {}
