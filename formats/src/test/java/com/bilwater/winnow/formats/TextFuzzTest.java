@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,13 +36,42 @@ class TextFuzzTest {
             row % 1000 == 999
                 ? Long.MAX_VALUE + random.nextInt(2)
                 : random.nextInt(100_000_000) >> random.nextInt(27);
-        String weight = generateDecimal(random, seed % 7 == 6 ? random.nextInt(6) : seed % 7);
+        String weight = generateDecimal(random, seed % 8 == 7 ? random.nextInt(7) : seed % 8);
         text.append(source).append(',').append(target).append(',').append(weight).append('\n');
         expected.add(List.of(source, target, Double.parseDouble(weight) + 0.0));
       }
       MemoryInput input = MemoryInput.createEdges(text.toString());
       assertRowsEqual(
           seed, input.readRows(input.inspectInput(), random.nextInt(100, 300_000)), expected);
+    }
+  }
+
+  /** The first record takes the row parser, and one among many others takes the column decoder. */
+  @Test
+  void acceptsTheSameFieldsOnBothPaths() {
+    String header = "source,target,weight\n";
+    InputLayout layout = MemoryInput.createEdges(header).inspectInput();
+    for (int seed = 0; seed < 20_000 * SCALE; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      StringBuilder field = new StringBuilder(generateDigits(random, 0, random.nextInt(25)));
+      for (int count = random.nextInt(4); count > 0; count--) {
+        field.insert(
+            random.nextInt(field.length() + 1),
+            List.of(".", ".", "-", "+", "e-", "e+", " ", "/", ":", "é").get(random.nextInt(10)));
+      }
+      field.insert(0, random.nextInt(3) == 0 ? "-" : "");
+      String row = seed % 2 == 0 ? "1," + field + ",3\n" : "1,2," + field + "\n";
+      assertThat(readLastRow(layout, header + "1,2,3.5\n".repeat(300) + row))
+          .as(row)
+          .isEqualTo(readLastRow(layout, header + row));
+    }
+  }
+
+  private static Object readLastRow(InputLayout layout, String text) {
+    try {
+      return MemoryInput.createEdges(text).readRows(layout, Integer.MAX_VALUE).getLast();
+    } catch (WinnowException e) {
+      return e.getCode();
     }
   }
 
@@ -73,6 +103,7 @@ class TextFuzzTest {
             BigDecimal midpoint = new BigDecimal(value).add(new BigDecimal(Math.ulp(value) / 2));
             yield midpoint.round(new MathContext(random.nextInt(16, 21))).toPlainString();
           }
+          case 5 -> String.format(Locale.ROOT, "%." + random.nextInt(20) + "e", value);
           default ->
               generateDigits(random, 1, 2)
                   + "."

@@ -51,26 +51,23 @@ public final class InputStatisticsCollector {
     }
   }
 
-  // A new extreme is rare, so predicted branches are faster than a chain of Math.min calls.
   private void extendIdRange(long[] ids, int count) {
+    long min = minId;
+    long max = maxId;
     for (int row = 0; row < count; row++) {
-      if (ids[row] < minId) {
-        minId = ids[row];
-      }
-      if (ids[row] > maxId) {
-        maxId = ids[row];
-      }
+      min = Math.min(min, ids[row]);
+      max = Math.max(max, ids[row]);
     }
+    minId = min;
+    maxId = max;
   }
 
   private void extendValueRange(int valueIndex, double[] values, int count) {
     double min = minValues[valueIndex];
     double max = maxValues[valueIndex];
     for (int row = 0; row < count; row++) {
-      if (values[row] < min || values[row] > max) {
-        min = Math.min(min, values[row]);
-        max = Math.max(max, values[row]);
-      }
+      min = Math.min(min, values[row]);
+      max = Math.max(max, values[row]);
     }
     minValues[valueIndex] = min;
     maxValues[valueIndex] = max;

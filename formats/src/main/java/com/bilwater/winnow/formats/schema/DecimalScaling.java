@@ -3,7 +3,7 @@ package com.bilwater.winnow.formats.schema;
 import java.math.BigInteger;
 
 /**
- * Divides a 63-bit mantissa by a power of ten, rounded to the nearest double.
+ * Divides a 64-bit mantissa by a power of ten, rounded to the nearest double.
  *
  * <p>Up to 2^53 both operands are exact doubles, so one division rounds correctly (Clinger). Larger
  * mantissas are multiplied by a truncated 64-bit reciprocal (the first step of Eisel-Lemire). The
@@ -35,14 +35,14 @@ public final class DecimalScaling {
     return (double) mantissa / POWERS_OF_TEN[scale];
   }
 
-  /** Returns {@code mantissa / 10^scale} for a non-negative mantissa, or NaN if it is undecided. */
+  /** Returns {@code mantissa / 10^scale} for an unsigned mantissa, or NaN if it is undecided. */
   public static double scaleLongMantissa(long mantissa, int scale) {
     int leadingZeros = Long.numberOfLeadingZeros(mantissa);
     long product = Math.unsignedMultiplyHigh(mantissa << leadingZeros, RECIPROCALS[scale]);
     int droppedBits = Long.SIZE - 1 - SIGNIFICAND_BITS + (int) (product >>> 63);
     long half = 1L << (droppedBits - 1);
     if (mantissa == 0 || (half - (product & (2 * half - 1))) >>> 1 == 0) {
-      return mantissa <= 1L << SIGNIFICAND_BITS ? scaleExactMantissa(mantissa, scale) : Double.NaN;
+      return mantissa >>> SIGNIFICAND_BITS == 0 ? scaleExactMantissa(mantissa, scale) : Double.NaN;
     }
     long significand = ((product >>> (droppedBits - 1)) + 1) >>> 1;
     long exponent = Long.SIZE + droppedBits - leadingZeros - (long) RECIPROCAL_SHIFTS[scale];

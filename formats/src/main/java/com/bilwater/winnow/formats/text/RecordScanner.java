@@ -45,6 +45,7 @@ final class RecordScanner {
 
   /** Writes the records that start before {@code endOffset}, and returns their count. */
   long scanRecords(LineBuffer lines, long endOffset) throws IOException {
+    windowBytes = maxWindowBytes;
     int backoffRows = 1;
     while (parseSingleRows(lines, endOffset, backoffRows)) {
       int minWindowBytes =

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.formats.schema.InputFormat;
@@ -13,10 +14,13 @@ import com.bilwater.winnow.formats.schema.InputLimits;
  * before the first other row, and leaves that row to {@link RowParser}.
  */
 final class WindowParser {
+  private static final int MIN_VECTOR_ROWS = 64;
+
   private final TextDialect dialect;
   private final RowParser rowParser;
   private final RecordBatch batch;
   private final SeparatorIndex index;
+  private final ColumnDecoder decoder;
   private int fieldCount;
   private int slotsPerRow;
   private byte lineTerminator;
@@ -27,6 +31,7 @@ final class WindowParser {
     this.rowParser = rowParser;
     this.batch = batch;
     index = new SeparatorIndex(dialect.delimiter());
+    decoder = new ColumnDecoder(index, dialect.getDecimalPoint(), batch.getCapacity());
   }
 
   /** Takes the current line, a record that the row parser has just read, as the regular form. */
@@ -66,15 +71,47 @@ final class WindowParser {
     byte terminator = getTerminator(field);
     int baseSlot = nextSlot + field - startRow * slotsPerRow;
     int row = startRow;
-    if (parser != null) {
-      row = runShortKernel(parser, baseSlot + row * slotsPerRow, terminator, row, endRow);
+    if (parser != null && parser.getType() == ColumnType.INT64) {
+      decoder.decodeIntegers(
+          nextSlot + field,
+          slotsPerRow,
+          endRow - startRow,
+          terminator,
+          batch.getLongs(parser.getColumn()),
+          startRow);
+    } else if (parser != null
+        && parser.getType() == ColumnType.FLOAT64
+        && isVectorizable(nextSlot + field, endRow - startRow)) {
+      decoder.decodeDecimals(
+          nextSlot + field,
+          slotsPerRow,
+          endRow - startRow,
+          terminator,
+          batch.getDoubles(parser.getColumn()),
+          startRow);
+      row += decoder.findDefect(0);
     }
     while (row < endRow) {
       int slot = baseSlot + row * slotsPerRow;
       row =
           parser == null
               ? skipPlainFields(field, slot, terminator, row, endRow)
-              : runLongKernel(parser, slot, terminator, row, endRow);
+              : switch (parser.getType()) {
+                case INT64 -> startRow + decoder.findDefect(row - startRow);
+                case FLOAT64 ->
+                    LongDecimalParser.parseDecimals(
+                        index,
+                        slot,
+                        slotsPerRow,
+                        terminator,
+                        dialect.getDecimalPoint(),
+                        batch.getDoubles(parser.getColumn()),
+                        row,
+                        endRow);
+                case STRING ->
+                    copyPlainStrings(
+                        batch.getStrings(parser.getColumn()), slot, terminator, row, endRow);
+              };
       if (row == endRow || !parseField(field, baseSlot + row * slotsPerRow, row)) {
         break;
       }
@@ -83,53 +120,16 @@ final class WindowParser {
     return parser == null ? row : parser.findValueOutOfRange(batch, startRow, row);
   }
 
+  private boolean isVectorizable(int firstSlot, int rowCount) {
+    return rowCount >= MIN_VECTOR_ROWS
+        && index.getEnd(firstSlot) - index.getStart(firstSlot) < 2 * Long.BYTES;
+  }
+
   private byte getTerminator(int field) {
     if (field < fieldCount - 1) {
       return (byte) dialect.delimiter();
     }
     return field == fieldCount - 1 ? lineTerminator : (byte) '\n';
-  }
-
-  private int runShortKernel(
-      FieldParser parser, int slot, byte terminator, int startRow, int endRow) {
-    int column = parser.getColumn();
-    return switch (parser.getType()) {
-      case INT64 ->
-          NumberKernels.parseShortIntegers(
-              index, slot, slotsPerRow, terminator, batch.getLongs(column), startRow, endRow);
-      case FLOAT64 ->
-          NumberKernels.parseShortDecimals(
-              index,
-              slot,
-              slotsPerRow,
-              terminator,
-              dialect.getDecimalPoint(),
-              batch.getDoubles(column),
-              startRow,
-              endRow);
-      case STRING -> startRow;
-    };
-  }
-
-  private int runLongKernel(
-      FieldParser parser, int slot, byte terminator, int startRow, int endRow) {
-    int column = parser.getColumn();
-    return switch (parser.getType()) {
-      case INT64 ->
-          NumberKernels.parseLongIntegers(
-              index, slot, slotsPerRow, terminator, batch.getLongs(column), startRow, endRow);
-      case FLOAT64 ->
-          NumberKernels.parseLongDecimals(
-              index,
-              slot,
-              slotsPerRow,
-              terminator,
-              dialect.getDecimalPoint(),
-              batch.getDoubles(column),
-              startRow,
-              endRow);
-      case STRING -> copyPlainStrings(batch.getStrings(column), slot, terminator, startRow, endRow);
-    };
   }
 
   private int copyPlainStrings(
@@ -177,7 +177,9 @@ final class WindowParser {
         && !LineKind.isCommentMarker(first);
   }
 
-  /** Parses a field that the kernels cannot: padded, quoted, or a number in another notation. */
+  /**
+   * Parses a field that the column loops cannot: padded, quoted, or a number in another notation.
+   */
   private boolean parseField(int field, int slot, int row) {
     byte[] text = index.getText();
     int start = index.getStart(slot);

@@ -1,0 +1,47 @@
+package com.bilwater.winnow.formats.text;
+
+/** Arithmetic on words of 8 characters, the first character in the lowest byte. */
+final class DigitWords {
+  static final long WORD_RADIX = 100_000_000;
+
+  static final long ONES = 0x0101010101010101L;
+
+  private DigitWords() {}
+
+  /** Replaces each ASCII digit by its value. */
+  static long toDigits(long characters) {
+    return characters ^ ('0' * ONES);
+  }
+
+  /** Returns the high bit of each byte above 9; a non-ASCII byte may also mark the next byte. */
+  static long findNonDigits(long digits) {
+    return ((digits + 0x76 * ONES) | digits) & (ONES << 7);
+  }
+
+  /** Converts 8 digit values to a number. */
+  static long combineDigits(long digits) {
+    long pairs = ((digits * (10 * 0x100 + 1)) >>> 8) & 0x00ff00ff00ff00ffL;
+    long halves = ((pairs * (100 * 0x10000 + 1)) >>> 16) & 0x0000ffff0000ffffL;
+    return (halves * (10_000 * 0x100000000L + 1)) >>> 32;
+  }
+
+  /** Returns the mask of the bytes before the first one above 9. */
+  static long maskLeadingDigits(long digits) {
+    long nonDigits = findNonDigits(digits);
+    return ((nonDigits & -nonDigits) >>> 7) - 1;
+  }
+
+  static long countBytes(long mask) {
+    return ((mask & ONES) * ONES) >>> 56;
+  }
+
+  /** Returns 1 if the first character is a minus sign, and otherwise 0. */
+  static long getSignLength(long characters) {
+    return (((characters & 0xff) ^ '-') - 1) >>> 63;
+  }
+
+  /** Negates {@code magnitude} if {@code signLength} is 1. */
+  static long applySign(long magnitude, long signLength) {
+    return (magnitude ^ -signLength) + signLength;
+  }
+}

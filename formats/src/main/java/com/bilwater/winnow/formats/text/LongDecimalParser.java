@@ -1,0 +1,129 @@
+package com.bilwater.winnow.formats.text;
+
+import static com.bilwater.winnow.formats.text.DigitWords.WORD_RADIX;
+import static com.bilwater.winnow.formats.text.DigitWords.applySign;
+import static com.bilwater.winnow.formats.text.DigitWords.combineDigits;
+import static com.bilwater.winnow.formats.text.DigitWords.findNonDigits;
+
+import com.bilwater.winnow.formats.schema.DecimalScaling;
+
+/** Parses the decimals of a column that are too long or too few for {@link ColumnDecoder}. */
+final class LongDecimalParser {
+  private static final int MAX_MANTISSA_DIGITS = 19;
+  private static final int EXPONENT_BYTES = 4;
+  private static final int INVALID_EXPONENT = 1000;
+  private static final long[] POWERS_OF_TEN = new long[DecimalScaling.MAX_SCALE + 1];
+
+  /** At index 16 + n, the mask of the last n bytes of a word, with n clamped to [0, 8]. */
+  private static final long[] SUFFIX_MASKS = new long[64];
+
+  static {
+    // Powers above 10^18 overflow, and are only multiplied by zero.
+    POWERS_OF_TEN[0] = 1;
+    for (int scale = 1; scale < POWERS_OF_TEN.length; scale++) {
+      POWERS_OF_TEN[scale] = 10 * POWERS_OF_TEN[scale - 1];
+    }
+    for (int index = 17; index < SUFFIX_MASKS.length; index++) {
+      SUFFIX_MASKS[index] = -1L << (Byte.SIZE * Math.max(0, 24 - index));
+    }
+  }
+
+  private LongDecimalParser() {}
+
+  /**
+   * Stores the slots {@code slot, slot + stride, ...} in {@code values[startRow, endRow)}.
+   *
+   * @return the first row that lacks {@code terminator}, or has more than 8 integer digits, more
+   *     than 19 significant digits or a scale outside [0, 22]; else {@code endRow}
+   */
+  static int parseDecimals(
+      SeparatorIndex index,
+      int slot,
+      int stride,
+      byte terminator,
+      byte decimalPoint,
+      double[] values,
+      int startRow,
+      int endRow) {
+    byte[] text = index.getText();
+    for (int row = startRow; row < endRow; row++, slot += stride) {
+      int start = index.getStart(slot);
+      int end = index.getEnd(slot);
+      if (text[end] != terminator) {
+        return row;
+      }
+      int exponent = 0;
+      if (end - start > EXPONENT_BYTES && (text[end - EXPONENT_BYTES] | 0x20) == 'e') {
+        end -= EXPONENT_BYTES;
+        exponent = parseExponent(text, end + 1);
+      }
+      int signLength = (int) DigitWords.getSignLength(text[start]);
+      long head = loadDigits(text, start + signLength + Long.BYTES);
+      int integerLength = Long.numberOfTrailingZeros(findNonDigits(head)) >>> 3;
+      int point = start + signLength + integerLength;
+      int scale = Math.max(0, end - point - 1);
+      if ((text[point] ^ decimalPoint) * (end - point) != 0 || integerLength + scale == 0) {
+        return row;
+      }
+      long integerPart =
+          combineDigits((head << (-Byte.SIZE * integerLength)) & SUFFIX_MASKS[16 + integerLength]);
+      int totalScale = scale - exponent;
+      if (totalScale < 0
+          || totalScale > DecimalScaling.MAX_SCALE
+          || scale > DecimalScaling.MAX_SCALE) {
+        return row;
+      }
+      if (scale <= Long.BYTES && integerLength + scale < 2 * Long.BYTES) {
+        long fraction = loadDigits(text, end) & SUFFIX_MASKS[16 + scale];
+        if (findNonDigits(fraction) != 0) {
+          return row;
+        }
+        long mantissa = integerPart * POWERS_OF_TEN[scale] + combineDigits(fraction);
+        values[row] =
+            DecimalScaling.scaleExactMantissa(applySign(mantissa, signLength), totalScale);
+        continue;
+      }
+      if (integerLength + scale > MAX_MANTISSA_DIGITS && integerPart != 0) {
+        return row;
+      }
+      long fraction = parseDigits(text, end, scale);
+      double magnitude =
+          DecimalScaling.scaleLongMantissa(
+              integerPart * POWERS_OF_TEN[scale] + fraction, totalScale);
+      if (fraction < 0 || Double.isNaN(magnitude)) {
+        return row;
+      }
+      values[row] = magnitude * (1 - 2 * signLength) + 0.0;
+    }
+    return endRow;
+  }
+
+  /**
+   * Parses at most 24 digits before {@code end}; negative if they are invalid or exceed 63 bits.
+   */
+  private static long parseDigits(byte[] text, int end, int digitCount) {
+    long low = loadDigits(text, end) & SUFFIX_MASKS[(digitCount & 31) + 16];
+    long middle = loadDigits(text, end - Long.BYTES) & SUFFIX_MASKS[(digitCount & 31) + 8];
+    long high = loadDigits(text, end - 2 * Long.BYTES) & SUFFIX_MASKS[digitCount & 31];
+    long highValue = combineDigits(high);
+    if ((findNonDigits(low) | findNonDigits(middle) | findNonDigits(high) | (highValue >>> 10))
+        != 0) {
+      return -1;
+    }
+    return (highValue * WORD_RADIX + combineDigits(middle)) * WORD_RADIX + combineDigits(low);
+  }
+
+  /** Parses a sign and two digits, as printf writes an exponent. */
+  private static int parseExponent(byte[] text, int start) {
+    int sign = ',' - text[start]; // The comma is between the plus and minus signs in ASCII.
+    int tens = text[start + 1] - '0';
+    int units = text[start + 2] - '0';
+    boolean valid = sign * sign == 1 && tens >= 0 && tens <= 9 && units >= 0 && units <= 9;
+    return valid ? sign * (10 * tens + units) : INVALID_EXPONENT;
+  }
+
+  /** Loads the 8 bytes before {@code end}, with each ASCII digit replaced by its value. */
+  private static long loadDigits(byte[] text, int end) {
+    return DigitWords.toDigits(SeparatorIndex.loadWord(text, end - Long.BYTES));
+  }
+}
