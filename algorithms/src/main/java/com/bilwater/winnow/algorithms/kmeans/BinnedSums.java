@@ -18,8 +18,6 @@ final class BinnedSums {
 
   private static final int HEADER_LENGTH = 2;
   private static final int MIN_EXPONENT = -960;
-  private static final double ROUNDING_OFFSET = 0x1.8p52;
-  private static final long ROUNDING_BITS = Double.doubleToRawLongBits(ROUNDING_OFFSET);
 
   /** Per cell: the row count, the bin, then a high and a low integer per component. */
   private final MemorySegment fields;
@@ -72,11 +70,10 @@ final class BinnedSums {
   private void addColumn(int[] cells, int field, double[] terms, double[] rowScales, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       double scaled = terms[row] * rowScales[row];
-      double high = scaled + ROUNDING_OFFSET;
-      double low = (scaled - (high - ROUNDING_OFFSET)) * binRatio + ROUNDING_OFFSET;
+      long high = Rounding.roundToLong(scaled);
       long index = (long) cells[row] * fieldCount + field;
-      addToField(index, Double.doubleToRawLongBits(high) - ROUNDING_BITS);
-      addToField(index + 1, Double.doubleToRawLongBits(low) - ROUNDING_BITS);
+      addToField(index, high);
+      addToField(index + 1, Rounding.roundToLong((scaled - (double) high) * binRatio));
     }
   }
 

@@ -99,10 +99,9 @@ final class CellTotals {
   private void computeOffsets(PointBatch batch, PointSet centers, int dimension) {
     double[] coordinates = batch.coordinates[dimension];
     double[] offsets = terms[dimension];
+    centers.gatherCoordinates(batch.nearestCenters, batch.rowCount, dimension, offsets);
     for (int row = 0; row < batch.rowCount; row++) {
-      offsets[row] =
-          batch.weights[row]
-              * (coordinates[row] - centers.getCoordinate(batch.nearestCenters[row], dimension));
+      offsets[row] = batch.weights[row] * (coordinates[row] - offsets[row]);
       bounds[row] += Math.abs(offsets[row]);
     }
   }

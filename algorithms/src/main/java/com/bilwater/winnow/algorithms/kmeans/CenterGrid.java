@@ -7,12 +7,12 @@ import java.util.Arrays;
  * An adaptive grid for exact nearest-center search in up to three dimensions.
  *
  * <p>Each cell lists the centers that can be nearest to a point in it. A cell that receives enough
- * queries is halved in every dimension, and each part drops the centers that another center
- * dominates throughout the part (Kanungo et al. 2002). Construction is thus paid for by the queries
- * that it speeds up, and a query in a dense region compares about four centers. Lists are
- * conservative and in index order, so no result depends on which cells exist.
+ * queries is halved in every dimension, so construction is paid for by the queries that it speeds
+ * up, and a query in a dense region compares about four centers. Lists are conservative and in
+ * index order, so no result depends on which cells exist. Each step is a loop over a batch without
+ * data-dependent branches, which lets the cache misses of many rows overlap.
  */
-final class CenterGrid {
+final class CenterGrid implements BatchSearch {
   static final int MAX_DIMENSION_COUNT = 3;
 
   /** Lists are padded to a multiple of this length. */
@@ -23,17 +23,8 @@ final class CenterGrid {
 
   private static final int MAX_SCAN_LENGTH = 64;
   private static final int SPREAD_BITS = 10;
-  private static final int QUERIES_PER_CHILD = 4;
+  private static final int QUERIES_PER_CHILD = 32;
   private static final int MAX_TABLE_BITS = 18;
-  private static final int DEPTH_BITS = 5;
-  private static final int MAX_POOL_LENGTH = 1 << (31 - DEPTH_BITS);
-  private static final int MAX_SAMPLE_COUNT = 256;
-
-  /** Covers the rounding of grid coordinates, which is below 1e-6 of the smallest cell. */
-  private static final double TOLERANCE = 1e-5;
-
-  /** Adding this to a small value leaves the nearest integer in the low bits of the sum. */
-  private static final double ROUNDING_OFFSET = 0x1.8p52;
 
   private final PointSet centers;
   private final int dimensionCount;
@@ -41,14 +32,15 @@ final class CenterGrid {
   private final double[] origin;
   private final double cellsPerUnit;
   private final long[] spreadTable = new long[1 << SPREAD_BITS];
+  private final CellFilter filter;
 
   /** Cell references and lists. A reference is a list's offset, or ~(offset of the children). */
   private final IntArray pool;
 
   private final int poolCapacity;
-  private int poolLength;
+  private int poolLength = 1;
 
-  /** For each code prefix of {@link #tableDepth} levels, its cell's offset and depth. */
+  /** The reference of the cell that contains each code prefix of {@link #tableDepth} levels. */
   private final IntArray table;
 
   private final int tableDepth;
@@ -56,8 +48,8 @@ final class CenterGrid {
   private final int[] cursors;
   private final int[] ends;
   private final int[] rows;
-  private final double[] middle;
-  private final double[] corner;
+  private final double[] corner = new double[MAX_DIMENSION_COUNT];
+  private final double[] middle = new double[MAX_DIMENSION_COUNT];
 
   /**
    * Creates a grid that allocates at most {@code maxBytes}, which is at least {@link #getMinBytes}.
@@ -66,10 +58,12 @@ final class CenterGrid {
     this.centers = centers;
     dimensionCount = centers.getDimensionCount();
     maxDepth = Math.min(30, 60 / dimensionCount);
+    CentralCube cube = CentralCube.create(centers);
     origin = new double[dimensionCount];
-    middle = new double[dimensionCount];
-    corner = new double[dimensionCount];
-    cellsPerUnit = (1 << maxDepth) / chooseRootCell();
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      origin[dimension] = cube.middle()[dimension] - cube.side() / 2;
+    }
+    cellsPerUnit = (1 << maxDepth) / cube.side();
     for (int value = 1; value < spreadTable.length; value++) {
       spreadTable[value] = (spreadTable[value >> 1] << dimensionCount) | (value & 1);
     }
@@ -81,79 +75,55 @@ final class CenterGrid {
 
     int count = centers.getCount();
     tableDepth =
-        Math.min(MAX_TABLE_BITS, 34 - Integer.numberOfLeadingZeros(count)) / dimensionCount;
+        Math.min(MAX_TABLE_BITS, 37 - Integer.numberOfLeadingZeros(count)) / dimensionCount;
     table = IntArray.allocate(memory, "grid table", 1L << (tableDepth * dimensionCount));
-    table.segment().fill((byte) 0);
-    poolCapacity =
-        (int)
-            Math.min(
-                MAX_POOL_LENGTH,
-                (maxBytes - table.segment().byteSize() - 2 * TaskMemory.ALIGNMENT_BYTES)
-                    / Integer.BYTES);
+    poolCapacity = (int) ((maxBytes - table.segment().byteSize()) / Integer.BYTES);
     pool = IntArray.allocate(memory, "grid cells", poolCapacity);
-    poolLength = 1;
-    for (int index = 0; index < count; index++) {
-      pool.set(poolLength + HEADER_LENGTH + index, index);
-    }
-    pool.set(0, endList(count));
+    filter = new CellFilter(centers, pool, origin, cellsPerUnit);
+    createRoot();
   }
 
   /** Returns the size of a grid that has only its root cell. */
   static long getMinBytes(long centerCount) {
-    return 1024 + 36 * centerCount;
+    return 1024
+        + Math.min(256 * centerCount, Integer.BYTES << MAX_TABLE_BITS)
+        + Integer.BYTES * centerCount;
   }
 
   /** Returns a size at which a grid rarely runs out of cells. */
   static long getPreferredBytes(long centerCount) {
-    return Math.min(48L << 20, 65536 + 768 * centerCount);
+    return Math.min(48L << 20, getMinBytes(centerCount) + 65536 + 768 * centerCount);
   }
 
-  /** Sets the origin of a cube around most centers, ignoring outliers, and returns its side. */
-  private double chooseRootCell() {
-    double[] sample = new double[Math.min(MAX_SAMPLE_COUNT, centers.getCount())];
-    int outlierCount = sample.length / 32;
-    // In a smaller cube, squared distances could underflow, or overflow in units of a cell.
-    double side = 0x1p-400;
+  private void createRoot() {
     for (int index = 0; index < centers.getCount(); index++) {
-      for (int dimension = 0; dimension < dimensionCount; dimension++) {
-        side = Math.max(side, 0x1p-400 * Math.abs(centers.getCoordinate(index, dimension)));
-      }
+      pool.set((long) poolLength + HEADER_LENGTH + index, index);
     }
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      for (int index = 0; index < sample.length; index++) {
-        sample[index] =
-            centers.getCoordinate(
-                (int) ((long) index * centers.getCount() / sample.length), dimension);
-      }
-      Arrays.sort(sample);
-      double range = sample[sample.length - 1 - outlierCount] - sample[outlierCount];
-      origin[dimension] = sample[outlierCount] + range / 2;
-      side = Math.max(side, 2 * range);
-    }
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      origin[dimension] -= side / 2;
-    }
-    return side;
+    setReference(0, 0, 0, endList(centers.getCount()));
   }
 
-  /**
-   * Searches for each row of {@code batch}. A row outside the grid, or in a cell with a long list
-   * that cannot be split, gets the center {@link PointTree#NOT_FOUND}.
-   *
-   * @return the number of such rows
-   */
-  int findNearest(PointBatch batch) {
+  @Override
+  public int findNearest(PointBatch batch) {
     Arrays.fill(codes, 0);
     for (int dimension = 0; dimension < dimensionCount; dimension++) {
       addCodeBits(batch.coordinates[dimension], batch.rowCount, dimension);
     }
-    int foundCount = findLists(batch.rowCount);
+    int activeCount = readTable(batch.rowCount);
+    for (int depth = tableDepth + 1; activeCount > 0; depth++) {
+      activeCount = descendLevel(activeCount, getShift(depth));
+    }
+    int foundCount = openLists(batch.rowCount);
     Arrays.fill(batch.nearestCenters, PointTree.NOT_FOUND);
     Arrays.fill(batch.squaredDistances, Double.MAX_VALUE);
-    for (int activeCount = foundCount; activeCount > 0; ) {
+    for (activeCount = foundCount; activeCount > 0; ) {
       activeCount = scanGroups(batch, activeCount);
     }
     return batch.rowCount - foundCount;
+  }
+
+  /** Returns the number of code bits below the prefix that identifies a cell at {@code depth}. */
+  private int getShift(int depth) {
+    return (maxDepth - depth) * dimensionCount;
   }
 
   /** Adds one dimension to the Morton codes; the code of a point outside the grid is negative. */
@@ -161,58 +131,70 @@ final class CenterGrid {
     int mask = spreadTable.length - 1;
     int shift = SPREAD_BITS * dimensionCount;
     for (int row = 0; row < rowCount; row++) {
-      double position = (coordinates[row] - origin[dimension]) * cellsPerUnit;
-      long cell =
-          Double.doubleToRawLongBits(position + ROUNDING_OFFSET)
-              - Double.doubleToRawLongBits(ROUNDING_OFFSET);
+      long cell = Rounding.roundToLong((coordinates[row] - origin[dimension]) * cellsPerUnit);
       long bits =
           spreadTable[(int) cell & mask]
               | (spreadTable[(int) (cell >> SPREAD_BITS) & mask] << shift)
               | (spreadTable[(int) (cell >> (2 * SPREAD_BITS)) & mask] << (2 * shift));
-      codes[row] |= (cell >>> maxDepth) == 0 ? bits << dimension : -1;
+      codes[row] |= (bits << dimension) | (-(cell >>> maxDepth) >> 63);
     }
   }
 
-  /** Finds the list of each row's cell, and returns the number of rows in {@link #rows}. */
-  private int findLists(int rowCount) {
+  /** Sets each cursor to a reference, and collects the rows whose cell has children. */
+  private int readTable(int rowCount) {
+    int shift = getShift(tableDepth);
+    long mask = (1L << (tableDepth * dimensionCount)) - 1;
     int activeCount = 0;
-    int childMask = (1 << dimensionCount) - 1;
     for (int row = 0; row < rowCount; row++) {
-      long code = codes[row];
-      if (code < 0) {
-        continue;
-      }
-      int entry = table.get(code >>> ((maxDepth - tableDepth) * dimensionCount));
-      int cell = entry >>> DEPTH_BITS;
-      int depth = entry & ((1 << DEPTH_BITS) - 1);
-      int reference = pool.get(cell);
-      while (reference < 0 || (countQuery(reference) && splitCell(cell, depth, code))) {
-        depth++;
-        cell =
-            ~pool.get(cell) + ((int) (code >>> ((maxDepth - depth) * dimensionCount)) & childMask);
-        reference = pool.get(cell);
-      }
-      int length = pool.get(reference + 1L);
-      if (length <= MAX_SCAN_LENGTH) {
-        cursors[row] = reference + HEADER_LENGTH;
-        ends[row] = cursors[row] + length;
-        rows[activeCount++] = row;
+      cursors[row] = table.get((codes[row] >>> shift) & mask);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int reference = cursors[row];
+      rows[activeCount] = row;
+      activeCount += reference >>> 31;
+    }
+    return activeCount;
+  }
+
+  private int descendLevel(int activeCount, int shift) {
+    long mask = (1L << dimensionCount) - 1;
+    int remainingCount = 0;
+    for (int position = 0; position < activeCount; position++) {
+      int row = rows[position];
+      int reference = pool.get(~cursors[row] + ((codes[row] >>> shift) & mask));
+      cursors[row] = reference;
+      rows[remainingCount] = row;
+      remainingCount += reference >>> 31;
+    }
+    return remainingCount;
+  }
+
+  /** Counts a query of each row's list, and collects the rows that the grid can resolve. */
+  private int openLists(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      ends[row] = pool.get(cursors[row] + 1L);
+    }
+    int activeCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (codes[row] >= 0) {
+        int list = cursors[row];
+        int length = ends[row];
+        int remainingCount = pool.get(list);
+        pool.set(list, remainingCount - 1);
+        if (remainingCount <= 0) {
+          list = refineCell(codes[row]);
+          length = pool.get(list + 1L);
+        }
+        cursors[row] = list + HEADER_LENGTH;
+        ends[row] = list + HEADER_LENGTH + length;
+        rows[activeCount] = row;
+        activeCount += length <= MAX_SCAN_LENGTH ? 1 : 0;
       }
     }
     return activeCount;
   }
 
-  /** Counts a query of a list, and returns whether its cell should now be split. */
-  private boolean countQuery(int list) {
-    int remainingCount = pool.get(list) - 1;
-    pool.set(list, remainingCount);
-    return remainingCount == 0;
-  }
-
-  /**
-   * Compares each active row with the next group of its list, and returns how many rows have more.
-   * No branch depends on the data, so the cache misses of many rows overlap.
-   */
+  /** Compares each active row with the next group of its list; returns how many rows have more. */
   private int scanGroups(PointBatch batch, int activeCount) {
     double[] x = batch.coordinates[0];
     double[] y = batch.coordinates[dimensionCount / 2];
@@ -254,99 +236,75 @@ final class CenterGrid {
     return sum;
   }
 
-  /** Splits the cell at {@code depth} that contains {@code code}, or returns false if it cannot. */
-  private boolean splitCell(int cell, int depth, long code) {
+  /** Splits the cells that contain {@code code} while they are due, and returns the last list. */
+  private int refineCell(long code) {
+    int cell = 0;
+    for (int depth = 0; ; depth++) {
+      int reference = pool.get(cell);
+      if (reference >= 0
+          && (pool.get(reference) > 0 || !splitCell(cell, depth, code >>> getShift(depth)))) {
+        return reference;
+      }
+      cell = ~pool.get(cell) + ((int) (code >>> getShift(depth + 1)) & ((1 << dimensionCount) - 1));
+    }
+  }
+
+  /** Splits the cell with a code {@code prefix}, or returns false if depth or memory prevent it. */
+  private boolean splitCell(int cell, int depth, long prefix) {
     int list = pool.get(cell);
+    int length = pool.get(list + 1L);
     int childCount = 1 << dimensionCount;
-    long maxLength = childCount * (pool.get(list + 1L) + 1L + HEADER_LENGTH + GROUP_LENGTH);
-    if (depth == maxDepth || poolLength + maxLength > poolCapacity) {
+    if (depth == maxDepth
+        || poolLength + childCount * (length + 1L + HEADER_LENGTH + GROUP_LENGTH) > poolCapacity) {
+      pool.set(list, Integer.MAX_VALUE);
       return false;
     }
     int firstChild = poolLength;
     poolLength += childCount;
-    pool.set(cell, ~firstChild);
-    long prefix = code >>> ((maxDepth - depth) * dimensionCount);
+    setReference(cell, depth, prefix, ~firstChild);
     double side = 1 << (maxDepth - depth - 1);
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      long position = 0;
-      for (int bit = 0; bit < depth; bit++) {
-        position |= ((prefix >>> (bit * dimensionCount + dimension)) & 1) << bit;
-      }
-      corner[dimension] = 2 * side * (double) position;
+    Arrays.fill(corner, 0);
+    for (long bits = prefix; bits != 0; bits &= bits - 1) {
+      int bit = Long.numberOfTrailingZeros(bits);
+      corner[bit % dimensionCount] += side * (2 << (bit / dimensionCount));
     }
+    int start = list + HEADER_LENGTH;
     for (int child = 0; child < childCount; child++) {
       for (int dimension = 0; dimension < dimensionCount; dimension++) {
         middle[dimension] = corner[dimension] + side * (((child >> dimension) & 1) + 0.5);
       }
-      pool.set((long) firstChild + child, filterList(list, side / 2 + 1));
-      if (depth < tableDepth) {
-        int shift = (tableDepth - depth - 1) * dimensionCount;
-        long first = ((prefix << dimensionCount) | child) << shift;
-        for (int index = 0; index < 1 << shift; index++) {
-          table.set(first + index, ((firstChild + child) << DEPTH_BITS) | (depth + 1));
-        }
-      }
+      int childLength =
+          filter.filterCenters(
+              start, start + length, middle, side / 2 + 1, poolLength + HEADER_LENGTH);
+      setReference(
+          firstChild + child, depth + 1, (prefix << dimensionCount) | child, endList(childLength));
     }
     return true;
   }
 
-  /** Appends the members of {@code list} that can be nearest in the cube around {@link #middle}. */
-  private int filterList(int list, double halfSide) {
-    int start = list + HEADER_LENGTH;
-    int end = start + pool.get(list + 1L);
-    long smallest = Long.MAX_VALUE;
-    for (int position = start; position < end; position++) {
-      int center = pool.get(position);
-      double x = getOffset(center, 0);
-      double y = getOffset(center, 1);
-      double z = getOffset(center, 2);
-      long excess =
-          ((Double.doubleToRawLongBits(x * x + y * y + z * z) & -MAX_POOL_LENGTH) | center)
-              - smallest;
-      smallest += excess & (excess >> 63);
+  private void setReference(int cell, int depth, long prefix, int reference) {
+    pool.set(cell, reference);
+    int shift = (tableDepth - depth) * dimensionCount;
+    for (int index = shift < 0 ? 0 : 1 << shift; index > 0; index--) {
+      table.set((prefix << shift) + index - 1, reference);
     }
-    int nearest = (int) smallest & (MAX_POOL_LENGTH - 1);
-    double nearestX = getOffset(nearest, 0);
-    double nearestY = getOffset(nearest, 1);
-    double nearestZ = getOffset(nearest, 2);
-    double bound =
-        nearestX * nearestX
-            + nearestY * nearestY
-            + nearestZ * nearestZ
-            + TOLERANCE * halfSide * halfSide;
-    int length = 0;
-    for (int position = start; position < end; position++) {
-      int center = pool.get(position);
-      double x = getOffset(center, 0);
-      double y = getOffset(center, 1);
-      double z = getOffset(center, 2);
-      // The difference of the two squared distances is linear, so a corner minimizes it.
-      double separation = Math.abs(x - nearestX) + Math.abs(y - nearestY) + Math.abs(z - nearestZ);
-      double margin = (1 - TOLERANCE) * (x * x + y * y + z * z) - 2 * halfSide * separation - bound;
-      pool.set((long) poolLength + HEADER_LENGTH + length, center);
-      length += (int) (Double.doubleToRawLongBits(margin) >>> 63);
-    }
-    return endList(length);
-  }
-
-  /** Returns a center's offset from {@link #middle}, in units of the smallest cell. */
-  private double getOffset(int center, int dimension) {
-    return dimension < dimensionCount
-        ? (centers.getCoordinate(center, dimension) - origin[dimension]) * cellsPerUnit
-            - middle[dimension]
-        : 0;
   }
 
   /** Completes the list whose members were written at the end of the pool; returns its offset. */
   private int endList(int length) {
     int list = poolLength;
-    int splitQueries = length > MAX_SCAN_LENGTH ? 1 : QUERIES_PER_CHILD << dimensionCount;
-    pool.set(list, length <= GROUP_LENGTH ? Integer.MAX_VALUE : splitQueries);
+    int extraGroupCount = (length - 1) / GROUP_LENGTH;
+    int queryCount =
+        extraGroupCount == 0
+            ? Integer.MAX_VALUE
+            : (QUERIES_PER_CHILD << dimensionCount) / extraGroupCount;
+    pool.set(list, length > MAX_SCAN_LENGTH ? 0 : queryCount);
     pool.set(list + 1L, length);
-    poolLength += HEADER_LENGTH + length;
-    for (int padding = length; padding % GROUP_LENGTH != 0; padding++) {
-      pool.set(poolLength++, pool.get((long) list + HEADER_LENGTH));
+    // Any center may pad a list: it comes last, so it cannot win a tie.
+    for (int padding = 0; padding < GROUP_LENGTH - 1; padding++) {
+      pool.set((long) list + HEADER_LENGTH + length + padding, 0);
     }
+    poolLength += HEADER_LENGTH + (extraGroupCount + 1) * GROUP_LENGTH;
     return list;
   }
 }

@@ -82,6 +82,13 @@ final class CenterRuns {
     }
   }
 
+  /**
+   * Commits {@code points} in the order of a k-d tree, which gives their readers cache locality.
+   */
+  static void writeInSpatialOrder(TaskContext context, PointSet points) {
+    writePoints(context, points, new PointTree(context, points)::getIndex);
+  }
+
   /** Commits {@code points} and their weights; {@code order} gives the index at each position. */
   static void writePoints(TaskContext context, PointSet points, IntUnaryOperator order) {
     writePoints(context.startRun(OutputKind.ROUND_STATE, 0), points, order, Integer.MAX_VALUE);

@@ -112,7 +112,7 @@ final class KMeansPlanner {
         reserveBytes(
             capacity,
             Math.max(
-                (long) capacity * KeyedIndexes.ENTRY_BYTES,
+                PointTree.getRequiredBytes(capacity),
                 DistinctSample.getRequiredBytes(dimensionCount, sampleSize) + bufferBytes),
             0);
     long shuffleRecords = Math.min(schedule.rowCount(), (long) taskCount * sampleSize);
@@ -186,7 +186,7 @@ final class KMeansPlanner {
             searchedCount,
             dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT
                 ? 800
-                : Math.scalb(128.0, dimensionCount));
+                : DistanceMatrix.getMaxCenterCount(dimensionCount));
     return dimensionCount * (8 + 0.02 * comparedCount);
   }
 
@@ -239,7 +239,7 @@ final class KMeansPlanner {
   private long reserveScanBytes(int searchedCount, PointReader.Buffers scan, long stateBytes) {
     return reserveBytes(
         searchedCount,
-        scan.bufferBytes() + stateBytes + CenterIndex.getMinBytes(dimensionCount, searchedCount),
+        scan.bufferBytes() + stateBytes + PointTree.getRequiredBytes(searchedCount),
         CenterIndex.getOptionalBytes(dimensionCount, searchedCount));
   }
 

@@ -79,20 +79,26 @@ final class KeyedIndexes {
     setEntry(second, key, index);
   }
 
-  /**
-   * Inserts an entry at the vacant {@code position} of a binary min-heap of {@code size} entries.
-   */
-  void siftDown(int position, int size, double key, int index) {
-    int parent = position;
-    while (2 * parent + 1 < size) {
-      int child = 2 * parent + 1;
-      child += child + 1 < size && getKey(child + 1) < getKey(child) ? 1 : 0;
-      if (getKey(child) >= key) {
-        break;
-      }
+  /** Adds an entry to a binary min-heap that has {@code size} entries. */
+  void pushEntry(int size, double key, int index) {
+    int child = size;
+    while (child > 0 && getKey((child - 1) / 2) > key) {
+      int parent = (child - 1) / 2;
+      setEntry(child, getKey(parent), getIndex(parent));
+      child = parent;
+    }
+    setEntry(child, key, index);
+  }
+
+  /** Removes the first entry of a binary min-heap that has {@code size} entries. */
+  void popEntry(int size) {
+    int last = size - 1;
+    int parent = 0;
+    for (int child = 1; child < last; child = 2 * parent + 1) {
+      child += (int) (Double.doubleToRawLongBits(getKey(child + 1) - getKey(child)) >>> 63);
       setEntry(parent, getKey(child), getIndex(child));
       parent = child;
     }
-    setEntry(parent, key, index);
+    pushEntry(parent, getKey(last), getIndex(last));
   }
 }

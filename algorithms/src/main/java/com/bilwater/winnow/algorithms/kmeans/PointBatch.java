@@ -25,6 +25,20 @@ final class PointBatch {
     return Math.min(MAX_ROW_COUNT, RecordBatch.getMaxCapacity(dimensionCount));
   }
 
+  /** Assigns {@code row} to the nearest of centers [from, to), with {@code point} as a buffer. */
+  void scanCenters(int row, PointSet centers, int from, int to, double[] point) {
+    getPoint(row, point);
+    double smallest = Double.POSITIVE_INFINITY;
+    for (int center = from; center < to; center++) {
+      double distance = centers.computeSquaredDistance(center, point, smallest);
+      if (distance < smallest) {
+        smallest = distance;
+        nearestCenters[row] = center;
+      }
+    }
+    squaredDistances[row] = smallest;
+  }
+
   /** Copies the coordinates of {@code row} to {@code point}, and returns that array. */
   double[] getPoint(int row, double[] point) {
     for (int dimension = 0; dimension < point.length; dimension++) {

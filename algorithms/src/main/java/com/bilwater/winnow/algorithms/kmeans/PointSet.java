@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
 import com.bilwater.winnow.core.round.TaskMemory;
+import java.lang.foreign.MemorySegment;
 
 /** Weighted points in task memory, stored by row: candidates, clusters or centers. */
 final class PointSet {
@@ -17,6 +18,20 @@ final class PointSet {
 
   static long getRequiredBytes(int dimensionCount, long capacity) {
     return capacity * (dimensionCount + 1) * Double.BYTES;
+  }
+
+  PointSet createCopy(TaskMemory memory) {
+    PointSet copy = new PointSet(memory, dimensionCount, count);
+    MemorySegment.copy(
+        coordinates.segment(),
+        0,
+        copy.coordinates.segment(),
+        0,
+        copy.coordinates.segment().byteSize());
+    MemorySegment.copy(
+        weights.segment(), 0, copy.weights.segment(), 0, copy.weights.segment().byteSize());
+    copy.count = count;
+    return copy;
   }
 
   int getDimensionCount() {
@@ -81,14 +96,32 @@ final class PointSet {
     weights.set(index, totalWeight);
   }
 
-  /** The definition of distance. Every index and kernel reproduces its rounding exactly. */
+  /** Copies one coordinate of the first {@code count} {@code indexes} to {@code column}. */
+  void gatherCoordinates(int[] indexes, int count, int dimension, double[] column) {
+    for (int position = 0; position < count; position++) {
+      column[position] = getCoordinate(indexes[position], dimension);
+    }
+  }
+
+  /** The definition of distance. Every search reproduces its rounding exactly. */
   double computeSquaredDistance(int index, double[] point) {
+    return computeSquaredDistance(index, point, Double.POSITIVE_INFINITY);
+  }
+
+  /** Returns the squared distance, or a partial sum of it that exceeds {@code bound}. */
+  double computeSquaredDistance(int index, double[] point, double bound) {
     double sum = 0;
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+    int dimension = 0;
+    do {
       double difference = point[dimension] - getCoordinate(index, dimension);
       sum = Math.fma(difference, difference, sum);
-    }
+    } while (++dimension < dimensionCount && ((dimension & 3) != 0 || sum <= bound));
     return sum;
+  }
+
+  /** Returns how much {@link #mergePoint} would add to the k-means cost. */
+  double computeMergeCost(int index, double[] point, double weight) {
+    return computeSquaredDistance(index, point) / (1 / weight + 1 / getWeight(index));
   }
 
   /** Compares the coordinates of point {@code index} with {@code point} lexicographically. */

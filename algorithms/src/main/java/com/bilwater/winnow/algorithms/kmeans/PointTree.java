@@ -1,139 +1,147 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import static com.bilwater.winnow.algorithms.kmeans.DistanceKernel.WIDTH;
-import static com.bilwater.winnow.algorithms.kmeans.DistanceKernel.WIDTH_BITS;
-
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 
 /**
- * A bounding-box tree over a {@link PointSet}, with 16 entries per node, for exact searches in any
- * dimension. Ties go to the lowest index.
+ * A k-d tree over a {@link PointSet}, for exact searches in any dimension. Ties go to the lowest
+ * index.
  *
- * <p>A search takes O(log n) steps on data of low intrinsic dimension and O(n) in the worst case.
- * Points can move or be removed; boxes then only grow, so searches stay exact.
+ * <p>Each child has its own bounding plane, which moves outward when a point does, so points can
+ * move between searches. Construction takes O(n log n) expected time. A search takes O(log n) steps
+ * on data of low intrinsic dimension and O(n) in the worst case.
  */
 final class PointTree {
   static final int NOT_FOUND = -1;
 
-  /** The coordinate of an unused entry; its squared distance to any point is infinite. */
-  private static final double VACANT = 0x1p1000;
+  private static final int LEAF_SIZE = 8;
+  private static final int MAX_SAMPLE_COUNT = 16;
 
-  private static final int MAX_LEVEL_COUNT = 8;
+  /** Keeps incrementally computed bounds below the rounded distances. */
+  private static final double BOUND_FACTOR = 1 - 1e-9;
 
   private final PointSet points;
-  private final DistanceKernel kernel;
-  private final int dimensionCount;
-  private final int rootLevel;
+  private final int leafCount;
 
-  /** Level 0 holds points, and each higher level the boxes of the nodes below it. */
-  private final DoubleArray[] levels = new DoubleArray[MAX_LEVEL_COUNT];
+  /** The point indexes in leaf order. */
+  private final KeyedIndexes order;
 
-  /** For each entry, an upper bound on 1 / weight of the points under it. */
-  private final DoubleArray[] inverseWeights = new DoubleArray[MAX_LEVEL_COUNT];
+  private final IntArray leaves;
 
-  private final IntArray indexes;
-  private final IntArray positions;
-  private final double[][] nodeDistances = new double[MAX_LEVEL_COUNT][WIDTH];
-  private double maxInverseWeight;
+  /** The split dimension of each inner node. The children of node i are 2i and 2i + 1. */
+  private final IntArray dimensions;
+
+  /** The upper bound of a left child, or the negated lower bound of a right child. */
+  private final DoubleArray planes;
+
+  /** For each node, an upper bound on 1 / weight of its points. */
+  private final DoubleArray inverseWeights;
+
+  private final double[] squaredGaps;
   private double queryInverseWeight;
   private int excludedIndex;
   private double bestCost;
   private int bestIndex;
-  private long visitCount;
 
-  PointTree(TaskContext context, PointSet points, DistanceKernel kernel) {
+  PointTree(TaskContext context, PointSet points) {
     this.points = points;
-    this.kernel = kernel;
-    dimensionCount = points.getDimensionCount();
+    int count = points.getCount();
+    leafCount = getLeafCount(count);
     TaskMemory memory = context.getMemory();
-    indexes = IntArray.allocate(memory, "tree indexes", points.getCount());
-    positions = IntArray.allocate(memory, "tree positions", points.getCount());
-    long allocatedBytes = memory.getAllocatedBytes();
-    KeyedIndexes order = SpatialOrder.orderPoints(context, points);
-    for (int position = 0; position < points.getCount(); position++) {
-      indexes.set(position, order.getIndex(position));
-      positions.set(order.getIndex(position), position);
+    order = new KeyedIndexes(memory, count);
+    leaves = IntArray.allocate(memory, "tree leaves", count);
+    dimensions = IntArray.allocate(memory, "tree dimensions", leafCount);
+    planes = DoubleArray.allocate(memory, "tree planes", 2L * leafCount);
+    inverseWeights = DoubleArray.allocate(memory, "tree weights", 2L * leafCount);
+    inverseWeights.segment().fill((byte) 0);
+    squaredGaps = new double[points.getDimensionCount()];
+    for (int index = 0; index < count; index++) {
+      order.setEntry(index, 0, index);
     }
-    memory.releaseTo(allocatedBytes);
-    int level = 0;
-    int nodeCount = points.getCount();
-    do {
-      nodeCount = Math.ceilDiv(nodeCount, WIDTH);
-      allocateLevel(memory, level++, nodeCount);
-    } while (nodeCount > 1);
-    rootLevel = level - 1;
-    for (int position = 0; position < points.getCount(); position++) {
-      updatePoint(indexes.get(position));
+    for (int node = 1; node < 2 * leafCount; node++) {
+      context.checkCancellation();
+      buildNode(node);
     }
   }
 
-  /** Returns an upper bound on the task memory that a tree of {@code count} points allocates. */
-  static long getRequiredBytes(int dimensionCount, long count) {
-    long boxCount =
-        count / (WIDTH - 1)
-            + (WIDTH + 1L) * (Long.SIZE - Long.numberOfLeadingZeros(count)) / WIDTH_BITS;
-    return (count + WIDTH) * (dimensionCount + 2) * Double.BYTES
-        + boxCount * (2L * dimensionCount + 1) * Double.BYTES;
+  private static int getLeafCount(int count) {
+    return Integer.highestOneBit(Math.max(1, 2 * (count - 1) / LEAF_SIZE));
   }
 
-  private void allocateLevel(TaskMemory memory, int level, long nodeCount) {
-    long length = nodeCount * WIDTH * dimensionCount * (level == 0 ? 1 : 2);
-    DoubleArray nodes = DoubleArray.allocate(memory, "tree nodes", length);
-    for (long index = 0; index < length; index++) {
-      nodes.set(index, VACANT);
+  static long getRequiredBytes(int count) {
+    return (long) count * (KeyedIndexes.ENTRY_BYTES + Integer.BYTES)
+        + getLeafCount(count) * (Integer.BYTES + 4L * Double.BYTES)
+        + 6 * TaskMemory.ALIGNMENT_BYTES;
+  }
+
+  /**
+   * Returns the first position of the node that is {@code offset} after {@code node} in its level.
+   */
+  private int getBoundary(int node, int offset) {
+    int depth = 31 - Integer.numberOfLeadingZeros(node);
+    return (int) ((((long) node + offset - (1L << depth)) * points.getCount()) >> depth);
+  }
+
+  private void buildNode(int node) {
+    int from = getBoundary(node, 0);
+    int to = getBoundary(node, 1);
+    if (node >= leafCount) {
+      for (int position = from; position < to; position++) {
+        leaves.set(order.getIndex(position), node);
+        updatePoint(order.getIndex(position));
+      }
+      return;
     }
-    levels[level] = nodes;
-    inverseWeights[level] = DoubleArray.allocate(memory, "tree weights", nodeCount * WIDTH);
-    inverseWeights[level].segment().fill((byte) 0);
+    int dimension = findWidestDimension(from, to);
+    for (int position = from; position < to; position++) {
+      int index = order.getIndex(position);
+      order.setEntry(position, points.getCoordinate(index, dimension), index);
+    }
+    order.partitionAt(from, to, getBoundary(2 * node, 1));
+    dimensions.set(node, dimension);
+    planes.set(2L * node, Double.NEGATIVE_INFINITY);
+    planes.set(2L * node + 1, Double.NEGATIVE_INFINITY);
   }
 
-  private long getOffset(int level, int entry) {
-    return (long) (entry & -WIDTH) * dimensionCount * (level == 0 ? 1 : 2) + (entry & (WIDTH - 1));
+  private int findWidestDimension(int from, int to) {
+    int step = Math.ceilDiv(to - from, MAX_SAMPLE_COUNT);
+    int widest = 0;
+    double maxSpread = 0;
+    for (int dimension = 0; dimension < squaredGaps.length; dimension++) {
+      double spread = 0;
+      double previous = 0;
+      for (int position = from; position < to; position += step) {
+        double coordinate = points.getCoordinate(order.getIndex(position), dimension);
+        spread += position == from ? 0 : Math.abs(coordinate - previous);
+        previous = coordinate;
+      }
+      if (spread > maxSpread) {
+        maxSpread = spread;
+        widest = dimension;
+      }
+    }
+    return widest;
+  }
+
+  /**
+   * Returns the index at a {@code position} of the leaf order, in which near points are adjacent.
+   */
+  int getIndex(int position) {
+    return order.getIndex(position);
   }
 
   /** Rereads the coordinates and the weight of point {@code index}. */
   void updatePoint(int index) {
-    int position = positions.get(index);
-    long offset = getOffset(0, position);
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
-      levels[0].set(offset + (long) dimension * WIDTH, points.getCoordinate(index, dimension));
-    }
     double inverseWeight = 1 / points.getWeight(index);
-    inverseWeights[0].set(position, inverseWeight);
-    maxInverseWeight = Math.max(maxInverseWeight, inverseWeight);
-    int level = 1;
-    while (level <= rootLevel
-        && expandBox(level, position >> (level * WIDTH_BITS), index, inverseWeight)) {
-      level++;
-    }
-  }
-
-  /** Makes a box cover point {@code index}, and returns whether it changed. */
-  private boolean expandBox(int level, int entry, int index, double inverseWeight) {
-    boolean changed = inverseWeight > inverseWeights[level].get(entry);
-    if (changed) {
-      inverseWeights[level].set(entry, inverseWeight);
-    }
-    DoubleArray nodes = levels[level];
-    long offset = getOffset(level, entry);
-    for (int dimension = 0; dimension < dimensionCount; dimension++, offset += 2 * WIDTH) {
-      double coordinate = points.getCoordinate(index, dimension);
-      if (coordinate < nodes.get(offset)) {
-        nodes.set(offset, coordinate);
-        changed = true;
+    for (int node = leaves.get(index); node > 1; node >>= 1) {
+      double plane = points.getCoordinate(index, dimensions.get(node >> 1)) * (1 - 2 * (node & 1));
+      if (plane > planes.get(node)) {
+        planes.set(node, plane);
       }
-      double upperBound = nodes.get(offset + WIDTH);
-      if (coordinate > upperBound || upperBound == VACANT) {
-        nodes.set(offset + WIDTH, coordinate);
-        changed = true;
+      if (inverseWeight > inverseWeights.get(node)) {
+        inverseWeights.set(node, inverseWeight);
       }
     }
-    return changed;
-  }
-
-  void removePoint(int index) {
-    levels[0].set(getOffset(0, positions.get(index)), VACANT);
   }
 
   /** Returns the index of the point nearest to {@code query}; its cost is the squared distance. */
@@ -143,7 +151,7 @@ final class PointTree {
 
   /**
    * Returns the point whose merge with {@code query} adds least to the k-means cost: squared
-   * distance / (1 / weight + 1 / its weight).
+   * distance / (1 / weight + 1 / its weight). Points of weight 0 are skipped.
    *
    * @return an index other than {@code excluded} whose cost is below {@code maxCost}, or {@link
    *     #NOT_FOUND}
@@ -157,70 +165,54 @@ final class PointTree {
     return bestCost;
   }
 
-  /** Returns the number of nodes that all searches have visited. */
-  long getVisitCount() {
-    return visitCount;
-  }
-
   private int findCheapest(double[] query, double inverseWeight, int excluded, double maxCost) {
     queryInverseWeight = inverseWeight;
     excludedIndex = excluded;
     bestCost = maxCost;
     bestIndex = NOT_FOUND;
-    searchNode(query, rootLevel, 0, inverseWeight == 0 ? 1 : inverseWeight + maxInverseWeight);
+    searchNode(query, 1, 0);
     return bestIndex;
   }
 
-  /** Returns the divisor that turns a squared distance to an entry into a cost. */
-  private double getDivisor(int level, int entry) {
-    return queryInverseWeight == 0 ? 1 : queryInverseWeight + inverseWeights[level].get(entry);
-  }
-
-  private void searchNode(double[] query, int level, int node, double maxDivisor) {
-    visitCount++;
-    int firstEntry = node * WIDTH;
-    if (level == 0) {
-      searchLeaf(query, firstEntry, maxDivisor);
+  private void searchNode(double[] query, int node, double minDistance) {
+    if (node >= leafCount) {
+      searchLeaf(query, getBoundary(node, 0), getBoundary(node, 1));
       return;
     }
-    double[] distances = nodeDistances[level];
-    kernel.measureBoxes(levels[level], getOffset(level, firstEntry), query, distances);
-    int lane = kernel.findSmallestEntry(distances);
-    for (int mask = -1; mask != 0; lane = Integer.numberOfTrailingZeros(mask)) {
-      double divisor = getDivisor(level, firstEntry + lane);
-      if (distances[lane] <= getMaxDistance(divisor)) {
-        searchNode(query, level - 1, firstEntry + lane, divisor);
+    int dimension = dimensions.get(node);
+    double previousGap = squaredGaps[dimension];
+    int nearChild =
+        2 * node
+            + (int) (Double.doubleToRawLongBits(planes.get(2L * node) - query[dimension]) >>> 63);
+    int child = nearChild;
+    do {
+      double gap = query[dimension] * (1 - 2 * (child & 1)) - planes.get(child);
+      double squaredGap = Math.max(previousGap, gap * Math.abs(gap));
+      double distance = minDistance + (squaredGap - previousGap);
+      double divisor = queryInverseWeight == 0 ? 1 : queryInverseWeight + inverseWeights.get(child);
+      if (distance * BOUND_FACTOR <= bestCost * divisor) {
+        squaredGaps[dimension] = squaredGap;
+        searchNode(query, child, distance);
       }
-      mask &= ~(1 << lane) & kernel.selectEntries(distances, getMaxDistance(maxDivisor));
-    }
+      child ^= 1;
+    } while (child != nearChild);
+    squaredGaps[dimension] = previousGap;
   }
 
-  private void searchLeaf(double[] query, int firstEntry, double maxDivisor) {
-    double[] distances = nodeDistances[0];
-    kernel.measurePoints(levels[0], getOffset(0, firstEntry), query, distances);
-    int mask = kernel.selectEntries(distances, getMaxDistance(maxDivisor));
-    for (int lane = mask == 0 ? 0 : kernel.findSmallestEntry(distances);
-        mask != 0;
-        lane = Integer.numberOfTrailingZeros(mask)) {
-      double cost = distances[lane] / getDivisor(0, firstEntry + lane);
-      mask &= ~(1 << lane);
-      if (cost <= bestCost) {
-        offerPoint(indexes.get(firstEntry + lane), cost);
-        mask &= kernel.selectEntries(distances, getMaxDistance(maxDivisor));
+  private void searchLeaf(double[] query, int from, int to) {
+    for (int position = from; position < to; position++) {
+      int index = order.getIndex(position);
+      double divisor =
+          queryInverseWeight == 0 ? 1 : queryInverseWeight + 1 / points.getWeight(index);
+      if (index != excludedIndex && divisor <= Double.MAX_VALUE) {
+        double cost =
+            points.computeSquaredDistance(index, query, bestCost * divisor * (2 - BOUND_FACTOR))
+                / divisor;
+        if (cost < bestCost || (cost == bestCost && index < bestIndex)) {
+          bestCost = cost;
+          bestIndex = index;
+        }
       }
-    }
-  }
-
-  /** Returns a finite bound, which excludes vacant entries. */
-  private double getMaxDistance(double divisor) {
-    double distance = bestCost * divisor;
-    return distance < Double.MAX_VALUE ? distance : Double.MAX_VALUE;
-  }
-
-  private void offerPoint(int index, double cost) {
-    if (index != excludedIndex && (cost < bestCost || index < bestIndex)) {
-      bestCost = cost;
-      bestIndex = index;
     }
   }
 }

@@ -23,7 +23,7 @@ record ReclusterTask(PointSpace space, @Nullable CentroidTask centroids, int cen
       space.projectCenter(centers.getPoint(center, point));
       centers.setPoint(center, point, centers.getWeight(center));
     }
-    SpatialOrder.writePoints(context, centers);
+    CenterRuns.writeInSpatialOrder(context, centers);
     return new byte[0];
   }
 }

@@ -21,7 +21,7 @@ final class Reclustering {
   private final PointSet points;
   private final PointSet centers;
   private final IntArray labels;
-  private final DistanceKernel kernel;
+
   private final double[] point;
 
   private Reclustering(TaskContext context, PointSet points, int centerCount) {
@@ -31,13 +31,12 @@ final class Reclustering {
     centers = new PointSet(context.getMemory(), point.length, centerCount);
     centers.setCount(centerCount);
     labels = IntArray.allocate(context.getMemory(), "labels", points.getCount());
-    kernel = CenterIndex.selectKernel(points, 4L * points.getCount());
   }
 
   /** Returns the task memory needed besides the candidates. */
-  static long getRequiredBytes(int dimensionCount, long candidateCount, int centerCount) {
+  static long getRequiredBytes(int dimensionCount, int candidateCount, int centerCount) {
     return PointSet.getRequiredBytes(dimensionCount, centerCount)
-        + candidateCount * Integer.BYTES
+        + (long) candidateCount * Integer.BYTES
         + WardMerging.getRequiredBytes(dimensionCount, candidateCount);
   }
 
@@ -49,9 +48,9 @@ final class Reclustering {
     for (int index = 0; index < candidates.getCount(); index++) {
       candidates.setWeight(index, Math.max(MIN_WEIGHT, candidates.getWeight(index)));
     }
+
     Reclustering reclustering = new Reclustering(context, candidates, centerCount);
-    WardMerging.labelPoints(
-        context, candidates, centerCount, reclustering.kernel, reclustering.labels);
+    WardMerging.labelPoints(context, candidates, centerCount, reclustering.labels);
     reclustering.computeCentroids();
     boolean improved = centerCount > 1;
     for (int pass = 0; pass < MAX_PASS_COUNT && improved; pass++) {
@@ -74,7 +73,7 @@ final class Reclustering {
   /** Runs one pass, and returns whether it gained enough to run another. */
   private boolean movePoints() {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
-    PointTree tree = new PointTree(context, centers, kernel);
+    PointTree tree = new PointTree(context, centers);
     double cost = 0;
     double gain = 0;
     for (int index = 0; index < points.getCount(); index++) {

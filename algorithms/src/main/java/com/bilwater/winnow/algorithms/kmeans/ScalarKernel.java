@@ -2,53 +2,46 @@ package com.bilwater.winnow.algorithms.kmeans;
 
 import java.util.Arrays;
 
-/** The kernel for small tasks, which would end before the Vector API is compiled. */
+/** Plain loops that the JIT compiler vectorizes. They are fast even before it has done so. */
 final class ScalarKernel implements DistanceKernel {
   @Override
-  public void measurePoints(DoubleArray nodes, long offset, double[] point, double[] distances) {
-    Arrays.fill(distances, 0);
-    for (int dimension = 0; dimension < point.length; dimension++) {
-      long row = offset + (long) dimension * WIDTH;
-      double coordinate = point[dimension];
-      for (int entry = 0; entry < WIDTH; entry++) {
-        double difference = coordinate - nodes.get(row + entry);
-        distances[entry] = Math.fma(difference, difference, distances[entry]);
+  public void computeDistances(
+      float[][] points, int rowCount, float[] centers, float[][] distances) {
+    for (float[] sums : distances) {
+      Arrays.fill(sums, 0, rowCount, 0);
+    }
+    for (int dimension = 0; dimension < points.length; dimension += DIMENSION_ALIGNMENT) {
+      for (int center = 0; center < CENTER_COUNT; center++) {
+        addSquares(
+            points,
+            rowCount,
+            dimension,
+            centers,
+            dimension * CENTER_COUNT + center,
+            distances[center]);
       }
     }
   }
 
-  @Override
-  public void measureBoxes(DoubleArray nodes, long offset, double[] point, double[] distances) {
-    Arrays.fill(distances, 0);
-    for (int dimension = 0; dimension < point.length; dimension++) {
-      long row = offset + 2L * dimension * WIDTH;
-      double coordinate = point[dimension];
-      for (int entry = 0; entry < WIDTH; entry++) {
-        double below = nodes.get(row + entry) - coordinate;
-        double above = coordinate - nodes.get(row + WIDTH + entry);
-        // Exactly max(below, above, 0), without a branch.
-        double gap = ((below + Math.abs(below)) + (above + Math.abs(above))) * 0.5;
-        distances[entry] = Math.fma(gap, gap, distances[entry]);
-      }
+  private static void addSquares(
+      float[][] points, int rowCount, int dimension, float[] centers, int offset, float[] sums) {
+    float[] column0 = points[dimension];
+    float[] column1 = points[dimension + 1];
+    float[] column2 = points[dimension + 2];
+    float[] column3 = points[dimension + 3];
+    float center0 = centers[offset];
+    float center1 = centers[offset + CENTER_COUNT];
+    float center2 = centers[offset + 2 * CENTER_COUNT];
+    float center3 = centers[offset + 3 * CENTER_COUNT];
+    for (int row = 0; row < rowCount; row++) {
+      float sum = addSquare(column0[row] - center0, sums[row]);
+      sum = addSquare(column1[row] - center1, sum);
+      sum = addSquare(column2[row] - center2, sum);
+      sums[row] = addSquare(column3[row] - center3, sum);
     }
   }
 
-  @Override
-  public int selectEntries(double[] distances, double bound) {
-    int mask = 0;
-    for (int entry = 0; entry < WIDTH; entry++) {
-      mask |= (int) (~Double.doubleToRawLongBits(bound - distances[entry]) >>> 63) << entry;
-    }
-    return mask;
-  }
-
-  @Override
-  public int findSmallestEntry(double[] distances) {
-    long smallest = Long.MAX_VALUE;
-    for (int entry = 0; entry < WIDTH; entry++) {
-      smallest =
-          Math.min(smallest, (Double.doubleToRawLongBits(distances[entry]) & -WIDTH) | entry);
-    }
-    return (int) smallest & (WIDTH - 1);
+  private static float addSquare(float difference, float sum) {
+    return Math.fma(difference, difference, sum);
   }
 }

@@ -59,7 +59,7 @@ record Schedule(
         Math.max(
             3 * centerCount,
             Math.min(
-                MAX_CANDIDATE_VALUE_COUNT / (space.dimensionCount() + 2), 10 * centerCount + 1000));
+                MAX_CANDIDATE_VALUE_COUNT / (space.dimensionCount() + 2), 6 * centerCount + 1000));
     if (candidateCount >= rowCount) {
       return new Schedule(space, parameters, rowCount, 1, (int) rowCount, 0, false);
     }

@@ -80,7 +80,7 @@ record SelectTask(
       candidates.addPoint(sample.getPoints().getPoint(order.getIndex(position), point), 1);
     }
     context.getMemory().releaseTo(allocatedBytes);
-    SpatialOrder.writePoints(context, candidates);
+    CenterRuns.writeInSpatialOrder(context, candidates);
     return new byte[0];
   }
 

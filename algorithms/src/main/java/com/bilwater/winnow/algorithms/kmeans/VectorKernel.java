@@ -1,82 +1,41 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import java.nio.ByteOrder;
-import java.util.stream.LongStream;
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The SIMD kernel. Each lane is one entry, so no result depends on the vector width. */
+/**
+ * The SIMD kernel. Each lane is one row, so no result depends on the vector width. The method stays
+ * small, because vectors are boxed wherever the compiler runs out of its inlining budget.
+ */
 final class VectorKernel implements DistanceKernel {
-  private static final VectorSpecies<Double> SPECIES =
-      DoubleVector.SPECIES_PREFERRED.length() > WIDTH
-          ? DoubleVector.SPECIES_512
-          : DoubleVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Long> LONG_SPECIES = SPECIES.withLanes(long.class);
-  private static final int LANE_COUNT = SPECIES.length();
-  private static final long[] ENTRIES = LongStream.range(0, WIDTH).toArray();
+  private static final VectorSpecies<Float> SPECIES =
+      FloatVector.SPECIES_PREFERRED.length() > ROW_ALIGNMENT
+          ? FloatVector.SPECIES_512
+          : FloatVector.SPECIES_PREFERRED;
 
   @Override
-  public void measurePoints(DoubleArray nodes, long offset, double[] point, double[] distances) {
-    for (int entry = 0; entry < WIDTH; entry += LANE_COUNT) {
-      DoubleVector sum = DoubleVector.zero(SPECIES);
-      for (int dimension = 0; dimension < point.length; dimension++) {
-        DoubleVector difference =
-            loadVector(nodes, offset + entry + (long) dimension * WIDTH).sub(point[dimension]);
-        sum = difference.fma(difference, sum);
+  public void computeDistances(
+      float[][] points, int rowCount, float[] centers, float[][] distances) {
+    for (int row = 0; row < rowCount; row += SPECIES.length()) {
+      FloatVector sum0 = FloatVector.zero(SPECIES);
+      FloatVector sum1 = sum0;
+      FloatVector sum2 = sum0;
+      FloatVector sum3 = sum0;
+      for (int dimension = 0; dimension < points.length; dimension++) {
+        FloatVector coordinates = FloatVector.fromArray(SPECIES, points[dimension], row);
+        FloatVector difference0 = coordinates.sub(centers[CENTER_COUNT * dimension]);
+        FloatVector difference1 = coordinates.sub(centers[CENTER_COUNT * dimension + 1]);
+        FloatVector difference2 = coordinates.sub(centers[CENTER_COUNT * dimension + 2]);
+        FloatVector difference3 = coordinates.sub(centers[CENTER_COUNT * dimension + 3]);
+        sum0 = difference0.fma(difference0, sum0);
+        sum1 = difference1.fma(difference1, sum1);
+        sum2 = difference2.fma(difference2, sum2);
+        sum3 = difference3.fma(difference3, sum3);
       }
-      sum.intoArray(distances, entry);
+      sum0.intoArray(distances[0], row);
+      sum1.intoArray(distances[1], row);
+      sum2.intoArray(distances[2], row);
+      sum3.intoArray(distances[3], row);
     }
-  }
-
-  @Override
-  public void measureBoxes(DoubleArray nodes, long offset, double[] point, double[] distances) {
-    for (int entry = 0; entry < WIDTH; entry += LANE_COUNT) {
-      DoubleVector sum = DoubleVector.zero(SPECIES);
-      for (int dimension = 0; dimension < point.length; dimension++) {
-        long row = offset + entry + 2L * dimension * WIDTH;
-        DoubleVector coordinate = DoubleVector.broadcast(SPECIES, point[dimension]);
-        DoubleVector lower = loadVector(nodes, row);
-        DoubleVector upper = loadVector(nodes, row + WIDTH);
-        DoubleVector gap =
-            coordinate
-                .blend(lower, coordinate.lt(lower))
-                .blend(upper, upper.lt(coordinate))
-                .sub(coordinate);
-        sum = gap.fma(gap, sum);
-      }
-      sum.intoArray(distances, entry);
-    }
-  }
-
-  @Override
-  public int selectEntries(double[] distances, double bound) {
-    int mask = 0;
-    for (int entry = 0; entry < WIDTH; entry += LANE_COUNT) {
-      mask |=
-          (int)
-                  DoubleVector.fromArray(SPECIES, distances, entry)
-                      .compare(VectorOperators.LE, bound)
-                      .toLong()
-              << entry;
-    }
-    return mask;
-  }
-
-  @Override
-  public int findSmallestEntry(double[] distances) {
-    LongVector smallest = LongVector.broadcast(LONG_SPECIES, Long.MAX_VALUE);
-    for (int entry = 0; entry < WIDTH; entry += LANE_COUNT) {
-      LongVector bits = DoubleVector.fromArray(SPECIES, distances, entry).reinterpretAsLongs();
-      smallest =
-          smallest.min(bits.and(-WIDTH).or(LongVector.fromArray(LONG_SPECIES, ENTRIES, entry)));
-    }
-    return (int) smallest.reduceLanes(VectorOperators.MIN) & (WIDTH - 1);
-  }
-
-  private static DoubleVector loadVector(DoubleArray array, long index) {
-    return DoubleVector.fromMemorySegment(
-        SPECIES, array.segment(), index * Double.BYTES, ByteOrder.nativeOrder());
   }
 }

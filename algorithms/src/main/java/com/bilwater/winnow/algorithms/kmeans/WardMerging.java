@@ -8,81 +8,100 @@ import com.bilwater.winnow.core.round.TaskMemory;
  *
  * <p>A heap holds each cluster's cheapest merge. A merge never makes another one cheaper, so a
  * stale entry is a lower bound, and is searched again only when it reaches the top. That takes
- * about three tree searches per point, and O(n) memory.
+ * about three searches per point, and O(n) memory.
  */
 final class WardMerging {
   private final PointSet clusters;
   private final IntArray parents;
   private final IntArray partners;
   private final KeyedIndexes heap;
-  private final PointTree tree;
+  private final MergeSearch search;
+
+  /** The clusters that left the heap and wait for a search. */
+  private final int[] pending;
+
   private final double[] point;
   private int heapSize;
+  private int pendingCount;
 
-  private WardMerging(
-      TaskContext context, PointSet points, DistanceKernel kernel, IntArray parents) {
+  private WardMerging(TaskContext context, PointSet points, IntArray parents) {
     this.parents = parents;
     TaskMemory memory = context.getMemory();
-    heapSize = points.getCount();
+    int count = points.getCount();
     point = new double[points.getDimensionCount()];
-    clusters = new PointSet(memory, point.length, heapSize);
-    for (int index = 0; index < heapSize; index++) {
-      clusters.addPoint(points.getPoint(index, point), points.getWeight(index));
+    clusters = points.createCopy(memory);
+    partners = IntArray.allocate(memory, "merge partners", count);
+    heap = new KeyedIndexes(memory, count);
+    search = new MergeSearch(context, clusters);
+    pending = new int[search.getCapacity()];
+    for (int index = 0; index < count; index++) {
       parents.set(index, index);
+      requestPartner(index);
     }
-    partners = IntArray.allocate(memory, "merge partners", heapSize);
-    heap = new KeyedIndexes(memory, heapSize);
-    tree = new PointTree(context, clusters, kernel);
-    for (int index = heapSize - 1; index >= 0; index--) {
-      context.checkCancellation();
-      updatePartner(index, index);
-    }
+    searchPending();
   }
 
-  static long getRequiredBytes(int dimensionCount, long pointCount) {
+  static long getRequiredBytes(int dimensionCount, int pointCount) {
     return PointSet.getRequiredBytes(dimensionCount, pointCount)
-        + pointCount * (Integer.BYTES + KeyedIndexes.ENTRY_BYTES)
-        + PointTree.getRequiredBytes(dimensionCount, pointCount);
+        + (long) pointCount * (Integer.BYTES + KeyedIndexes.ENTRY_BYTES)
+        + MergeSearch.getRequiredBytes(dimensionCount, pointCount);
   }
 
   /** Labels more than {@code clusterCount} points of positive weight with that many clusters. */
-  static void labelPoints(
-      TaskContext context,
-      PointSet points,
-      int clusterCount,
-      DistanceKernel kernel,
-      IntArray labels) {
+  static void labelPoints(TaskContext context, PointSet points, int clusterCount, IntArray labels) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
-    WardMerging merging = new WardMerging(context, points, kernel, labels);
+    WardMerging merging = new WardMerging(context, points, labels);
     for (int remainingCount = points.getCount(); remainingCount > clusterCount; ) {
-      context.checkCancellation();
+      // A merge is safe while the pending clusters cannot supply all of the remaining merges.
+      if (merging.pendingCount >= remainingCount - clusterCount) {
+        merging.searchPending();
+      }
       remainingCount -= merging.processCheapest() ? 1 : 0;
     }
     merging.convertParentsToLabels();
     context.getMemory().releaseTo(allocatedBytes);
   }
 
-  private void updatePartner(int heapPosition, int cluster) {
-    clusters.getPoint(cluster, point);
-    partners.set(
-        cluster,
-        tree.findMergePartner(point, clusters.getWeight(cluster), cluster, Double.MAX_VALUE));
-    heap.siftDown(heapPosition, heapSize, tree.getFoundCost(), cluster);
+  private void requestPartner(int cluster) {
+    partners.set(cluster, PointTree.NOT_FOUND);
+    pending[pendingCount++] = cluster;
+    if (pendingCount == pending.length) {
+      searchPending();
+    }
+  }
+
+  private void searchPending() {
+    for (int row = 0; row < pendingCount; row++) {
+      search.setQuery(
+          row,
+          clusters.getPoint(pending[row], point),
+          clusters.getWeight(pending[row]),
+          pending[row],
+          Double.MAX_VALUE);
+    }
+    search.findPartners(pendingCount);
+    for (int row = 0; row < pendingCount; row++) {
+      partners.set(pending[row], search.getPartner(row));
+      heap.pushEntry(heapSize++, search.getCost(row), pending[row]);
+    }
+    pendingCount = 0;
   }
 
   /** Processes the top of the heap, and returns whether it was a merge. */
   private boolean processCheapest() {
     int cluster = heap.getIndex(0);
+    double searchedCost = heap.getKey(0);
+    heap.popEntry(heapSize--);
     if (parents.get(cluster) != cluster) {
-      heapSize--;
-      heap.siftDown(0, heapSize, heap.getKey(heapSize), heap.getIndex(heapSize));
       return false;
     }
     int partner = partners.get(cluster);
-    double distance = clusters.computeSquaredDistance(partner, clusters.getPoint(cluster, point));
-    double cost = distance / (1 / clusters.getWeight(cluster) + 1 / clusters.getWeight(partner));
-    if (parents.get(partner) != partner || cost > heap.getKey(0)) {
-      updatePartner(0, cluster);
+    if (parents.get(partner) != partner
+        || partners.get(partner) == PointTree.NOT_FOUND
+        || clusters.computeMergeCost(
+                partner, clusters.getPoint(cluster, point), clusters.getWeight(cluster))
+            > searchedCost) {
+      requestPartner(cluster);
       return false;
     }
     // The heavier cluster moves less, so keeping it keeps the tree's boxes smaller.
@@ -90,8 +109,11 @@ final class WardMerging {
     int removed = cluster + partner - kept;
     clusters.mergePoint(kept, clusters.getPoint(removed, point), clusters.getWeight(removed));
     parents.set(removed, kept);
-    tree.removePoint(removed);
-    tree.updatePoint(kept);
+    clusters.setWeight(removed, 0);
+    search.updateCluster(kept);
+    if (kept == cluster) {
+      requestPartner(cluster);
+    }
     return true;
   }
 

@@ -1,0 +1,179 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import static com.bilwater.winnow.algorithms.kmeans.KMeansJobs.ALGORITHM;
+import static com.bilwater.winnow.algorithms.kmeans.KMeansJobs.createSpec;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYTES;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.bilwater.winnow.algorithms.testing.InProcessEngine;
+import com.bilwater.winnow.algorithms.testing.JobFixtures;
+import com.bilwater.winnow.algorithms.testing.JobInput;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.Admission;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KMeansPlannerTest {
+  private static final Pattern MEMORY_REMEDY = Pattern.compile("--task-memory (\\d+)([km])");
+
+  private static JobPlan admitJob(
+      JobSpec spec, long rowCount, int dimensionCount, ClusterLimits limits) {
+    InputSchema schema = JobInput.createPoints(new double[dimensionCount][0], null, false).schema();
+    List<Double> ones = Collections.nCopies(dimensionCount, 1.0);
+    return Admission.admitJob(
+        ALGORITHM, spec, new InputStatistics(schema, rowCount, 0, 0, 0, 0, ones, ones), limits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "80000000,2,5000,16,112,0.75",
+    "200000000,2,5000,1000,112,0.02",
+    "20000000000,3,5000,2000,50000,0.02",
+    "2000000,32,500,16,112,0.75",
+    "80000000,2,200000,16,112,0.75",
+    "1000000,1024,500,16,112,0.75",
+    "1,2,1,64,112,0.1",
+    "45000,2,10,64,112,0.1"
+  })
+  void acceptsRequiredJobs(
+      long rowCount,
+      int dimensionCount,
+      int centerCount,
+      int workerCount,
+      long mebibytes,
+      double fraction) {
+    JobPlan plan =
+        admitJob(
+            createSpec(centerCount, 0),
+            rowCount,
+            dimensionCount,
+            createLimits(workerCount, mebibytes << 20, fraction));
+    assertTrue(plan.rounds().size() <= 6);
+    assertTrue(
+        plan.rounds().stream().allMatch(round -> round.taskMemoryBytes() <= mebibytes << 20));
+  }
+
+  @Test
+  void trafficStopsGrowingOnceEveryWorkerHasATask() {
+    ClusterLimits limits = createLimits(250, WORKER_TASK_BYTES, 0.1);
+    List<RoundBound> rounds = admitJob(createSpec(5000, 0), 200_000_000, 2, limits).rounds();
+    assertEquals(rounds, admitJob(createSpec(5000, 0), 2_000_000_000, 2, limits).rounds());
+    RoundBound weighing =
+        rounds.stream().filter(round -> round.name().equals("weigh")).findAny().orElseThrow();
+    assertTrue(weighing.taskRecords() < weighing.shuffleRecords() / 30, weighing.toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,10", "2,200", "3,200", "32,100"})
+  void smallJobsHaveSmallReservations(int dimensionCount, int centerCount) {
+    for (RoundBound round :
+        admitJob(
+                createSpec(centerCount, 0),
+                10_000,
+                dimensionCount,
+                createLimits(64, WORKER_TASK_BYTES, 0.1))
+            .rounds()) {
+      assertTrue(round.taskMemoryBytes() < 4 << 20, round.toString());
+    }
+  }
+
+  /**
+   * The engine fails on any exceeded bound; half of the jobs run at the budget that a refusal
+   * names.
+   */
+  @Test
+  void acceptedJobsRespectTheirBoundsAndRemediesWork() {
+    int refusedCount = 0;
+    for (int seed = 0; seed < 150; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int dimensionCount = (int) StrictMath.pow(40, random.nextDouble());
+      int rowCount = (int) StrictMath.pow(40_000, Math.sqrt(random.nextDouble()));
+      int centerCount = (int) StrictMath.pow(Math.min(rowCount, 300) + 1, random.nextDouble());
+      double[][] points =
+          PointShape.values()[seed % PointShape.values().length].createPoints(
+              rowCount, dimensionCount, seed);
+      double[] weights =
+          random.nextBoolean()
+              ? null
+              : IntStream.rangeClosed(1, rowCount).mapToDouble(row -> row % 5 * 0.3).toArray();
+      JobSpec spec = createSpec(centerCount, seed).withMaxRounds(random.nextInt(3, 9));
+      ClusterLimits limits =
+          createLimits(
+              random.nextInt(40, 100),
+              1L << random.nextInt(14, 25),
+              random.nextBoolean() ? 1 : 0.1);
+      JobInput input = JobInput.createPoints(points, weights, false);
+      try {
+        Admission.admitJob(ALGORITHM, spec, input.computeStatistics(), limits);
+      } catch (WinnowException refusal) {
+        Matcher remedy = MEMORY_REMEDY.matcher(refusal.getMessage());
+        assertTrue(remedy.find(), refusal.getMessage());
+        limits =
+            limits.withTaskMemory(
+                Long.parseLong(remedy.group(1)) << (remedy.group(2).equals("k") ? 10 : 20));
+        refusedCount++;
+      }
+      KMeansJobs.assertValidResult(
+          InProcessEngine.runJob(ALGORITHM, spec, input, limits, seed),
+          points,
+          weights,
+          centerCount);
+    }
+    assertTrue(refusedCount > 30 && refusedCount < 120, "refused jobs: " + refusedCount);
+  }
+
+  @Test
+  void refusesTooFewRounds() {
+    WinnowException refusal =
+        assertThrows(
+            WinnowException.class,
+            () -> admitJob(createSpec(5, 0).withMaxRounds(2), 100, 2, KMeansJobs.LIMITS));
+    assertEquals(ErrorCode.ROUND_LIMIT_EXCEEDED, refusal.getCode());
+    assertTrue(refusal.getMessage().contains("fit with --max-rounds 3"), refusal.getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "k,0,k is '0'",
+    "k,-3,k is '-3'",
+    "k,2.5,k is '2.5'",
+    "k,99999999999,k is '99999999999'",
+    "k,101,the input has 100 rows",
+    "distances,true,k is missing",
+    "distances,yes,distances is 'yes'",
+    "edge_order,weight,Parameter 'edge_order'"
+  })
+  void refusesInvalidParameters(String name, String value, String expectedText) {
+    JobSpec spec = JobFixtures.createSpec("kmeans", 0, Map.of(name, value));
+    WinnowException refusal =
+        assertThrows(WinnowException.class, () -> admitJob(spec, 100, 2, KMeansJobs.LIMITS));
+    assertEquals(ErrorCode.INVALID_PARAMETER, refusal.getCode());
+    assertTrue(refusal.getMessage().contains(expectedText), refusal.getMessage());
+  }
+
+  @Test
+  void refusesWeightsThatAreAllZero() {
+    JobInput input = JobInput.createPoints(new double[][] {{1, 2}}, new double[2], false);
+    WinnowException refusal =
+        assertThrows(WinnowException.class, () -> KMeansJobs.runJob(input, createSpec(1, 0)));
+    assertTrue(refusal.getMessage().contains("is 0 in every row"), refusal.getMessage());
+  }
+}
