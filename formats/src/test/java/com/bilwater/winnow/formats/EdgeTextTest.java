@@ -126,6 +126,9 @@ class EdgeTextTest {
         "1.000",
         "1.23457E+11",
         "9007199254740993.0",
+        "#N/A",
+        "#DIV/0!",
+        "#NAME?",
         "host"
       })
   void refusesInvalidIntegerId(String value) {
@@ -143,6 +146,9 @@ class EdgeTextTest {
     createEdges("a,b,c\n1,2\n3,4\n").assertRefused(INPUT_MALFORMED, "line 2:");
     createEdges("1,2\n" + RECORDS).assertRefused(INPUT_MALFORMED, "line 1:");
     createEdges("1,2,3\n4,5\n").assertRefused(INPUT_MALFORMED, "line 2:");
+    createEdges("New York Boston 5\nOslo Rome 7\nRome Bern 2\n")
+        .assertRefused(INPUT_MALFORMED, "line 1:");
+    createEdges("1\n2\n3\n4\n").assertRefused(INPUT_MALFORMED, "1 column");
     createEdges(CLEAN + CLEAN).assertRefused(INPUT_MALFORMED, "line 5:", "repeated header");
   }
 
@@ -166,6 +172,7 @@ class EdgeTextTest {
     assertOptionResolves("left,right\nams,fra\n", "header", "true", 1);
     assertOptionResolves("left,right\nams,fra\n", "header", "false", 2);
     assertOptionResolves("source,destination,min,avg\n1,2,3,4\n", "columns", "source,2,AVG", 1);
+    assertOptionResolves("ams,fra\nsource,target\nzrh,ams\n", "header", "false", 3);
     assertOptionResolves("1,2,3,4\n", "columns", "1,2", 1);
     assertOptionResolves("3 2\n1 2\n2 3\n", "format", "counted-edges", 2);
     assertOptionResolves("3 2\n1 2\n2 3\n", "format", "text", 3);

@@ -90,6 +90,7 @@ class PointTextTest {
   @Test
   void neverSkipsMalformedFirstRecord() {
     createPoints("NaN,NaN\n1,2\n").assertRefused(INPUT_MALFORMED, "line 1:", "NaN");
+    createPoints("#VALUE!,1\n1,2\n").assertRefused(INPUT_MALFORMED, "line 1:", "#VALUE!");
     createPoints("abc,1\n1,2\n").assertRefused(INPUT_MALFORMED, "line 1:", "abc");
     createPoints("5\n1,2\n3,4\n").assertRefused(INPUT_MALFORMED, "line 1:");
     createPoints("x,y\n5\n3,4\n").assertRefused(INPUT_MALFORMED, "line 2:");

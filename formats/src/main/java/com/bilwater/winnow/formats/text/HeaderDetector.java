@@ -78,6 +78,7 @@ final class HeaderDetector {
         headerAllowed && index < rows.size() && !resemblesRecord(rows.get(index));
         index++) {
       if (isRecognizedHeader(index)) {
+        checkRowsAboveHeader(index);
         return createTableWithHeader(index);
       }
     }
@@ -105,8 +106,12 @@ final class HeaderDetector {
     }
     for (int index = 0; index < first; index++) {
       Row row = rows.get(index);
-      // Above records without numbers, a title cannot be told from a malformed record.
-      if (!isTitle(row.fields(), commonWidth, dialect) || rows.get(first).countNumbers() == 0) {
+      // Above string ids, a title of several words cannot be told from a malformed record.
+      boolean distinct =
+          row.getWidth() == 1
+              ? rows.get(first).countNumbers() > 0
+              : NumberParser.isNumber(rows.get(first).getField(0));
+      if (!distinct || !isTitle(row.fields(), commonWidth, dialect)) {
         // The reader then reports the first row whose field count differs from this one.
         return headerAllowed && row.countNumbers() == 0
             ? createTableWithHeader(index)
@@ -114,6 +119,19 @@ final class HeaderDetector {
       }
     }
     return createTableWithoutHeader(first);
+  }
+
+  /** Refuses string pairs above the header, as in a file that was sorted with its header. */
+  private void checkRowsAboveHeader(int headerIndex) {
+    Row header = rows.get(headerIndex);
+    if (getRowsAfter(headerIndex).stream().allMatch(row -> row.countNumbers() == 0)
+        && rows.subList(0, headerIndex).stream()
+            .anyMatch(row -> row.getWidth() == header.getWidth())) {
+      throw InputErrors.createAmbiguous(
+          text.describeLine(header.offset()),
+          "the rows above this header may be titles or records; move the header to the first line,"
+              + " or pass --header=false if it is a record");
+    }
   }
 
   private Table createTableWithHeader(int index) {

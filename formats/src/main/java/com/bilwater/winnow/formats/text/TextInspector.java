@@ -90,6 +90,9 @@ public final class TextInspector {
     }
     Row first = rows.getFirst();
     List<Row> edges = rows.subList(lineCount, rows.size());
+    if (TextSample.findCommonWidth(edges) == 1) {
+      return false;
+    }
     long lastCount = Long.parseLong(first.fields().getLast());
     boolean countsEdges = complete ? lastCount == edges.size() : lastCount >= edges.size();
     boolean countsVertices = AmbiguityChecks.hasIdsUpTo(edges, Long.parseLong(first.getField(0)));
