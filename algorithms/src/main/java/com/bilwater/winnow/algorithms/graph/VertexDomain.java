@@ -27,9 +27,9 @@ public record VertexDomain(long minId, long maxId, long maxVertexCount) {
     return countIds(minId, maxId);
   }
 
-  /** Returns whether an array of 4 bytes per id is no larger than a hash table of the vertices. */
+  /** Returns whether 33 bits per id of the range are no more than 16 bytes per vertex. */
   public boolean isDense() {
-    return getIdCount() <= Math.min(4 * maxVertexCount, Integer.MAX_VALUE);
+    return getIdCount() <= Math.min(128 * maxVertexCount / 33, Integer.MAX_VALUE);
   }
 
   /** Returns whether every id's offset from {@code minId} fits in 32 bits. */

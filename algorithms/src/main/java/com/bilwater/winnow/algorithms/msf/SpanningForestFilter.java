@@ -13,9 +13,12 @@ import java.util.function.Consumer;
  * most n records.
  */
 final class SpanningForestFilter implements SortedEdgeSink {
+  private static final int MAX_BALANCE = 32 * 1024;
+
   private final MsfTask task;
   private final VertexTable vertices;
   private final UnionFind components;
+  private final GiantComponent giantComponent;
   private final Consumer<EdgeBatch> output;
   private final long[] localIds = new long[EdgeBatch.MAX_CAPACITY];
 
@@ -26,10 +29,17 @@ final class SpanningForestFilter implements SortedEdgeSink {
   private final int[] lowerValues = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] higherValues = new int[EdgeBatch.MAX_CAPACITY];
 
+  /**
+   * Recent rejected edges minus recent kept ones. Pruning looks up its survivors a second time, so
+   * it pays only while this is positive.
+   */
+  private long rejectionBalance;
+
   SpanningForestFilter(MsfTask task, VertexTable vertices, Consumer<EdgeBatch> output) {
     this.task = task;
     this.vertices = vertices;
     components = new UnionFind(vertices);
+    giantComponent = new GiantComponent(vertices);
     this.output = output;
   }
 
@@ -41,33 +51,72 @@ final class SpanningForestFilter implements SortedEdgeSink {
   /** Forgets all accepted edges. */
   void resetForest() {
     components.clear();
+    giantComponent.clear();
+    rejectionBalance = 0;
   }
 
   @Override
   public void pruneEdges(EdgeBatch edges) {
-    keepCandidates(edges, findCandidates(edges));
+    if (rejectionBalance > 0) {
+      int candidateCount = findCandidates(edges);
+      recordRejections(edges.getSize() - candidateCount, 0);
+      keepCandidates(edges, candidateCount);
+    }
   }
 
   @Override
   public void acceptEdges(EdgeBatch edges) {
-    keepCandidates(edges, joinCandidates(edges.getKeys(), findCandidates(edges)));
+    int candidateCount = findCandidates(edges);
+    recordRejections(edges.getSize() - candidateCount, candidateCount);
+    keepCandidates(edges, joinCandidates(edges.getKeys(), candidateCount));
     output.accept(edges);
+  }
+
+  private void recordRejections(int rejectedCount, int keptCount) {
+    rejectionBalance =
+        Math.clamp(rejectionBalance + rejectedCount - keptCount, -MAX_BALANCE, MAX_BALANCE);
   }
 
   /** Selects the edges between different components, and self-loops on unseen vertices. */
   private int findCandidates(EdgeBatch edges) {
-    loadVertices(edges.getLowerIds(), edges.getSize(), lowerSlots, lowerValues);
-    loadVertices(edges.getHigherIds(), edges.getSize(), higherSlots, higherValues);
-    int candidateCount = selectDifferentParents(edges.getSize());
+    findSlots(edges.getLowerIds(), edges.getSize(), lowerSlots);
+    findSlots(edges.getHigherIds(), edges.getSize(), higherSlots);
+    int lookupCount =
+        giantComponent.isEmpty() ? selectAll(edges.getSize()) : selectOutsideGiant(edges.getSize());
+    vertices.getValues(lowerSlots, lookupCount, lowerValues);
+    vertices.getValues(higherSlots, lookupCount, higherValues);
+    int candidateCount = selectDifferentParents(lookupCount);
     components.findRoots(lowerSlots, lowerValues, candidateCount);
     components.findRoots(higherSlots, higherValues, candidateCount);
-    return selectDifferentRoots(candidateCount);
+    candidateCount = selectDifferentRoots(candidateCount);
+    giantComponent.recordMissedEdges(lookupCount - candidateCount, components);
+    return candidateCount;
   }
 
-  private void loadVertices(long[] ids, int count, int[] slots, int[] values) {
+  private void findSlots(long[] ids, int count, int[] slots) {
     vertices.findSlots(
         task.groups().getLocalIds(task.partition(), ids, count, localIds), count, slots);
-    vertices.getValues(slots, count, values);
+  }
+
+  private int selectAll(int count) {
+    for (int index = 0; index < count; index++) {
+      candidates[index] = index;
+    }
+    return count;
+  }
+
+  private int selectOutsideGiant(int count) {
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int lowerSlot = lowerSlots[index];
+      int higherSlot = higherSlots[index];
+      candidates[selectedCount] = index;
+      lowerSlots[selectedCount] = lowerSlot;
+      higherSlots[selectedCount] = higherSlot;
+      selectedCount +=
+          1 - (giantComponent.countMember(lowerSlot) & giantComponent.countMember(higherSlot));
+    }
+    return selectedCount;
   }
 
   private int selectDifferentParents(int count) {
@@ -77,7 +126,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
       int higherSlot = higherSlots[index];
       int lowerValue = lowerValues[index];
       int higherValue = higherValues[index];
-      candidates[selectedCount] = index;
+      candidates[selectedCount] = candidates[index];
       lowerSlots[selectedCount] = lowerSlot;
       higherSlots[selectedCount] = higherSlot;
       lowerValues[selectedCount] = lowerValue;

@@ -15,6 +15,8 @@ final class UnionFind {
   private final int[] ancestors = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] ancestorValues = new int[EdgeBatch.MAX_CAPACITY];
   private long seenCount;
+  private int largestRoot;
+  private int largestSize;
 
   UnionFind(VertexTable vertices) {
     this.vertices = vertices;
@@ -25,10 +27,19 @@ final class UnionFind {
     return seenCount;
   }
 
+  int getLargestSize() {
+    return largestSize;
+  }
+
+  int getLargestRoot() {
+    return largestRoot;
+  }
+
   void clear() {
     if (seenCount > 0) {
       vertices.clear();
       seenCount = 0;
+      largestSize = 0;
     }
   }
 
@@ -86,7 +97,7 @@ final class UnionFind {
     }
   }
 
-  private int findRoot(int slot) {
+  int findRoot(int slot) {
     int root = slot;
     for (int value = vertices.getValue(root); value < 0; value = vertices.getValue(root)) {
       root = ~value;
@@ -105,9 +116,14 @@ final class UnionFind {
     int secondSize = vertices.getValue(second);
     int unseenCount = countUnseen(firstSize) + countUnseen(secondSize);
     int swapBits = (first ^ second) & ((firstSize - secondSize) >> 31);
-    vertices.setValue(first ^ swapBits, firstSize + secondSize + unseenCount);
+    int size = firstSize + secondSize + unseenCount;
+    vertices.setValue(first ^ swapBits, size);
     vertices.setValue(second ^ swapBits, ~(first ^ swapBits));
     seenCount += unseenCount;
+    if (size > largestSize) {
+      largestSize = size;
+      largestRoot = first ^ swapBits;
+    }
     return true;
   }
 

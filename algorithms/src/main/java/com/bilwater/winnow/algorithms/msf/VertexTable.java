@@ -13,7 +13,7 @@ import java.lang.foreign.MemorySegment;
  * An off-heap map from vertex id to a 32-bit value, initially 0, in at most 16 bytes per vertex.
  *
  * <p>A vertex has a stable non-negative slot. Dense ids index an array. Sparse ids are hashed, with
- * full avalanche, to buckets of one cache line: five values, the entry count, and five ids. A full
+ * full avalanche, to buckets of one cache line: five values, five hash tags, and five ids. A full
  * bucket overflows into the next, and the load factor is at most 0.8. Slots of sparse ids depend on
  * the insertion order, so no output may depend on them.
  *
@@ -28,12 +28,18 @@ final class VertexTable {
   private static final int BUCKET_BYTES = 64;
   private static final int BUCKET_CAPACITY = 5;
   private static final int MEAN_BUCKET_SIZE = 4;
-  private static final int COUNT_OFFSET = 20;
+  private static final int TAGS_OFFSET = 20;
+  private static final int TAG_BITS = 6;
+
+  /** The lowest bit of each of a bucket's tags. A tag is 0 if and only if its entry is unused. */
+  private static final int TAG_ONES = 0x01041041;
+
   private static final int IDS_OFFSET = 24;
   private static final int ENTRY_BITS = 3;
   private static final long MAX_BUCKET_COUNT = 1L << (31 - ENTRY_BITS);
 
   private final MemorySegment table;
+  private final MemorySegment bitmap;
   private final boolean dense;
   private final long minId;
   private final long hashKey;
@@ -44,12 +50,16 @@ final class VertexTable {
 
   private final int[] pendingIndexes = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] pendingBuckets = new int[EdgeBatch.MAX_CAPACITY];
-  private final int[] entryCounts = new int[EdgeBatch.MAX_CAPACITY];
+  private final int[] idTags = new int[EdgeBatch.MAX_CAPACITY];
+  private final int[] bucketTags = new int[EdgeBatch.MAX_CAPACITY];
 
   /** Allocates {@link #getRequiredBytes} from {@code memory}. */
   VertexTable(TaskMemory memory, VertexDomain domain) {
-    table = memory.allocateBytes("vertex table", getRequiredBytes(domain));
+    MemorySegment bytes = memory.allocateBytes("vertex table", getRequiredBytes(domain));
     dense = domain.isDense();
+    long bitmapBytes = dense ? getBitmapBytes(domain) : 0;
+    table = bytes.asSlice(0, bytes.byteSize() - bitmapBytes);
+    bitmap = bytes.asSlice(table.byteSize());
     minId = domain.minId();
     hashKey = Hashing.deriveKey(domain.minId() ^ domain.maxId(), domain.maxVertexCount());
     bucketCount = (int) (table.byteSize() / BUCKET_BYTES);
@@ -60,9 +70,18 @@ final class VertexTable {
   static long getRequiredBytes(VertexDomain domain) {
     return BUCKET_BYTES
         * (domain.isDense()
-            ? Math.ceilDiv(domain.getIdCount() * Integer.BYTES, BUCKET_BYTES)
+            ? Math.ceilDiv(getBitmapBytes(domain) * (Integer.SIZE + 1), BUCKET_BYTES)
             : Math.clamp(
                 Math.ceilDiv(domain.maxVertexCount(), MEAN_BUCKET_SIZE), 1, MAX_BUCKET_COUNT));
+  }
+
+  private static long getBitmapBytes(VertexDomain domain) {
+    return Math.ceilDiv(domain.getIdCount(), Integer.SIZE) * Integer.BYTES;
+  }
+
+  /** Returns space for one bit per dense slot, with undefined contents; empty for sparse ids. */
+  MemorySegment getBitmap() {
+    return bitmap;
   }
 
   /** Removes every vertex. */
@@ -84,8 +103,18 @@ final class VertexTable {
 
   /** Reads the values of {@code count} slots. */
   void getValues(int[] slots, int count, int[] values) {
+    if (dense) {
+      getDenseValues(slots, count, values);
+      return;
+    }
     for (int index = 0; index < count; index++) {
       values[index] = getValue(slots[index]);
+    }
+  }
+
+  private void getDenseValues(int[] slots, int count, int[] values) {
+    for (int index = 0; index < count; index++) {
+      values[index] = table.get(JAVA_INT_UNALIGNED, (long) slots[index] * Integer.BYTES);
     }
   }
 
@@ -103,7 +132,7 @@ final class VertexTable {
             "Vertex table is full: the task has more than its planned %d vertices"
                 .formatted((long) bucketCount * MEAN_BUCKET_SIZE));
       }
-      loadEntryCounts(pendingCount);
+      loadBucketTags(pendingCount);
       pendingCount = probeUnmatched(ids, matchIds(ids, pendingCount, slots), slots);
     }
   }
@@ -116,77 +145,84 @@ final class VertexTable {
 
   private void computeBuckets(long[] ids, int count) {
     for (int index = 0; index < count; index++) {
+      long hash = Hashing.mixBits(ids[index] + hashKey);
       pendingIndexes[index] = index;
-      pendingBuckets[index] =
-          (int) (((Hashing.mixBits(ids[index] + hashKey) >>> 32) * bucketCount) >>> 32);
+      pendingBuckets[index] = (int) (((hash >>> 32) * bucketCount) >>> 32);
+      idTags[index] = 1 + ((((int) hash & 0xffff) * ((1 << TAG_BITS) - 1)) >>> 16);
     }
   }
 
-  private void loadEntryCounts(int pendingCount) {
+  private void loadBucketTags(int pendingCount) {
     for (int pending = 0; pending < pendingCount; pending++) {
-      entryCounts[pending] = getEntryCount(pendingBuckets[pending]);
+      bucketTags[pending] = table.get(JAVA_INT_UNALIGNED, getTagsOffset(pendingBuckets[pending]));
     }
   }
 
-  private int getEntryCount(int bucket) {
-    return table.get(JAVA_INT_UNALIGNED, (long) bucket * BUCKET_BYTES + COUNT_OFFSET);
-  }
-
-  /** Resolves the pending ids that are in their bucket, without a branch; counts the others. */
+  /** Resolves the pending ids at the first entry with their tag, and counts the others. */
   private int matchIds(long[] ids, int pendingCount, int[] slots) {
     int unmatchedCount = 0;
     for (int pending = 0; pending < pendingCount; pending++) {
       int index = pendingIndexes[pending];
       int bucket = pendingBuckets[pending];
-      int entry = findEntry(bucket, ids[index]);
+      int matches = matchTags(bucketTags[pending], idTags[index]);
+      int entry = getFirstEntry(matches | (1 << (BUCKET_CAPACITY * TAG_BITS - 1)));
+      long difference = table.get(JAVA_LONG_UNALIGNED, getIdOffset(bucket, entry)) ^ ids[index];
       slots[index] = (bucket << ENTRY_BITS) + entry;
       pendingIndexes[unmatchedCount] = index;
       pendingBuckets[unmatchedCount] = bucket;
-      unmatchedCount += (entryCounts[pending] - entry - 1) >>> 31;
+      unmatchedCount += (int) ((difference | -difference | (matches - 1L)) >>> 63);
     }
     return unmatchedCount;
   }
 
-  /** Adds each unmatched id to its bucket, or moves it on to the next; counts those moved. */
+  /** Finds or adds each unmatched id in its bucket, or moves it to the next; counts those moved. */
   private int probeUnmatched(long[] ids, int unmatchedCount, int[] slots) {
     int pendingCount = 0;
     for (int pending = 0; pending < unmatchedCount; pending++) {
       int index = pendingIndexes[pending];
       int bucket = pendingBuckets[pending];
-      // An earlier occurrence in this batch may have added the id.
-      int entryCount = getEntryCount(bucket);
-      int entry = Math.min(entryCount, findEntry(bucket, ids[index]));
+      int entry = findOrAddEntry(bucket, ids[index], idTags[index]);
       slots[index] = (bucket << ENTRY_BITS) + entry;
       if (entry == BUCKET_CAPACITY) {
         pendingIndexes[pendingCount] = index;
         pendingBuckets[pendingCount++] = bucket + 1 == bucketCount ? 0 : bucket + 1;
-      } else if (entry == entryCount) {
-        long offset = (long) bucket * BUCKET_BYTES;
-        table.set(JAVA_LONG_UNALIGNED, getIdOffset(offset, entry), ids[index]);
-        table.set(JAVA_INT_UNALIGNED, offset + COUNT_OFFSET, entryCount + 1);
       }
     }
     return pendingCount;
   }
 
-  /** Returns the first entry, used or not, that equals {@code id}, or else 64. */
-  private int findEntry(int bucket, long id) {
-    long offset = (long) bucket * BUCKET_BYTES;
-    return Long.numberOfTrailingZeros(
-        matchEntry(offset, 0, id)
-            | matchEntry(offset, 1, id)
-            | matchEntry(offset, 2, id)
-            | matchEntry(offset, 3, id)
-            | matchEntry(offset, 4, id));
+  /** Returns the entry of {@code id}, or {@link #BUCKET_CAPACITY} if other ids fill the bucket. */
+  private int findOrAddEntry(int bucket, long id, int tag) {
+    int tags = table.get(JAVA_INT_UNALIGNED, getTagsOffset(bucket));
+    for (int matches = matchTags(tags, tag); matches != 0; matches &= matches - 1) {
+      if (table.get(JAVA_LONG_UNALIGNED, getIdOffset(bucket, getFirstEntry(matches))) == id) {
+        return getFirstEntry(matches);
+      }
+    }
+    int entryCount = (Integer.SIZE - Integer.numberOfLeadingZeros(tags) + TAG_BITS - 1) / TAG_BITS;
+    if (entryCount < BUCKET_CAPACITY) {
+      table.set(JAVA_LONG_UNALIGNED, getIdOffset(bucket, entryCount), id);
+      table.set(JAVA_INT_UNALIGNED, getTagsOffset(bucket), tags | (tag << (entryCount * TAG_BITS)));
+    }
+    return entryCount;
   }
 
-  /** Returns bit {@code entry} if that entry holds {@code id}, or else 0, without a branch. */
-  private long matchEntry(long bucketOffset, int entry, long id) {
-    long difference = table.get(JAVA_LONG_UNALIGNED, getIdOffset(bucketOffset, entry)) ^ id;
-    return (((difference - 1) & ~difference) >>> 63) << entry;
+  /** Returns the highest bit of each field of {@code tags} that equals {@code tag}. */
+  private static int matchTags(int tags, int tag) {
+    int highBits = TAG_ONES << (TAG_BITS - 1);
+    int difference = tags ^ (tag * TAG_ONES);
+    return highBits & ~(((difference | highBits) - TAG_ONES) | difference);
   }
 
-  private static long getIdOffset(long bucketOffset, int entry) {
-    return bucketOffset + IDS_OFFSET + (long) entry * Long.BYTES;
+  private static int getFirstEntry(int matches) {
+    return Integer.numberOfTrailingZeros(matches) / TAG_BITS;
+  }
+
+  private static long getTagsOffset(int bucket) {
+    return (long) bucket * BUCKET_BYTES + TAGS_OFFSET;
+  }
+
+  private static long getIdOffset(int bucket, int entry) {
+    return (long) bucket * BUCKET_BYTES + IDS_OFFSET + (long) entry * Long.BYTES;
   }
 }
