@@ -109,7 +109,7 @@ final class SimulatedFleet implements AutoCloseable {
   void waitForHeartbeats() throws InterruptedException {
     incarnationsWithView.clear();
     for (int pollCount = 0; incarnationsWithView.size() < workers.size(); pollCount++) {
-      if (pollCount > 30_000) {
+      if (pollCount > 9_000) {
         throw new IllegalStateException(
             "Only " + incarnationsWithView.size() + " workers reached the leader");
       }

@@ -65,7 +65,7 @@ public final class NodeCommandLine {
     }
     long surplusMebibytes = (memoryBytes - MIN_COORDINATOR_MEMORY_BYTES) >> 20;
     return List.of(
-        "-Xmx" + (112 + surplusMebibytes * 3 / 4) + "m",
+        "-Xmx" + (96 + surplusMebibytes * 3 / 4) + "m",
         "-Xmn" + (16 + surplusMebibytes / 8) + "m",
         "-Xss512k",
         "-XX:+UseSerialGC",

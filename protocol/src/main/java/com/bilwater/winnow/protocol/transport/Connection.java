@@ -96,6 +96,8 @@ final class Connection implements BodyReader, BodyWriter {
     byte[] message = new byte[messageLength];
     stream.readFully(ByteBuffer.wrap(message));
     socket.clearDeadline();
+    // A handler may wait, and thousands of waiting requests must not each hold TLS buffers.
+    var _ = stream.releaseBuffers();
     return message;
   }
 

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.concurrent.Semaphore;
 
 /**
  * Connection setup. Each side sends a greeting: a magic number, the protocol version, its TLS
@@ -26,6 +27,14 @@ final class Handshake {
   private final ClusterCredentials credentials;
   private final boolean tlsEnabled;
 
+  /**
+   * Bound the memory of handshakes in progress. A server takes its permit only after the client,
+   * holding its own, has sent the first record, so waits cannot form a cycle.
+   */
+  private final Semaphore clientTlsPermits = new Semaphore(16, true);
+
+  private final Semaphore serverTlsPermits = new Semaphore(32, true);
+
   Handshake(ClusterCredentials credentials, boolean tlsEnabled) {
     this.credentials = credentials;
     this.tlsEnabled = tlsEnabled;
@@ -44,7 +53,9 @@ final class Handshake {
     socket.write(ByteBuffer.wrap(computeProof(CLIENT_ROLE, clientGreeting, serverGreeting)));
     return new Connection(
         socket,
-        tlsEnabled ? TlsStream.connect(socket, credentials.getSslContext(), address) : socket);
+        tlsEnabled
+            ? TlsStream.connect(socket, credentials.getSslContext(), address, clientTlsPermits)
+            : socket);
   }
 
   Connection authenticateClient(SocketStream socket) throws IOException {
@@ -59,7 +70,10 @@ final class Handshake {
     checkCompatibility(clientGreeting);
     verifyProof(socket, computeProof(CLIENT_ROLE, clientGreeting, serverGreeting));
     return new Connection(
-        socket, tlsEnabled ? TlsStream.accept(socket, credentials.getSslContext()) : socket);
+        socket,
+        tlsEnabled
+            ? TlsStream.accept(socket, credentials.getSslContext(), serverTlsPermits)
+            : socket);
   }
 
   private byte[] createGreeting() {

@@ -31,14 +31,6 @@ final class TlsStream implements ByteStream {
 
   private static final Queue<ByteBuffer> BUFFER_POOL = new ArrayBlockingQueue<>(24);
 
-  /**
-   * Bound the memory of handshakes in progress. A server takes its permit only after the client,
-   * holding its own, has sent the first record, so waits cannot form a cycle.
-   */
-  private static final Semaphore CLIENT_HANDSHAKE_PERMITS = new Semaphore(16, true);
-
-  private static final Semaphore SERVER_HANDSHAKE_PERMITS = new Semaphore(32, true);
-
   private final SocketStream socket;
   private final SSLEngine engine;
   private @Nullable ByteBuffer encryptedInput;
@@ -52,19 +44,23 @@ final class TlsStream implements ByteStream {
     engine.setSSLParameters(TlsSettings.createNodeParameters());
   }
 
-  static TlsStream connect(SocketStream socket, SSLContext context, InetSocketAddress address)
+  static TlsStream connect(
+      SocketStream socket, SSLContext context, InetSocketAddress address, Semaphore permits)
       throws IOException {
+    acquirePermit(socket, permits);
     // The address is the key for session resumption.
     SSLEngine engine = context.createSSLEngine(address.getHostString(), address.getPort());
     TlsStream stream = new TlsStream(socket, engine, true);
-    stream.runHandshake(CLIENT_HANDSHAKE_PERMITS);
+    stream.runHandshake(permits);
     return stream;
   }
 
-  static TlsStream accept(SocketStream socket, SSLContext context) throws IOException {
+  static TlsStream accept(SocketStream socket, SSLContext context, Semaphore permits)
+      throws IOException {
     socket.awaitInput(0);
+    acquirePermit(socket, permits);
     TlsStream stream = new TlsStream(socket, context.createSSLEngine(), false);
-    stream.runHandshake(SERVER_HANDSHAKE_PERMITS);
+    stream.runHandshake(permits);
     return stream;
   }
 
@@ -116,7 +112,7 @@ final class TlsStream implements ByteStream {
     return encryptedInput != null || decryptedInput != null || socket.releaseBuffers();
   }
 
-  private void runHandshake(Semaphore permits) throws IOException {
+  private static void acquirePermit(SocketStream socket, Semaphore permits) throws IOException {
     try {
       long timeoutNanos = socket.getDeadlineNanos() - DeadlineWatchdog.getTimeNanos();
       if (!permits.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS)) {
@@ -126,6 +122,10 @@ final class TlsStream implements ByteStream {
       Thread.currentThread().interrupt();
       throw new TransportException(Kind.CANCELLED, "Interrupted before the TLS handshake", e);
     }
+  }
+
+  /** Releases the acquired permit when the handshake ends. */
+  private void runHandshake(Semaphore permits) throws IOException {
     try {
       engine.beginHandshake();
       while (engine.getHandshakeStatus() != SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING) {

@@ -17,12 +17,16 @@ public final class CoordinatorClient {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
   private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(5);
+  private static final long MAX_EXTRA_TIMEOUT_SECONDS = 12;
   private static final long MIN_BACKOFF_NANOS = 10_000_000;
   private static final long MAX_BACKOFF_NANOS = 500_000_000;
 
   private final RpcClient<Message> client;
   private final List<String> addresses;
   private volatile String leaderAddress;
+
+  /** Lengthens timeouts after failed calls, so a fleet's queued TLS handshakes can complete. */
+  private volatile long extraTimeoutSeconds;
 
   public CoordinatorClient(RpcClient<Message> client, List<String> addresses) {
     this.client = client;
@@ -33,6 +37,7 @@ public final class CoordinatorClient {
   /** Blocks for a few seconds at most; returns {@link Message.Unreachable} if no leader answers. */
   public Message callLeader(Message request) {
     long startNanos = System.nanoTime();
+    long extraSeconds = extraTimeoutSeconds;
     String address = leaderAddress;
     int addressIndex = addresses.indexOf(address);
     String problem = "no coordinator is the leader";
@@ -46,9 +51,13 @@ public final class CoordinatorClient {
       try {
         // The timeout starts short to get past a paused leader, and grows for a slow one.
         Message reply =
-            client.call(address, request, FIRST_ATTEMPT_TIMEOUT.plusNanos(elapsedNanos / 2));
+            client.call(
+                address,
+                request,
+                FIRST_ATTEMPT_TIMEOUT.plusSeconds(extraSeconds).plusNanos(elapsedNanos / 2));
         if (!(reply instanceof MembershipMessage.NotLeader notLeader)) {
           leaderAddress = address;
+          extraTimeoutSeconds = 0;
           return reply;
         }
         redirectAddress = notLeader.leaderAddress();
@@ -70,6 +79,7 @@ public final class CoordinatorClient {
     }
     // The next call continues the search, so unresponsive coordinators cannot hide the leader.
     leaderAddress = address;
+    extraTimeoutSeconds = Math.min(MAX_EXTRA_TIMEOUT_SECONDS, 2 * extraSeconds + 2);
     return new Message.Unreachable(true);
   }
 

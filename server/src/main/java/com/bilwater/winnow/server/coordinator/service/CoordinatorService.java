@@ -66,6 +66,7 @@ public final class CoordinatorService implements AutoCloseable {
   private final ReentrantLock requestLock = new ReentrantLock();
 
   private volatile boolean initialized;
+  private boolean wasLeading;
   private @Nullable Leader leader;
   private long leaderTerm = ReplicatedLog.NOT_LEADER;
 
@@ -190,16 +191,19 @@ public final class CoordinatorService implements AutoCloseable {
     return initialized && log.getLeaderTerm() != ReplicatedLog.NOT_LEADER;
   }
 
+  /** Returns the current leader, or null. One that regains its majority within a term resumes. */
   private @Nullable Leader updateLeader() {
     long term = log.getLeaderTerm();
-    if (term != leaderTerm) {
-      boolean leading = term != ReplicatedLog.NOT_LEADER;
-      LOG.info(
-          "{} leading in term {}", leading ? "Started" : "Stopped", leading ? term : leaderTerm);
+    boolean leading = term != ReplicatedLog.NOT_LEADER;
+    if (leading && term != leaderTerm) {
       leaderTerm = term;
-      leader = leading ? new Leader(catalog, settings, algorithms, new Environment()) : null;
+      leader = new Leader(catalog, settings, algorithms, new Environment());
     }
-    return leader;
+    if (leading != wasLeading) {
+      wasLeading = leading;
+      LOG.info("{} leading in term {}", leading ? "Started" : "Stopped", leaderTerm);
+    }
+    return leading ? leader : null;
   }
 
   private void runChecks() {
