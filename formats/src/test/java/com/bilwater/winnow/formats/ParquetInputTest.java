@@ -94,6 +94,25 @@ class ParquetInputTest {
     }
   }
 
+  @Test
+  void givesALargeDictionaryMoreThanAnEqualShare() throws Exception {
+    String query =
+        "SELECT repeat('x', 200) || i %% %d AS a, 'b' AS b, 1 AS c FROM range(100000) t(i)";
+    String options = ", DICTIONARY_SIZE_LIMIT 100000";
+    try (MemoryPool pool = new MemoryPool(ZstdInputStream.MAX_WORKSPACE_BYTES);
+        MemoryReservation memory = pool.tryReserve(pool.getCapacityBytes())) {
+      assertThat(
+              new MemoryInput(InputShape.EDGES, exportQuery(query.formatted(30_000), options))
+                  .setTaskMemory(memory)
+                  .readRows()
+                  .getLast())
+          .containsExactly("x".repeat(200) + 9999, "b", 1.0);
+      new MemoryInput(InputShape.EDGES, exportQuery(query.formatted(50_000), options))
+          .setTaskMemory(memory)
+          .assertRefused(INPUT_LIMIT_EXCEEDED, "dictionaries", "smaller row groups");
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(WriterVersion.class)
   void readsSmallPagesAndVerifiesChecksums(WriterVersion version) throws Exception {

@@ -6,6 +6,7 @@ import com.bilwater.winnow.formats.compression.Workspace;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.formats.source.SourceInputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.apache.parquet.format.ColumnMetaData;
@@ -65,14 +66,7 @@ final class ColumnReader implements AutoCloseable {
                     "the dictionary and a page of column %s need at least %d bytes, but the limit is %d; write smaller pages or row groups, use Snappy compression, or select fewer columns"
                         .formatted(column.name(), requiredBytes, memory.byteSize())));
     codec = Objects.requireNonNull(chunk.getCodec());
-    long startByte = getStartByte(chunk);
-    long byteCount = chunk.getTotal_compressed_size();
-    checkFormat(
-        startByte > 0 && byteCount >= 0 && byteCount <= file.getSizeBytes() - startByte,
-        "a column chunk exceeds the file");
-    loader =
-        new PageLoader(
-            file, file.openRange(startByte, startByte + byteCount), workspace, scratch.pageBytes());
+    loader = new PageLoader(file, openChunk(file, chunk), workspace, scratch.pageBytes());
   }
 
   static long getStartByte(ColumnMetaData chunk) {
@@ -80,6 +74,27 @@ final class ColumnReader implements AutoCloseable {
     return dictionaryOffset > 0
         ? Math.min(dictionaryOffset, chunk.getData_page_offset())
         : chunk.getData_page_offset();
+  }
+
+  /** Returns the workspace that the dictionary of {@code chunk} needs, or 0 if it has none. */
+  static long readDictionarySize(OpenFile file, ColumnMetaData chunk) {
+    PageHeader header = new ThriftReader(openChunk(file, chunk)).readPageHeader();
+    if (header.getDictionary_page_header() == null) {
+      return 0;
+    }
+    return Math.max(
+        0,
+        header.getUncompressed_page_size()
+            + (long) Integer.BYTES * header.getDictionary_page_header().getNum_values());
+  }
+
+  private static SourceInputStream openChunk(OpenFile file, ColumnMetaData chunk) {
+    long startByte = getStartByte(chunk);
+    long byteCount = chunk.getTotal_compressed_size();
+    checkFormat(
+        startByte > 0 && byteCount >= 0 && byteCount <= file.getSizeBytes() - startByte,
+        "a column chunk exceeds the file");
+    return file.openRange(startByte, startByte + byteCount);
   }
 
   /** Stores the next values in the rows [startRow, endRow) of the batch. */

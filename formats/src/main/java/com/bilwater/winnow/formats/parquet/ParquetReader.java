@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 
 /**
  * Reads Parquet one page per column at a time, so memory is independent of the row group size. The
- * selected columns share an off-heap workspace equally; the heap holds one batch and the metadata
- * of one row group.
+ * selected columns share an off-heap workspace; the heap holds one batch and the metadata of one
+ * row group.
  */
 public final class ParquetReader {
   /** The workspace that a split should have. Less is valid, and lowers the page limits. */

@@ -5,10 +5,12 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Advances the selected columns of row groups together, to fill batches. */
 final class RowGroupReader {
@@ -35,7 +37,7 @@ final class RowGroupReader {
   /** Reads {@code group}, whose first row has the 0-based {@code rowIndex} in the file. */
   void readRowGroup(ParquetFooter.RowGroupMetadata group, long rowIndex, MemorySegment workspace) {
     List<ColumnReader> readers = new ArrayList<>();
-    long columnBytes = (workspace.byteSize() / selection.fieldIndexes().size()) & -Long.BYTES;
+    List<MemorySegment> slices = divideWorkspace(group, workspace);
     try {
       for (int field : selection.fieldIndexes()) {
         ValueConverter converter =
@@ -47,7 +49,7 @@ final class RowGroupReader {
                 group.chunks().get(field),
                 rowIndex,
                 converter,
-                workspace.asSlice(readers.size() * columnBytes, columnBytes),
+                slices.get(readers.size()),
                 scratch));
       }
       for (long remainingRows = group.rowCount(); remainingRows > 0; ) {
@@ -62,6 +64,42 @@ final class RowGroupReader {
     } finally {
       readers.forEach(ColumnReader::close);
     }
+  }
+
+  /**
+   * Gives each selected column room for a large dictionary, and an equal share of the remainder.
+   */
+  private List<MemorySegment> divideWorkspace(
+      ParquetFooter.RowGroupMetadata group, MemorySegment workspace) {
+    int columnCount = selection.fieldIndexes().size();
+    long smallChunkBytes = workspace.byteSize() / columnCount / 4;
+    long[] dictionarySizes =
+        selection.fieldIndexes().stream()
+            .map(group.chunks()::get)
+            .mapToLong(
+                chunk ->
+                    chunk.getTotal_uncompressed_size() < smallChunkBytes
+                        ? 0
+                        : ColumnReader.readDictionarySize(file, chunk))
+            .toArray();
+    long dictionaryBytes = LongStream.of(dictionarySizes).sum();
+    if (dictionaryBytes > workspace.byteSize()) {
+      throw InputErrors.createLimitExceeded(
+          file.getLocation(),
+          "the dictionaries of a row group need %d bytes, but the limit is %d; write smaller row groups"
+              .formatted(dictionaryBytes, workspace.byteSize()));
+    }
+    List<MemorySegment> slices = new ArrayList<>();
+    long offset = 0;
+    for (long dictionarySize : dictionarySizes) {
+      slices.add(
+          workspace.asSlice(
+              offset,
+              (dictionarySize + (workspace.byteSize() - dictionaryBytes) / columnCount)
+                  & -Long.BYTES));
+      offset += slices.getLast().byteSize();
+    }
+    return slices;
   }
 
   /** Flushes a full batch, and returns how many more rows fit, even with the longest ids. */
