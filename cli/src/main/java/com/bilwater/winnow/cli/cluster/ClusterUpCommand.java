@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -134,6 +135,14 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private ClusterSettings applyOptions(ClusterSettings base) {
+    int totalCoreCount =
+        requireNonNullElse(workerCount, base.workerCount())
+            * requireNonNullElse(coreCount, base.coreCount());
+    List<String> options = new ArrayList<>(requireNonNullElse(workerOptions, base.workerOptions()));
+    if (options.stream().noneMatch(option -> option.startsWith("warm-up"))) {
+      // The warm-up takes each worker's core for many seconds.
+      options.addFirst("warm-up=" + (totalCoreCount <= Runtime.getRuntime().availableProcessors()));
+    }
     return new ClusterSettings(
         requireNonNullElse(workerCount, base.workerCount()),
         requireNonNullElse(coordinatorCount, base.coordinatorCount()),
@@ -142,7 +151,7 @@ final class ClusterUpCommand implements Callable<Integer> {
         requireNonNullElse(maxInputFraction, base.maxInputFraction()),
         requireNonNullElse(rackCount, base.rackCount()),
         requireNonNullElse(tls, base.tls()),
-        requireNonNullElse(workerOptions, base.workerOptions()),
+        options,
         requireNonNullElse(coordinatorOptions, base.coordinatorOptions()));
   }
 

@@ -183,6 +183,7 @@ public final class LocalCluster {
       if (cluster.rackCount() > 0) {
         settings.setValue(NodeOption.RACK, "rack-" + node.index() % cluster.rackCount());
       }
+      settings.setValue(NodeOption.WARM_UP, false);
       cluster.workerOptions().forEach(settings::applyAssignment);
     }
     return settings;

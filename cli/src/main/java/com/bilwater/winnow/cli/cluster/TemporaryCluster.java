@@ -1,12 +1,12 @@
 package com.bilwater.winnow.cli.cluster;
 
 import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.cli.node.Directories;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster that is stopped and deleted when this JVM exits, also on SIGINT and SIGTERM. */
@@ -52,11 +52,7 @@ final class TemporaryCluster {
       if (cluster != null) {
         cluster.stopNodes(Duration.ZERO);
       }
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.delete(path);
-        }
-      }
+      Directories.deleteTree(directory);
     } catch (IOException | InterruptedException e) {
       System.err.println("error: cannot remove the temporary cluster in " + directory + ": " + e);
     }

@@ -3,7 +3,9 @@ package com.bilwater.winnow.cli.node;
 import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.server.coordinator.CoordinatorNode;
+import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.WorkerNode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,10 +42,14 @@ public final class NodeMain {
    */
   private static void runNode(NodeSettings settings) throws IOException, InterruptedException {
     if (settings.getRole() == NodeRole.WORKER) {
-      WorkerNode node =
-          WorkerNode.start(
-              NodeConfigurations.configureWorker(settings), Algorithms.createRegistry());
-      node.awaitTermination();
+      WorkerConfiguration configuration = NodeConfigurations.configureWorker(settings);
+      AlgorithmRegistry algorithms = Algorithms.createRegistry();
+      // Jobs may be waiting for the blocks of a restarted worker.
+      if (configuration.warmUpEnabled()
+          && !WorkerNode.hasStoredBlocks(configuration.dataDirectory())) {
+        WorkerWarmUp.compileHotPaths(configuration, algorithms);
+      }
+      WorkerNode.start(configuration, algorithms).awaitTermination();
     } else {
       CoordinatorNode node =
           CoordinatorNode.start(

@@ -83,7 +83,11 @@ public enum NodeOption {
       "DURATION",
       "5m",
       "How long a job may wait for a replica, a worker or an upload before it fails."),
-  WARM_UP(NodeRole.WORKER, "", "true", "Compile the hot paths before registering.");
+  WARM_UP(
+      NodeRole.WORKER,
+      "",
+      "true",
+      "Compile the hot paths before registering, unless the worker already stores blocks.");
 
   /** Null for an option of both roles. */
   private final @Nullable NodeRole role;

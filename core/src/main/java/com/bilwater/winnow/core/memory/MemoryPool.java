@@ -60,16 +60,6 @@ public final class MemoryPool implements AutoCloseable {
     return new MemoryReservation(this, segment);
   }
 
-  /** Makes the first {@code byteCount} bytes resident now, unless any of them is reserved. */
-  public void touchPages(long byteCount) {
-    long size = Math.min(alignSize(byteCount), arena.byteSize());
-    try (MemoryReservation reservation = tryReserve(size, 0, size)) {
-      if (reservation != null) {
-        NativeMemory.touchPages(reservation.allocateBytes("pages", size));
-      }
-    }
-  }
-
   /** Returns the pages to the operating system. A later access reads zeros; it cannot crash. */
   @Override
   public void close() {

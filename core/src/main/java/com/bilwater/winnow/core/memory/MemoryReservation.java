@@ -52,14 +52,6 @@ public final class MemoryReservation implements TaskMemory, AutoCloseable {
     this.allocatedBytes = Objects.checkIndex(allocatedBytes, this.allocatedBytes + 1);
   }
 
-  /**
-   * Returns the unallocated pages to the operating system, so that a library may allocate as much
-   * native memory of its own without raising the process's resident size.
-   */
-  public void discardFreePages() {
-    NativeMemory.discardPages(segment.asSlice(allocatedBytes));
-  }
-
   @Override
   public void close() {
     if (!closed) {

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.core.memory;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -18,7 +17,6 @@ import java.lang.invoke.MethodHandle;
 final class NativeMemory {
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
   private static final long PAGE_BYTES = 4 << 10;
-  private static final long MAX_PAGE_BYTES = 64 << 10;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int PROT_READ_WRITE = 0x3;
   private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
@@ -55,23 +53,12 @@ final class NativeMemory {
         .reinterpret(byteCount);
   }
 
-  static void touchPages(MemorySegment segment) {
-    for (long offset = 0; offset < segment.byteSize(); offset += PAGE_BYTES) {
-      segment.set(JAVA_BYTE, offset, (byte) 0);
-    }
-  }
-
   static void requestHugePages(MemorySegment segment) {
     adviseKernel(segment, MADV_HUGEPAGE);
   }
 
-  /** Discards the pages that lie entirely within {@code segment}. */
   static void discardPages(MemorySegment segment) {
-    long startOffset = -segment.address() & (MAX_PAGE_BYTES - 1);
-    long byteCount = (segment.byteSize() - startOffset) & -MAX_PAGE_BYTES;
-    if (byteCount > 0) {
-      adviseKernel(segment.asSlice(startOffset, byteCount), MADV_DONTNEED);
-    }
+    adviseKernel(segment, MADV_DONTNEED);
   }
 
   private static void adviseKernel(MemorySegment segment, int advice) {

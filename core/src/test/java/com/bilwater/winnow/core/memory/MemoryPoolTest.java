@@ -60,18 +60,6 @@ class MemoryPoolTest {
   }
 
   @Test
-  void discardsOnlyItsOwnPages() {
-    try (MemoryPool pool = new MemoryPool(1 << 20)) {
-      MemorySegment before = pool.tryReserve(1000).allocateBytes("before", 1000).fill((byte) 1);
-      MemoryReservation discarded = pool.tryReserve(500_000);
-      MemorySegment after = pool.tryReserve(1000).allocateBytes("after", 1000).fill((byte) 1);
-      discarded.discardFreePages();
-      assertThat(before.toArray(ValueLayout.JAVA_BYTE)).containsOnly(1);
-      assertThat(after.toArray(ValueLayout.JAVA_BYTE)).containsOnly(1);
-    }
-  }
-
-  @Test
   @EnabledOnOs(OS.LINUX)
   void maps60GibibytesWithoutMakingThemResident() {
     long capacityBytes = 60L << 30;

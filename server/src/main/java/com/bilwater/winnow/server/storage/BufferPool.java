@@ -6,6 +6,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -15,9 +17,13 @@ final class BufferPool {
   private static final int ALIGNMENT_BYTES = 4096;
   private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Shared by the process, so that a worker reuses the buffers of its warm-up. */
+  private static final Map<Integer, Deque<MemorySegment>> FREE_BUFFERS_BY_SIZE =
+      new ConcurrentHashMap<>();
+
   private final int bufferBytes;
   private final Semaphore permits;
-  private final Deque<MemorySegment> freeBuffers = new ConcurrentLinkedDeque<>();
+  private final Deque<MemorySegment> freeBuffers;
 
   /** A buffer that its holder returns to the pool by closing it, once. */
   record Buffer(BufferPool pool, MemorySegment segment) implements AutoCloseable {
@@ -30,6 +36,8 @@ final class BufferPool {
 
   BufferPool(int bufferBytes, int maxBufferCount) {
     this.bufferBytes = bufferBytes;
+    freeBuffers =
+        FREE_BUFFERS_BY_SIZE.computeIfAbsent(bufferBytes, _ -> new ConcurrentLinkedDeque<>());
     permits = new Semaphore(maxBufferCount, true);
   }
 

@@ -25,11 +25,13 @@ import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.ProcessInfo;
 import com.bilwater.winnow.server.node.ResourceStack;
+import com.bilwater.winnow.server.storage.BlockDirectory;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.task.TaskService;
 import com.bilwater.winnow.server.worker.task.WorkExecutor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CountDownLatch;
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+  private static final String BLOCK_DIRECTORY_NAME = "blocks";
 
   private final ResourceStack resources;
 
@@ -81,7 +84,7 @@ public final class WorkerNode implements AutoCloseable {
     storage =
         resources.add(
             new StorageService(
-                directory.resolve("blocks"),
+                directory.resolve(BLOCK_DIRECTORY_NAME),
                 configuration.maxDiskBytes(),
                 coreCount,
                 new WorkerStorageEnvironment(address, fences, membership),
@@ -99,7 +102,7 @@ public final class WorkerNode implements AutoCloseable {
             storage.getStoredBytes() + storage.getFreeBytes(),
             WorkerInfo.State.UP);
     InputStore inputs = new InputStores(configuration.inputRoots(), configuration.environment());
-    WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, coreCount);
+    WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     DriverSettings settings =
         new DriverSettings(
@@ -136,6 +139,12 @@ public final class WorkerNode implements AutoCloseable {
       resources.close();
       throw e;
     }
+  }
+
+  /** Returns whether an earlier worker process left blocks in {@code dataDirectory}. */
+  public static boolean hasStoredBlocks(Path dataDirectory) throws IOException {
+    Path directory = dataDirectory.resolve(BLOCK_DIRECTORY_NAME);
+    return Files.isDirectory(directory) && !BlockDirectory.listBlockFiles(directory).isEmpty();
   }
 
   /** Returns what the worker registers, including the ports that it selected. */

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * the cores between them and long tasks. One that turns out to be long gives its slot back.
  */
 final class TaskScheduler implements AutoCloseable {
-  private static final long SAMPLE_INTERVAL_NANOS = 2_000_000;
+  private static final long SAMPLE_INTERVAL_NANOS = 6_000_000;
+  private static final long CONFIRMATION_INTERVAL_NANOS = 1_000_000;
   private static final int MIN_BLOCKED_SAMPLES = 2;
   private static final long MAX_SHORT_TASK_NANOS = 200_000_000;
   private static final long STOP_TIMEOUT_SECONDS = 10;
@@ -139,24 +140,29 @@ final class TaskScheduler implements AutoCloseable {
   private void runSampler() {
     try {
       while (true) {
-        Thread.sleep(Duration.ofNanos(SAMPLE_INTERVAL_NANOS));
-        sampleTasks();
+        Thread.sleep(Duration.ofNanos(sampleTasks()));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private synchronized void sampleTasks() throws InterruptedException {
+  /** Returns the delay before the next sample, in nanoseconds. */
+  private synchronized long sampleTasks() throws InterruptedException {
     while (queue.getSize() == 0) {
       runningTasks.forEach(task -> task.blockedSampleCount = 0);
       wait();
     }
+    long delayNanos = SAMPLE_INTERVAL_NANOS;
     for (RunningTask task : runningTasks) {
       ThreadStateProbe probe = task.probe;
       boolean blocked = probe != null && !probe.isRunnable();
       task.blockedSampleCount = blocked ? task.blockedSampleCount + 1 : 0;
+      if (blocked && task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
+        delayNanos = CONFIRMATION_INTERVAL_NANOS;
+      }
     }
     startTasks();
+    return delayNanos;
   }
 }

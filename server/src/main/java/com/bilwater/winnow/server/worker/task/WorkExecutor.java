@@ -20,6 +20,7 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.TaskOutputWriter;
+import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,13 +32,18 @@ public final class WorkExecutor implements AttemptExecutor {
   private final StorageService storage;
   private final InputStore inputStore;
   private final ParallelLoops loops;
+  private final long maxMemoryBytes;
 
   public WorkExecutor(
-      AlgorithmRegistry algorithms, StorageService storage, InputStore inputStore, int coreCount) {
+      AlgorithmRegistry algorithms,
+      StorageService storage,
+      InputStore inputStore,
+      MemoryBudget budget) {
+    this.maxMemoryBytes = budget.taskMemoryBytes();
     this.algorithms = algorithms;
     this.storage = storage;
     this.inputStore = inputStore;
-    this.loops = new ParallelLoops(coreCount);
+    this.loops = new ParallelLoops(budget.coreCount());
   }
 
   @Override
@@ -46,10 +52,8 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.Compute _ -> attempt.memoryBytes();
       case TaskWork.ListInput _ -> 0;
       case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work.files());
-      case TaskWork.CountRecords work ->
-          InputTask.getReadMemoryBytes(work.inspection(), work.splits());
-      case TaskWork.LoadInput work ->
-          InputTask.getReadMemoryBytes(work.inspection(), work.splits());
+      case TaskWork.CountRecords work -> getReadMemoryBytes(work.inspection(), work.splits());
+      case TaskWork.LoadInput work -> getReadMemoryBytes(work.inspection(), work.splits());
       case TaskWork.DigestTable _ -> DIGEST_BUFFER_BYTES;
     };
   }
@@ -114,6 +118,12 @@ public final class WorkExecutor implements AttemptExecutor {
                   memory.allocateBytes("input buffer", DIGEST_BUFFER_BYTES),
                   context.getAttempt().bufferedRecords()));
     };
+  }
+
+  /** Readers ask for the memory that their largest permitted page needs, and can work with less. */
+  private long getReadMemoryBytes(
+      TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits) {
+    return Math.min(maxMemoryBytes, InputTask.getReadMemoryBytes(inspection, splits));
   }
 
   private Algorithm findAlgorithm(TaskWork.Compute work) {

@@ -1,0 +1,138 @@
+package com.bilwater.winnow.cli.node;
+
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.generator.Dataset;
+import com.bilwater.winnow.generator.DatasetWriter;
+import com.bilwater.winnow.generator.GraphDataset;
+import com.bilwater.winnow.generator.GraphSpec;
+import com.bilwater.winnow.generator.GraphSpec.Ids;
+import com.bilwater.winnow.generator.GraphSpec.Topology;
+import com.bilwater.winnow.generator.GraphSpec.Weights;
+import com.bilwater.winnow.generator.PartSelection;
+import com.bilwater.winnow.generator.PointDataset;
+import com.bilwater.winnow.generator.PointSpec;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.server.node.DataDirectory;
+import com.bilwater.winnow.server.worker.EmbeddedCluster;
+import com.bilwater.winnow.server.worker.WorkerConfiguration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs small generated jobs on an {@link EmbeddedCluster} before a worker starts, so that the JIT
+ * compiles the hot paths while the core is idle instead of during the first night.
+ */
+final class WorkerWarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
+  private static final int PASS_COUNT = 4;
+  private static final Duration TIME_LIMIT = Duration.ofSeconds(40);
+
+  private final Path directory;
+  private final List<JobSpec> jobs = new ArrayList<>();
+  private final long startNanos = System.nanoTime();
+
+  private WorkerWarmUp(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Warms up this process. A failure is logged, and does not keep the worker from starting. */
+  static void compileHotPaths(WorkerConfiguration configuration, AlgorithmRegistry algorithms)
+      throws IOException, InterruptedException {
+    Path dataDirectory = configuration.dataDirectory();
+    String clusterId = ClusterCredentials.load(configuration.credentialsDirectory()).getClusterId();
+    try (var _ = DataDirectory.open(dataDirectory, clusterId, configuration.id())) {
+      Path directory = dataDirectory.resolve("warm-up");
+      Directories.deleteTree(directory);
+      try (EmbeddedCluster cluster =
+          EmbeddedCluster.start(
+              Files.createDirectories(directory),
+              configuration.credentialsDirectory(),
+              configuration.tlsEnabled(),
+              algorithms)) {
+        new WorkerWarmUp(directory).runJobs(cluster);
+      } catch (TimeoutException e) {
+        LOG.info("The warm-up stopped at its limit of {} s", TIME_LIMIT.toSeconds());
+      } catch (IOException | ExecutionException | RuntimeException e) {
+        LOG.warn("The warm-up failed", e);
+      }
+      Directories.deleteTree(directory);
+    }
+  }
+
+  private void runJobs(EmbeddedCluster cluster)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    addGraph("msf", 400_000, 20_000, Weights.LATENCY, Ids.DENSE);
+    addGraph("matching", 400_000, 30_000, Weights.NONE, Ids.DENSE);
+    addPoints(300_000, 2, false, 200);
+    addPoints(200_000, 2, true, 200);
+    addGraph("msf", 100_000, 20_000, Weights.LATENCY, Ids.SPARSE);
+    addGraph("matching", 100_000, 10_000, Weights.LATENCY, Ids.SPARSE);
+    addPoints(20_000, 32, false, 30);
+    for (int pass = 0; pass < PASS_COUNT; pass++) {
+      for (JobSpec job : jobs) {
+        long remainingNanos = TIME_LIMIT.toNanos() - (System.nanoTime() - startNanos);
+        cluster.submitJob(job, null).get(remainingNanos, TimeUnit.NANOSECONDS);
+      }
+      LOG.info(
+          "Warm-up pass {} ended after {} ms",
+          pass + 1,
+          (System.nanoTime() - startNanos) / 1_000_000);
+    }
+  }
+
+  private void addGraph(String type, int edgeCount, int vertexCount, Weights weights, Ids ids)
+      throws IOException {
+    GraphSpec graph =
+        new GraphSpec(jobs.size(), edgeCount, vertexCount, Topology.CITIES, weights, ids, 0.05);
+    addJob(type, new GraphDataset(graph), Map.of());
+  }
+
+  private void addPoints(int pointCount, int dimensionCount, boolean geographic, int centerCount)
+      throws IOException {
+    PointSpec points =
+        new PointSpec(
+            jobs.size(),
+            pointCount,
+            dimensionCount,
+            geographic,
+            PointSpec.Distribution.CITIES,
+            centerCount,
+            0.05,
+            100);
+    addJob("kmeans", new PointDataset(points), Map.of("k", Integer.toString(centerCount)));
+  }
+
+  private void addJob(String type, Dataset dataset, Map<String, String> parameters)
+      throws IOException {
+    String name = "warm-up-" + jobs.size();
+    Path input = directory.resolve(name + ".csv");
+    new DatasetWriter(PartSelection.ALL).writeDataset(dataset, input, 1);
+    jobs.add(
+        new JobSpec(
+            name,
+            type,
+            input.toString(),
+            InputOptions.DEFAULTS,
+            null,
+            0,
+            JobSpec.DEFAULT_MAX_ROUNDS,
+            null,
+            null,
+            0,
+            0,
+            null,
+            parameters));
+  }
+}
