@@ -5,7 +5,8 @@ import com.bilwater.winnow.core.round.TaskContext;
 
 /**
  * The map task that assigns each row to its nearest broadcast center. It shuffles {@link
- * CellTotals} by range of centers, and returns the cost of its rows as an {@link ExactSum}.
+ * CellTotals} by range of centers. In the last round it returns the cost of its rows as an {@link
+ * ExactSum}.
  */
 record AssignTask(CellTotals.Format format, PointReader.Buffers buffers, int partitionSize)
     implements KMeansTask {
@@ -20,7 +21,9 @@ record AssignTask(CellTotals.Format format, PointReader.Buffers buffers, int par
       while (reader.readBatch()) {
         index.findNearest(batch);
         totals.addBatch(batch, centers);
-        cost.addProducts(batch.weights, batch.squaredDistances, batch.rowCount);
+        if (format.kind() != CellTotals.Kind.CENTROIDS) {
+          cost.addProducts(batch.weights, batch.squaredDistances, batch.rowCount);
+        }
       }
     }
     totals.writeShuffle(context, partitionSize);

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.round.TaskContext;
  * them with their weights. A center without weight stays where it is.
  *
  * @param stepLength the fraction of the way to the centroid; any value in (0, 2) lowers the cost
+ * @param project false for candidates, whose centroids are used exactly as they are
  */
 record CentroidTask(CenterRange range, double stepLength, boolean project) implements KMeansTask {
   @Override
@@ -23,11 +24,17 @@ record CentroidTask(CenterRange range, double stepLength, boolean project) imple
     double[] point = new double[space.dimensionCount()];
     centers.setCount(0);
     for (int center = range.start(); center < range.end(); center++) {
-      centers.getPoint(center, point);
       for (int dimension = 0; dimension < point.length; dimension++) {
-        point[dimension] += stepLength * totals.getMean(center, dimension);
+        point[dimension] =
+            centers.getCoordinate(center, dimension) + totals.getMean(center, dimension);
       }
       if (project) {
+        // Projecting first keeps a long step from passing through the middle of the sphere.
+        space.projectCenter(point);
+        for (int dimension = 0; dimension < point.length; dimension++) {
+          point[dimension] +=
+              (stepLength - 1) * (point[dimension] - centers.getCoordinate(center, dimension));
+        }
         space.projectCenter(point);
       }
       centers.addPoint(point, totals.getWeight(center));

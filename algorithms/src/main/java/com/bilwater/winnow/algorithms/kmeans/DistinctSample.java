@@ -50,8 +50,17 @@ final class DistinctSample {
     return threshold;
   }
 
-  /** Offers a point whose {@code priority} exceeds {@link #getThreshold}. */
-  void offerPoint(double[] point, double priority) {
+  /** Offers each row with the priority weight x squared distance; {@code point} is a buffer. */
+  void offerBatch(PointBatch batch, double[] point) {
+    for (int row = 0; row < batch.rowCount; row++) {
+      double priority = batch.weights[row] * batch.squaredDistances[row];
+      if (priority > threshold) {
+        offerPoint(batch.getPoint(row, point), priority);
+      }
+    }
+  }
+
+  private void offerPoint(double[] point, double priority) {
     long hash = 0;
     for (double coordinate : point) {
       hash = Hashing.hashLong(hash, Double.doubleToRawLongBits(coordinate + 0.0));

@@ -50,7 +50,7 @@ final class KMeansPlanner {
   /** Returns the rounds, or refuses a job whose tasks exceed the task memory. */
   List<RoundLayout> planRounds() {
     List<RoundLayout> rounds = new ArrayList<>();
-    for (int index = 0; index < schedule.seedingRoundCount(); index++) {
+    for (int index = 0; index < schedule.sampleSizes().size(); index++) {
       rounds.add(planSeeding(index));
     }
     if (!rounds.isEmpty()) {
@@ -97,7 +97,7 @@ final class KMeansPlanner {
 
   private RoundLayout planSeeding(int index) {
     int previousCount = schedule.getMaxCandidateCount(index);
-    int sampleSize = schedule.sampleSize();
+    int sampleSize = schedule.sampleSizes().get(index);
     int taskCount = countMapTasks(previousCount, sampleSize);
     long taskRows = Math.ceilDiv(schedule.rowCount(), taskCount);
     PointReader.Buffers scan = planScan(taskRows);

@@ -62,7 +62,10 @@ final class KMeansProgram implements JobProgram {
       KMeansTask task =
           round.phase() == Phase.SEED
               ? new SampleTask(
-                  space, buffers, Hashing.deriveKey(seed, round.index()), schedule.sampleSize())
+                  space,
+                  buffers,
+                  Hashing.deriveKey(seed, round.index()),
+                  schedule.sampleSizes().get(round.index()))
               : new AssignTask(schedule.getFormat(round.phase()), buffers, getPartitionSize(round));
       byte[] arguments = RecordCodec.encode(KMeansTask.class, task);
       for (List<Run> runs : Runs.splitEvenly(input, round.mapTaskCount())) {
@@ -93,7 +96,7 @@ final class KMeansProgram implements JobProgram {
       SelectTask task =
           SelectTask.create(
               schedule.space(),
-              schedule.sampleSize(),
+              schedule.sampleSizes().get(round.index()),
               round.shuffleBufferBytes(),
               mapOutput,
               inputs);

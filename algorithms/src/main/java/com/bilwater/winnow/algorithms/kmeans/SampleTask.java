@@ -19,6 +19,9 @@ record SampleTask(PointSpace space, PointReader.Buffers buffers, long hashKey, i
     implements KMeansTask {
   private static final int FIRST_PAGE_ROWS = 32;
 
+  /** With fewer rows per sampled point, a {@link SampleFilter} keeps most rows. */
+  private static final long MIN_FILTER_RATIO = 20;
+
   @Override
   public byte[] runTask(TaskContext context) {
     PointSet candidates = CenterRuns.readBroadcast(context, space, 0);
@@ -30,25 +33,37 @@ record SampleTask(PointSpace space, PointReader.Buffers buffers, long hashKey, i
     try (PointReader reader = PointReader.openInputs(context, space, buffers)) {
       CenterIndex index =
           candidates.getCount() == 0 ? null : new CenterIndex(context, candidates, rowCount);
+      boolean selective =
+          index != null
+              && point.length <= CenterGrid.MAX_DIMENSION_COUNT
+              && rowCount > MIN_FILTER_RATIO * sampleSize;
+      SampleFilter filter = selective ? new SampleFilter(candidates) : null;
       PointBatch batch = reader.getBatch();
       Arrays.fill(batch.squaredDistances, 1);
       while (reader.readBatch()) {
+        randomizeWeights(batch, reader.getFirstRow());
+        if (filter != null) {
+          filter.filterRows(batch, sample.getThreshold());
+        }
         if (index != null) {
           index.findNearest(batch);
         }
-        offerBatch(sample, batch, reader.getFirstRow(), point);
+        if (filter != null) {
+          filter.recordNearest(batch);
+        }
+        sample.offerBatch(batch, point);
       }
     }
     return writeSample(context, sample);
   }
 
-  private void offerBatch(DistinctSample sample, PointBatch batch, long firstRow, double[] point) {
+  private void randomizeWeights(PointBatch batch, long firstRow) {
+    if (!space.weighted()) {
+      Arrays.fill(batch.weights, 1);
+    }
     for (int row = 0; row < batch.rowCount; row++) {
-      double uniform = (double) ((Hashing.hashLong(hashKey, firstRow + row) >>> 1) | 1) * 0x1p-63;
-      double priority = batch.weights[row] * batch.squaredDistances[row] / uniform;
-      if (priority > sample.getThreshold()) {
-        sample.offerPoint(batch.getPoint(row, point), priority);
-      }
+      batch.weights[row] /=
+          (double) ((Hashing.hashLong(hashKey, firstRow + row) >>> 1) | 1) * 0x1p-63;
     }
   }
 

@@ -4,27 +4,26 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobSpec;
+import java.util.List;
 
 /**
  * Every choice that affects the output. It is a function of the input and the job's parameters,
- * never of the cluster.
+ * never of the cluster. The constants come from journal/kmeans-schedule.md.
  *
- * @param seedingRoundCount 0 if the job has initial centers
- * @param sampleSize the most candidates that one seeding round adds
- * @param spareRound whether the round limit allows reclustering to take a round of its own
+ * @param sampleSizes the most candidates that each seeding round adds; empty with initial centers
+ * @param spareRound whether reclustering may take a round of its own
  */
 record Schedule(
     PointSpace space,
     KMeansParameters parameters,
     long rowCount,
-    int seedingRoundCount,
-    int sampleSize,
+    List<Integer> sampleSizes,
     int lloydRoundCount,
     boolean spareRound) {
   private static final int MAX_LLOYD_ROUND_COUNT = 100;
 
-  /** Up to this many input values, one task can merge all candidate totals on any cluster. */
-  private static final long MAX_SMALL_VALUE_COUNT = 1 << 21;
+  /** Up to this many rows, one task can merge all candidate totals on any cluster. */
+  private static final long MAX_SMALL_ROW_COUNT = 1 << 21;
 
   /**
    * Candidates beyond three per center have at most this many values, so they fit small workers.
@@ -43,49 +42,54 @@ record Schedule(
           "Job requires %d rounds but --max-rounds is %d"
               .formatted(minRoundCount, spec.maxRounds()));
     }
-    int freeRoundCount = spec.maxRounds() - minRoundCount;
+    int freeRoundCount = Math.min(spec.maxRounds() - minRoundCount, MAX_LLOYD_ROUND_COUNT);
     if (spec.sideInput() != null) {
-      return new Schedule(
-          space,
-          parameters,
-          rowCount,
-          0,
-          0,
-          Math.min(freeRoundCount, MAX_LLOYD_ROUND_COUNT),
-          false);
+      return new Schedule(space, parameters, rowCount, List.of(), freeRoundCount, false);
     }
-    long centerCount = parameters.centerCount();
-    long candidateCount =
-        Math.max(
-            3 * centerCount,
-            Math.min(
-                MAX_CANDIDATE_VALUE_COUNT / (space.dimensionCount() + 2), 6 * centerCount + 1000));
-    if (candidateCount >= rowCount) {
-      return new Schedule(space, parameters, rowCount, 1, (int) rowCount, 0, false);
+    int candidateCount =
+        countCandidates(rowCount, space.dimensionCount(), parameters.centerCount());
+    if (candidateCount == rowCount || freeRoundCount == 0) {
+      return new Schedule(space, parameters, rowCount, List.of(candidateCount), 0, false);
     }
-    int seedingRoundCount = Math.min(2, 1 + freeRoundCount);
-    freeRoundCount -= seedingRoundCount - 1;
-    boolean spareRound =
-        freeRoundCount > 0 && rowCount > MAX_SMALL_VALUE_COUNT / space.dimensionCount();
-    freeRoundCount -= spareRound ? 1 : 0;
+    // A first sample of at least k points finds every point of an input with k distinct ones.
+    int uniformCount = Math.max(parameters.centerCount(), candidateCount / 3);
+    boolean spareRound = freeRoundCount > 1 && rowCount > MAX_SMALL_ROW_COUNT;
     return new Schedule(
         space,
         parameters,
         rowCount,
-        seedingRoundCount,
-        (int) Math.ceilDiv(candidateCount, seedingRoundCount),
-        Math.min(freeRoundCount, MAX_LLOYD_ROUND_COUNT),
+        List.of(uniformCount, candidateCount - uniformCount),
+        freeRoundCount - (spareRound ? 2 : 1),
         spareRound);
+  }
+
+  private static int countCandidates(long rowCount, int dimensionCount, long centerCount) {
+    // Without a grid, the time of a pass is proportional to the number of candidates.
+    int countPerCenter = dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT ? 6 : 4;
+    long preferredCount =
+        countPerCenter * centerCount
+            + Math.clamp(rowCount / (64L * dimensionCount * dimensionCount), 300, 1000);
+    long affordableCount =
+        Math.max(3 * centerCount, MAX_CANDIDATE_VALUE_COUNT / (dimensionCount + 2));
+    return (int) Math.min(rowCount, Math.min(preferredCount, affordableCount));
   }
 
   /** Returns the most candidates after {@code roundCount} seeding rounds, for any seed. */
   int getMaxCandidateCount(int roundCount) {
-    return (int) Math.min(rowCount, (long) roundCount * sampleSize);
+    int candidateCount = 0;
+    for (int sampleSize : sampleSizes.subList(0, roundCount)) {
+      candidateCount += sampleSize;
+    }
+    return candidateCount;
   }
 
-  /** Returns how far Lloyd round {@code index} moves a center toward its centroid. */
+  /**
+   * Returns how far Lloyd round {@code index} moves a center, as a multiple of the way to its
+   * centroid.
+   */
   double getStepLength(int index) {
-    return 1;
+    // Reclustered centers are near a local minimum, where longer steps converge faster.
+    return sampleSizes.isEmpty() || (index > 0 && index == lloydRoundCount - 1) ? 1 : 1.7;
   }
 
   /** Returns the format of the totals that a round of {@code phase} shuffles. */

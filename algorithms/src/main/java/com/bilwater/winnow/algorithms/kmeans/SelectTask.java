@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -91,12 +92,9 @@ record SelectTask(
             tier == 0 ? 0 : tierEnds[tier - 1], tierEnds[tier], bufferBytes, Long.MAX_VALUE);
     try (PointReader reader = PointReader.openState(records, point.length)) {
       PointBatch batch = reader.getBatch();
+      Arrays.fill(batch.squaredDistances, 1);
       while (reader.readBatch()) {
-        for (int row = 0; row < batch.rowCount; row++) {
-          if (batch.weights[row] > sample.getThreshold()) {
-            sample.offerPoint(batch.getPoint(row, point), batch.weights[row]);
-          }
-        }
+        sample.offerBatch(batch, point);
       }
     }
     context.getMemory().releaseTo(allocatedBytes);

@@ -54,6 +54,15 @@ class GeographicKMeansTest {
   }
 
   @Test
+  void oneCenterOfGlobalPointsIsInTheHeavierHemisphere() {
+    SplittableRandom random = new SplittableRandom(0);
+    JobOutcome outcome =
+        runJob(
+            random.doubles(5000, -70, 90).toArray(), random.doubles(5000, -180, 180).toArray(), 1);
+    assertEquals(90, outcome.getResult().getDouble(0, 1), 15);
+  }
+
+  @Test
   void costMatchesTheHaversineFormula() {
     SplittableRandom random = new SplittableRandom(0);
     double[] latitudes = random.doubles(20_000, -90, 90).toArray();

@@ -52,9 +52,9 @@ class KMeansAlgorithmTest {
 
   @ParameterizedTest
   @CsvSource({
-    "OUTLIERS,1500000,2,2500,true",
+    "OUTLIERS,2200000,2,1200,true",
     "LATTICE,400000,3,100,false",
-    "CAUCHY,150000,19,150,true",
+    "CAUCHY,60000,19,100,true",
     "CITIES,200000,6,30,false"
   })
   void outputIsIndependentOfTheCluster(
@@ -91,10 +91,10 @@ class KMeansAlgorithmTest {
   void candidatesNeverExceedThePlan() {
     for (int seed = 0; seed < 1000; seed++) {
       PointShape shape = PointShape.values()[seed % PointShape.values().length];
-      JobOutcome outcome = runJob(shape.createPoints(3000, 2, seed), 1 + seed % 7, seed);
+      JobOutcome outcome = runJob(shape.createPoints(1000, 2, seed), 1 + seed % 7, seed);
       long plannedCount =
           outcome.plan().rounds().stream().mapToLong(RoundBound::outputRecords).max().orElseThrow();
-      assertTrue(plannedCount < 1500, "planned candidates: " + plannedCount);
+      assertTrue(plannedCount < 500, "planned candidates: " + plannedCount);
       assertTrue(outcome.getCount("candidate_count") <= plannedCount, "seed " + seed);
     }
   }

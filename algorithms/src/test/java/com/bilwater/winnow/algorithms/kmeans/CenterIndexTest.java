@@ -1,0 +1,103 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CenterIndexTest {
+  private static final int QUERY_COUNT = 512;
+
+  /** The three budgets select the tree, a grid that runs out of cells, and the preferred search. */
+  @ParameterizedTest
+  @EnumSource
+  void everySearchEqualsExhaustiveSearch(PointShape shape) {
+    for (int dimensionCount : new int[] {1, 2, 3, 4, 13}) {
+      for (int centerCount : new int[] {1, 2, 37, 2101}) {
+        double[][] points =
+            shape.createPoints(centerCount + QUERY_COUNT, dimensionCount, centerCount);
+        double[][] centers = sliceRows(points, 0, centerCount);
+        PointBatch batch =
+            new PointBatch(
+                sliceRows(points, centerCount - 1, QUERY_COUNT), new double[QUERY_COUNT]);
+        batch.rowCount = QUERY_COUNT;
+        int[] expected =
+            IntStream.range(0, QUERY_COUNT)
+                .map(row -> SequentialKMeans.findNearest(batch.coordinates, row, centers))
+                .toArray();
+        for (long optionalBytes :
+            new long[] {0, CenterGrid.getMinBytes(centerCount) + 1024, 4 << 20}) {
+          assertNearestCenters(expected, centers, batch, optionalBytes);
+        }
+      }
+    }
+  }
+
+  private static void assertNearestCenters(
+      int[] expected, double[][] centers, PointBatch batch, long optionalBytes) {
+    int centerCount = centers[0].length;
+    double[] distances =
+        IntStream.range(0, QUERY_COUNT)
+            .mapToDouble(
+                row ->
+                    SequentialKMeans.computeSquaredDistance(
+                        batch.coordinates, row, centers, expected[row]))
+            .toArray();
+    long byteCount =
+        PointSet.getRequiredBytes(centers.length, centerCount)
+            + 128
+            + PointTree.getRequiredBytes(centerCount)
+            + optionalBytes;
+    String label =
+        "%d centers, %d dimensions, %d bytes".formatted(centerCount, centers.length, byteCount);
+    try (MemoryOnlyContext context = new MemoryOnlyContext(byteCount)) {
+      CenterIndex index = new CenterIndex(context, context.createPoints(centers), QUERY_COUNT);
+      // Repeated queries refine a grid down to its smallest cells.
+      int repeatCount =
+          optionalBytes > 0 && centers.length <= CenterGrid.MAX_DIMENSION_COUNT
+              ? 4000 / (centerCount + 20) + 2
+              : 2;
+      for (int repeat = 0; repeat < repeatCount; repeat++) {
+        index.findNearest(batch);
+        assertArrayEquals(expected, batch.nearestCenters, label);
+        assertArrayEquals(distances, batch.squaredDistances, label);
+      }
+    }
+  }
+
+  private static double[][] sliceRows(double[][] points, int start, int count) {
+    return Arrays.stream(points)
+        .map(column -> Arrays.copyOfRange(column, start, start + count))
+        .toArray(double[][]::new);
+  }
+
+  @Test
+  void scalarAndVectorKernelsAgreeBitForBit() {
+    SplittableRandom random = new SplittableRandom(0);
+    for (int rowCount = 1; rowCount <= 64; rowCount++) {
+      float[][] points = new float[DistanceKernel.DIMENSION_ALIGNMENT * random.nextInt(1, 12)][];
+      Arrays.setAll(points, _ -> createFloats(64, random));
+      float[] centers = createFloats(DistanceKernel.CENTER_COUNT * points.length, random);
+      float[][] expected = new float[DistanceKernel.CENTER_COUNT][64];
+      float[][] actual = new float[DistanceKernel.CENTER_COUNT][64];
+      new ScalarKernel().computeDistances(points, rowCount, centers, expected);
+      new VectorKernel().computeDistances(points, rowCount, centers, actual);
+      for (int center = 0; center < expected.length; center++) {
+        assertArrayEquals(
+            Arrays.copyOf(expected[center], rowCount), Arrays.copyOf(actual[center], rowCount));
+      }
+    }
+  }
+
+  private static float[] createFloats(int length, SplittableRandom random) {
+    float[] values = new float[length];
+    for (int index = 0; index < length; index++) {
+      values[index] = Math.scalb(random.nextFloat(-1, 1), random.nextInt(-10, 10));
+    }
+    return values;
+  }
+}

@@ -1,0 +1,61 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WardMergingTest {
+  private static final int POINT_COUNT = 200;
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,17", "3,199", "6,2", "20,40"})
+  void equalsExhaustiveAgglomeration(int dimensionCount, int clusterCount) {
+    try (MemoryOnlyContext context = new MemoryOnlyContext(1 << 20)) {
+      PointSet points =
+          context.createPoints(
+              PointShape.CAUCHY.createPoints(POINT_COUNT, dimensionCount, clusterCount));
+      for (int index = 0; index < POINT_COUNT; index++) {
+        points.setWeight(index, 1 << (index % 11));
+      }
+      IntArray labels = IntArray.allocate(context.getMemory(), "labels", POINT_COUNT);
+      WardMerging.labelPoints(context, points, clusterCount, labels);
+      int[] expected = mergeExhaustively(points, clusterCount);
+      for (int first = 0; first < POINT_COUNT; first++) {
+        for (int second = 0; second < first; second++) {
+          assertEquals(
+              expected[first] == expected[second], labels.get(first) == labels.get(second));
+        }
+      }
+    }
+  }
+
+  private static int[] mergeExhaustively(PointSet clusters, int clusterCount) {
+    int[] labels = IntStream.range(0, POINT_COUNT).toArray();
+    double[] point = new double[clusters.getDimensionCount()];
+    for (int count = POINT_COUNT; count > clusterCount; count--) {
+      int[] live = Arrays.stream(labels).distinct().toArray();
+      int[] pair = new int[2];
+      double smallest = Double.POSITIVE_INFINITY;
+      for (int first : live) {
+        for (int second : live) {
+          double cost =
+              first < second
+                  ? clusters.computeMergeCost(
+                      first, clusters.getPoint(second, point), clusters.getWeight(second))
+                  : smallest;
+          if (cost < smallest) {
+            smallest = cost;
+            pair[0] = first;
+            pair[1] = second;
+          }
+        }
+      }
+      clusters.mergePoint(pair[0], clusters.getPoint(pair[1], point), clusters.getWeight(pair[1]));
+      Arrays.setAll(labels, index -> labels[index] == pair[1] ? pair[0] : labels[index]);
+    }
+    return labels;
+  }
+}
