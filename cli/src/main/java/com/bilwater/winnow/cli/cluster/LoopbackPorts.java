@@ -11,14 +11,14 @@ import java.util.concurrent.ThreadLocalRandom;
  * Selects coordinator ports below the kernel's ephemeral range, so that no outgoing connection
  * takes the port of a coordinator that is restarting.
  */
-final class LoopbackPorts {
+public final class LoopbackPorts {
   private static final int MIN_PORT = 10_000;
   private static final int MAX_PORT = 32_000;
   private static final int MAX_ATTEMPTS = 1_000;
 
   private LoopbackPorts() {}
 
-  static List<CoordinatorAddress> selectAddresses(int count) throws IOException {
+  public static List<CoordinatorAddress> selectAddresses(int count) throws IOException {
     List<CoordinatorAddress> addresses =
         ThreadLocalRandom.current()
             .ints(MAX_ATTEMPTS, MIN_PORT / 3, MAX_PORT / 3)
