@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Runs a night from a scheduler such as cron or Airflow.
+
+    WINNOW_CLUSTER=URL,URL,URL WINNOW_CREDENTIALS=DIRECTORY nightly.py MANIFEST OUTPUT_DIRECTORY DATE
+
+Request ids contain the date, so a rerun after a crash attaches to the same jobs.
+"""
+
+import json
+import os
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from winnow import Client
+
+JOB_KEYS = ("seed", "max_rounds", "max_input_fraction", "min_records", "priority")
+INPUT_KEYS = ("format", "delimiter", "header", "columns", "weight_column", "id_type", "metric")
+MAX_CONCURRENT_JOBS = 64
+
+
+def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output_directory: Path, date: str) -> bool:
+    name, job_type, location = entry.pop("name"), entry.pop("type"), entry.pop("input")
+    options = {key: entry.pop(key) for key in JOB_KEYS if key in entry}
+    options["input_options"] = {key: entry.pop(key) for key in INPUT_KEYS if key in entry}
+    job = client.submit_job(
+        job_type,
+        location if "://" in location else input_directory / location,
+        name=name,
+        request_id=f"night-{date}/{name}",
+        parameters=entry,
+        options=options,
+    )
+    job = client.wait_for_job(job.id)
+    if job.state == "SUCCEEDED":
+        client.download_result(job, output_directory / f"{name}.csv")
+    sys.stdout.write(f"{name}: {job.state} {job.reason.message if job.reason else ''}\n")
+    return job.state == "SUCCEEDED"
+
+
+def run_night(manifest_file: Path, output_root: Path, date: str) -> bool:
+    client = Client(os.environ["WINNOW_CLUSTER"], os.environ["WINNOW_CREDENTIALS"])
+    output_directory = output_root / date
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(MAX_CONCURRENT_JOBS) as executor:
+        futures = [
+            executor.submit(run_job, client, entry, manifest_file.parent, output_directory, date)
+            for entry in json.loads(manifest_file.read_bytes())["jobs"]
+        ]
+    return all([future.result() for future in futures])
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 4:
+        sys.exit(__doc__)
+    sys.exit(0 if run_night(Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3]) else 1)

@@ -1,0 +1,93 @@
+"""Runs the client against scripted loopback servers."""
+
+import hashlib
+import json
+import tempfile
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+from winnow import Client, Job, WinnowError
+
+RESULT = b"source,target\n1,2\n"
+TABLE = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).hexdigest()}
+
+
+def encode_job(state: str, **members: object) -> bytes:
+    defaults = {"id": "7", "name": "job", "state": state, "reason": None, "progress": None, "result": None}
+    return json.dumps({**defaults, **members}).encode()
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        temporary_directory = tempfile.TemporaryDirectory()
+        self.addCleanup(temporary_directory.cleanup)
+        self.directory = Path(temporary_directory.name)
+        (self.directory / "client.token").write_text("token\n")
+        self.request_bodies: list[bytes] = []
+
+    def start_server(self, *responses: tuple[int, bytes]) -> str:
+        """Sends the responses in order and repeats the last. The body of a 307 is its location."""
+        pending = list(responses)
+        request_bodies = self.request_bodies
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                request_bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+                status, body = pending.pop(0) if len(pending) > 1 else pending[0]
+                self.send_response_only(status)
+                if status == 307:
+                    self.send_header("Location", body.decode())
+                self.end_headers()
+                if status != 307:
+                    self.wfile.write(body)
+
+            do_POST = do_PUT = do_GET
+
+        server = HTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def test_repeats_same_submission_until_leader_responds(self) -> None:
+        leader = self.start_server((200, encode_job("ACCEPTED")))
+        urls = [self.start_server((503, b"")), self.start_server((307, leader.encode()))]
+        job = Client(urls, self.directory).submit_job("kmeans", "worker:///points", parameters={"distances": True})
+        self.assertEqual(job.state, "ACCEPTED")
+        self.assertEqual(self.request_bodies, 3 * self.request_bodies[:1])
+        self.assertEqual(json.loads(self.request_bodies[0])["job"]["parameters"], {"distances": "true"})
+
+    def test_does_not_retry_rejected_request(self) -> None:
+        url = self.start_server((404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}'))
+        with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND: No job 7"):
+            Client(url, self.directory).get_job("7")
+        self.assertEqual(len(self.request_bodies), 1)
+
+    def test_waits_until_timeout_or_terminal_state(self) -> None:
+        running = (200, encode_job("RUNNING"))
+        client = Client(self.start_server(running, running, (200, encode_job("FAILED"))), self.directory)
+        self.assertEqual(client.wait_for_job("7", timeout=0).state, "RUNNING")
+        self.assertEqual(client.wait_for_job("7").state, "FAILED")
+
+    def test_uploads_requested_range(self) -> None:
+        input_file = self.directory / "input.csv"
+        input_file.write_bytes(RESULT)
+        chunk = {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))}
+        url = self.start_server(
+            (200, encode_job("LOADING", progress={"upload_required": True})),
+            (200, json.dumps({"chunks": [chunk]}).encode()),
+            (200, encode_job("ACCEPTED")),
+        )
+        Client(url, self.directory).submit_job("msf", input_file)
+        self.assertIn(b"target", self.request_bodies)
+
+    def test_writes_output_only_with_matching_digest(self) -> None:
+        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [TABLE]})))
+        output_file = self.directory / "result.csv"
+        with self.assertRaisesRegex(WinnowError, "SHA-256"):
+            Client(self.start_server((200, RESULT[:-1])), self.directory, 0).download_result(job, output_file)
+        self.assertEqual([path.name for path in self.directory.iterdir()], ["client.token"])
+        Client(self.start_server((200, 2 * RESULT), (200, RESULT)), self.directory).download_result(job, output_file)
+        self.assertEqual(output_file.read_bytes(), RESULT)

@@ -1,0 +1,61 @@
+"""The values that the API returns."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+JobState = Literal["LOADING", "REFUSED", "ACCEPTED", "RUNNING", "SUCCEEDED", "FAILED", "CANCELLED"]
+
+
+class WinnowError(Exception):
+    """A rejected request or, with code CLUSTER_UNAVAILABLE, one whose retries timed out."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+
+
+@dataclass(frozen=True)
+class Reason:
+    """Why a job was refused or failed."""
+
+    code: str
+    message: str
+
+
+@dataclass(frozen=True)
+class Table:
+    """A result table; digest is the SHA-256 of its CSV form."""
+
+    record_count: int
+    digest: str
+
+
+@dataclass(frozen=True)
+class Job:
+    """The status of a job. document is the whole JSON, with the rounds and the result's metrics."""
+
+    id: str
+    name: str
+    state: JobState
+    reason: Reason | None
+    tables: dict[str, Table]
+    document: dict[str, Any] = field(repr=False)
+
+    @classmethod
+    def from_json(cls, document: dict[str, Any]) -> Job:
+        reason = document["reason"]
+        tables = document["result"]["tables"] if document["result"] else []
+        return cls(
+            id=document["id"],
+            name=document["name"],
+            state=document["state"],
+            reason=Reason(reason["code"], reason["message"]) if reason else None,
+            tables={table["name"]: Table(table["record_count"], table["digest"]) for table in tables},
+            document=document,
+        )
+
+    @property
+    def is_terminal(self) -> bool:
+        return self.state not in ("LOADING", "ACCEPTED", "RUNNING")

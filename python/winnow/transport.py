@@ -1,0 +1,132 @@
+"""Authenticated requests with redirects, retries and coordinator failover."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import urljoin, urlsplit
+
+from .model import WinnowError
+
+T = TypeVar("T")
+
+INITIAL_TIMEOUT_SECONDS = 3.0
+MAX_TIMEOUT_SECONDS = 32.0
+RETRY_DELAY_SECONDS = 0.1
+MAX_REDIRECTS = 4
+NETWORK_ERRORS = (OSError, http.client.HTTPException)
+
+
+class TransientError(Exception):
+    """A failure after which the request may be repeated."""
+
+
+class RetrySchedule:
+    """Starts with a short timeout, to escape a paused node, and doubles it, to tolerate a slow one."""
+
+    def __init__(self, retry_timeout: float) -> None:
+        self.timeout = INITIAL_TIMEOUT_SECONDS
+        self._retry_timeout = retry_timeout
+        self._deadline: float | None = None
+
+    def await_retry(self, error: TransientError) -> None:
+        if self._deadline is None:
+            self._deadline = time.monotonic() + self._retry_timeout
+        elif time.monotonic() >= self._deadline:
+            message = f"Requests failed for {self._retry_timeout} s; last error: {error}"
+            raise WinnowError("CLUSTER_UNAVAILABLE", message) from error
+        if isinstance(error.__cause__, TimeoutError):
+            self.timeout = min(2 * self.timeout, MAX_TIMEOUT_SECONDS)
+        time.sleep(RETRY_DELAY_SECONDS)
+
+
+def read_body(response: http.client.HTTPResponse, byte_count: int | None = None) -> bytes:
+    try:
+        return response.read(byte_count)
+    except NETWORK_ERRORS as error:
+        raise TransientError(repr(error)) from error
+
+
+class Transport:
+    """Sends requests to the nodes of one cluster."""
+
+    def __init__(self, urls: Sequence[str], credentials_directory: Path, retry_timeout: float) -> None:
+        self.retry_timeout = retry_timeout
+        self._urls = list(urls)
+        self._url_index = 0
+        self._token = (credentials_directory / "client.token").read_text().strip()
+        self._tls_context: ssl.SSLContext | None = None
+        if urlsplit(urls[0]).scheme == "https":
+            self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            self._tls_context.load_verify_locations(credentials_directory / "ca.pem")
+            # The cluster's authority signs only its nodes' certificate, so any host name is valid.
+            self._tls_context.check_hostname = False
+
+    def request_json(self, method: str, path: str, document: object = None) -> Any:
+        body = None if document is None else json.dumps(document).encode()
+        return json.loads(self.call_coordinator(method, path, body, read_body) or "null")
+
+    def call_coordinator(
+        self, method: str, path: str, body: bytes | None, reader: Callable[[http.client.HTTPResponse], T]
+    ) -> T:
+        schedule = RetrySchedule(self.retry_timeout)
+        index = self._url_index
+        while True:
+            try:
+                return self.send_request(method, urljoin(self._urls[index], path), body, reader, schedule.timeout)
+            except TransientError as error:
+                schedule.await_retry(error)
+                self._url_index = index = (index + 1) % len(self._urls)
+
+    def send_request(
+        self,
+        method: str,
+        url: str,
+        body: bytes | None,
+        reader: Callable[[http.client.HTTPResponse], T],
+        timeout: float,
+    ) -> T:
+        """Makes one attempt, following redirects."""
+        content_type = "application/octet-stream" if method == "PUT" else "application/json"
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": content_type}
+        for _ in range(MAX_REDIRECTS + 1):
+            with closing(self._create_connection(url, timeout)) as connection:
+                target = urlsplit(url)._replace(scheme="", netloc="").geturl()
+                try:
+                    connection.request(method, target, body, headers)
+                    response = connection.getresponse()
+                except NETWORK_ERRORS as error:
+                    raise TransientError(f"{url}: {error!r}") from error
+                if response.status != http.client.TEMPORARY_REDIRECT:
+                    _check_status(url, response)
+                    return reader(response)
+                url = urljoin(url, response.headers["Location"])
+        raise TransientError(f"{url}: more than {MAX_REDIRECTS} redirects")
+
+    def _create_connection(self, url: str, timeout: float) -> http.client.HTTPConnection:
+        parts = urlsplit(url)
+        expected_scheme = "https" if self._tls_context else "http"
+        if parts.scheme != expected_scheme:
+            raise WinnowError("INVALID_PARAMETER", f"URL {url} must use {expected_scheme}")
+        if self._tls_context:
+            return http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=self._tls_context)
+        return http.client.HTTPConnection(parts.netloc, timeout=timeout)
+
+
+def _check_status(url: str, response: http.client.HTTPResponse) -> None:
+    if response.status // 100 == 2:
+        return
+    try:
+        reason = json.loads(read_body(response))
+        code, message = reason["code"], reason["message"]
+    except (ValueError, KeyError, TypeError):
+        code, message = "INTERNAL_ERROR", f"HTTP status {response.status} from {url}"
+    if response.status // 100 == 4 and response.status not in (408, 429):
+        raise WinnowError(code, message)
+    raise TransientError(message)

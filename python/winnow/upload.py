@@ -1,0 +1,55 @@
+"""The upload of local input files that the workers cannot read."""
+
+from __future__ import annotations
+
+import string
+from pathlib import Path
+from typing import Any
+
+from .model import WinnowError
+from .transport import TransientError, Transport, read_body
+
+BASE_36_DIGITS = string.digits + string.ascii_lowercase
+
+
+class Upload:
+    """The files that a client offers, with the sizes and versions that they must keep."""
+
+    def __init__(self, paths: list[Path]) -> None:
+        self._files = {str(path): _describe_file(path) for path in paths}
+
+    @classmethod
+    def from_path(cls, path: Path) -> Upload | None:
+        """Returns None unless path is a file or a directory without subdirectories of parts."""
+        paths = [path]
+        if path.is_dir():
+            paths = sorted(part for part in path.iterdir() if not part.name.startswith(("_", ".")))
+        return cls(paths) if paths and all(part.is_file() for part in paths) else None
+
+    def create_offer(self) -> dict[str, object]:
+        return {"files": list(self._files.values()), "side_files": [], "forced": False}
+
+    def send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
+        location = chunk["location"]
+        if location not in self._files:
+            raise WinnowError("INPUT_CHANGED", f"The cluster requested {location}, which is not an input file")
+        with open(location, "rb") as file:
+            file.seek(chunk["offset"])
+            data = file.read(chunk["length"])
+        if _describe_file(Path(location)) != self._files[location]:
+            raise WinnowError("INPUT_CHANGED", f"Input file {location} changed during the upload")
+        try:
+            transport.send_request("PUT", chunk["url"], data, read_body, timeout)
+        except WinnowError as error:
+            # A new driver has replaced the chunk's URL; the next listing has the current one.
+            raise TransientError(str(error)) from error
+
+
+def _describe_file(path: Path) -> dict[str, object]:
+    """The version is the modification time in nanoseconds, in base 36, as workers compute it."""
+    metadata = path.stat()
+    remainder, version = metadata.st_mtime_ns, ""
+    while remainder > 0:
+        remainder, digit = divmod(remainder, 36)
+        version = BASE_36_DIGITS[digit] + version
+    return {"location": str(path), "size_bytes": metadata.st_size, "version": version or "0"}
