@@ -1,0 +1,188 @@
+package com.bilwater.winnow.bench.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.bilwater.winnow.bench.cli.CommandRunner.Execution;
+import com.bilwater.winnow.cli.cluster.LocalCluster;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobEventList;
+import com.bilwater.winnow.protocol.api.JobList;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The command-line contract on a local cluster of real processes. */
+class ClusterCommandsIT {
+  private static final String FOREST_JOB = "msf --input examples/links.csv";
+
+  @TempDir static Path directory;
+  private static CommandRunner runner;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    runner = CommandRunner.create(directory);
+    Files.writeString(directory.resolve("malformed.csv"), "source,target,weight\n1,2,3\n2,3,NaN\n");
+    runner.runWinnow(0, "cluster up cluster --workers 3 --worker-option warm-up=false");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    runner.runWinnow(0, "cluster down cluster");
+    assertThat(LocalCluster.open(directory.resolve("cluster")).listRunningNodes()).isEmpty();
+    assertThat(runOnCluster(5, "list --retry-timeout 0").readStdout())
+        .contains("CLUSTER_UNAVAILABLE");
+  }
+
+  private static Execution runOnCluster(int expectedStatus, String arguments) throws Exception {
+    return runner.runWinnow(expectedStatus, arguments + " --cluster cluster --json");
+  }
+
+  private static JobStatus runJobCommand(int expectedStatus, String arguments) throws Exception {
+    return runOnCluster(expectedStatus, arguments).readJson(JobStatus.class);
+  }
+
+  @Test
+  void followsJobFromSubmissionToDeletion() throws Exception {
+    String id = runJobCommand(0, "submit " + FOREST_JOB).id();
+    JobStatus job = runJobCommand(0, "wait " + id);
+    runOnCluster(0, "result " + id + " --output forest.csv");
+    assertThat(directory.resolve("forest.csv")).hasDigest("SHA-256", job.result().digest());
+    JsonObject report =
+        runner
+            .runWinnow(0, "verify " + FOREST_JOB + " --result forest.csv --json")
+            .readJson(JsonObject.class);
+    assertThat(job.result().metrics().values().get("total_weight"))
+        .isCloseTo(report.get("total_weight").getAsDouble(), within(1e-9));
+    assertThat(runOnCluster(0, "events " + id).readJson(JobEventList.class).events())
+        .extracting(JobEvent::type)
+        .containsSubsequence("SUBMITTED", "ACCEPTED", "SUCCEEDED");
+    runOnCluster(0, "delete " + id);
+    assertThat(runOnCluster(1, "status " + id).readStdout()).contains("JOB_NOT_FOUND");
+  }
+
+  @Test
+  void attachesByRequestIdAndRejectsOtherParameters() throws Exception {
+    String submit = "submit " + FOREST_JOB + " --request-id retry";
+    assertThat(runJobCommand(0, submit).id()).isEqualTo(runJobCommand(0, submit).id());
+    assertThat(runOnCluster(1, submit + " --seed 1").readStdout()).contains("REQUEST_ID_CONFLICT");
+  }
+
+  @Test
+  void uploadGivesSameResultAsSharedFiles() throws Exception {
+    String job = "kmeans --input examples/viewers --k 5";
+    assertThat(
+            runJobCommand(0, "run " + job + " --upload --output centers.parquet").result().digest())
+        .isEqualTo(runJobCommand(0, "run " + job + " --output centers.csv").result().digest());
+    runner.runWinnow(0, "verify " + job + " --result centers.parquet");
+  }
+
+  @Test
+  void refusesMalformedInputWithFileLineAndValue() throws Exception {
+    JobStatus job = runJobCommand(3, "run msf --input malformed.csv --upload --output refused.csv");
+    assertThat(job.reason().message()).contains("malformed.csv", "line 3", "NaN");
+    assertThat(directory.resolve("refused.csv")).doesNotExist();
+  }
+
+  @Test
+  void batchRunsValidJobsAndRemovesEarlierResultsOfOthers() throws Exception {
+    Files.writeString(
+        directory.resolve("mixed.json"),
+        """
+        {"jobs": [{"name": "malformed", "type": "msf", "input": "malformed.csv"},
+          {"name": "missing", "type": "msf", "input": "missing.csv"},
+          {"name": "zero", "type": "kmeans", "input": "examples/viewers", "k": 0},
+          {"name": "pairs", "type": "matching", "input": "examples/links.csv", "list_unmatched": true}]}
+        """);
+    Path results = Files.createDirectory(directory.resolve("mixed"));
+    Files.writeString(results.resolve("malformed.csv"), "an earlier result");
+    assertThat(runOnCluster(3, "batch mixed.json --output mixed").readJson(JobList.class).jobs())
+        .extracting(JobStatus::state)
+        .containsExactly(JobState.REFUSED, JobState.REFUSED, JobState.REFUSED, JobState.SUCCEEDED);
+    assertThat(results.toFile().list())
+        .containsExactlyInAnyOrder("_MANIFEST.json", "pairs.csv", "pairs.unmatched.csv");
+    JsonArray entries =
+        JsonParser.parseString(Files.readString(results.resolve("_MANIFEST.json")))
+            .getAsJsonObject()
+            .getAsJsonArray("jobs");
+    assertThat(entries.get(0).getAsJsonObject().get("state").getAsString()).isEqualTo("REFUSED");
+    assertThat(results.resolve("pairs.csv"))
+        .hasDigest("SHA-256", entries.get(3).getAsJsonObject().get("digest").getAsString());
+  }
+
+  @Test
+  void reportsUnfinishedJobAndCancelsIt() throws Exception {
+    List<ClusterStatus.Node> workers =
+        listNodes().stream().filter(node -> node.role().equals("worker")).toList();
+    try {
+      for (ClusterStatus.Node worker : workers) {
+        runner.sendSignal("STOP", worker.pid());
+      }
+      Execution submit =
+          runner.startProgram(
+              CommandRunner.WINNOW, "submit " + FOREST_JOB, Map.of("WINNOW_CLUSTER", "cluster"));
+      CommandRunner.waitUntil(() -> submit.readStderr().contains("LOADING"));
+      String id = runOnCluster(0, "list").readJson(JobList.class).jobs().getLast().id();
+      runOnCluster(4, "wait " + id + " --timeout 10ms");
+      runOnCluster(4, "result " + id + " --output unfinished.csv");
+      assertThat(runJobCommand(0, "cancel " + id).state()).isEqualTo(JobState.CANCELLED);
+      submit.expectExit(1);
+    } finally {
+      resumeNodes(workers);
+    }
+  }
+
+  @Test
+  void failsOverFromPausedLeader() throws Exception {
+    List<ClusterStatus.Node> leaders =
+        listNodes().stream().filter(ClusterStatus.Node::leader).toList();
+    runner.sendSignal("STOP", leaders.getFirst().pid());
+    try {
+      assertThat(
+              runJobCommand(0, "run " + FOREST_JOB + " --output failover.csv")
+                  .result()
+                  .recordCount())
+          .isEqualTo(399);
+    } finally {
+      resumeNodes(leaders);
+    }
+  }
+
+  @Test
+  void restartsOnlyNodesThatAreDown() throws Exception {
+    List<Long> pids = listNodes().stream().map(ClusterStatus.Node::pid).toList();
+    runner.sendSignal("KILL", pids.getLast());
+    runner.runWinnow(2, "cluster up cluster --memory 1g");
+    runner.runWinnow(0, "cluster up cluster");
+    assertThat(listNodes())
+        .extracting(ClusterStatus.Node::pid)
+        .hasSameSizeAs(pids)
+        .containsAll(pids.subList(0, pids.size() - 1))
+        .doesNotContain(pids.getLast());
+  }
+
+  private static List<ClusterStatus.Node> listNodes() throws Exception {
+    return runner
+        .runWinnow(0, "cluster status cluster --json")
+        .readJson(ClusterStatus.class)
+        .nodes();
+  }
+
+  private static void resumeNodes(List<ClusterStatus.Node> nodes) throws Exception {
+    for (ClusterStatus.Node node : nodes) {
+      runner.sendSignal("CONT", node.pid());
+    }
+    LocalCluster.open(directory.resolve("cluster")).awaitReadiness();
+  }
+}

@@ -1,0 +1,43 @@
+package com.bilwater.winnow.bench.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.bench.cli.CommandRunner.Execution;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commands that start their own cluster. */
+class TemporaryClusterIT {
+  private static final String BATCH = "batch examples/night.json --output results";
+
+  @TempDir Path directory;
+
+  @Test
+  void runsExampleNight() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    assertThat(runner.runWinnow(0, BATCH).readStdout()).contains("3 of 3 jobs succeeded");
+    runner.runWinnow(0, "verify-batch examples/night.json --results results");
+    assertThat(directory).isDirectoryNotContaining("glob:**/winnow-*");
+  }
+
+  /** SIGTERM runs the same shutdown hook as SIGINT, which a background build's children ignore. */
+  @ParameterizedTest
+  @CsvSource({"TERM, 143", "KILL, 137"})
+  void stopsNodesOnSignal(String signal, int expectedStatus) throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    Execution batch = runner.startProgram(CommandRunner.WINNOW, BATCH + " --workers 2", Map.of());
+    CommandRunner.waitUntil(() -> batch.process().children().count() == 5);
+    List<ProcessHandle> nodes = batch.process().children().toList();
+    runner.sendSignal(signal, batch.process().pid());
+    batch.expectExit(expectedStatus);
+    CommandRunner.waitUntil(() -> nodes.stream().allMatch(node -> node.info().command().isEmpty()));
+    if (signal.equals("TERM")) {
+      assertThat(directory).isDirectoryNotContaining("glob:**/winnow-*");
+    }
+  }
+}
