@@ -1,0 +1,81 @@
+# The CSV scanner
+
+## Problem
+
+A night reads about 10 GB of CSV. The feasibility study measured 125-175 MB/s per core for CSV libraries and
+about 400 MB/s for a byte loop. The aim was above 1 GB/s, with exact rounding and with every dialect accepted.
+
+All rates here are from one core of a shared 32-core EPYC with AVX-512, at load averages of 16 to 50. Runs
+differ by 20% or more, so only alternated runs are compared. `dd` read the same cached file at 8.9 GB/s,
+which is the roofline of anything that calls `read`.
+
+## Structure
+
+A row parser defines the language and all errors. A window parser handles runs of rows with the same
+separators: it indexes the separators of 16-60 KiB, then decodes one column at a time, and gives the first
+irregular row back. Columns were chosen over rows because the fields then have no serial dependency, and
+the loops do not depend on the schema, so a mixed night compiles them once. A row-wise SWAR parser was not built.
+
+## What was tried
+
+1. **Scalar SWAR kernels** (commit b4043e9). Expected about 115 instructions per row and 3 GB/s. Measured
+   450-580 MB/s. The disassembly had 58 instructions per integer field: range checks, 64-bit constants
+   reloaded in each iteration, and spills. The loop was bound by instruction count, not by latency.
+2. **Gather, then element-wise loops** that C2 vectorizes. A probe showed that multiplication, byte
+   reversal, trailing-zero counts, and conversion with division take 0.1-0.25 ns per element, but a shift
+   by a variable count takes 1.07 ns: it is not vectorized. So masks come from `x & -x`, and shifts are multiplications.
+3. **The first such version gained little** (604 against 516 MB/s, one run each). Three long loop bodies stayed
+   scalar and took 31% of the samples.
+4. **Splitting those loops** gave the table below. The same step made the minimum and maximum of the
+   statistics plain `Math.min` reductions; that part was not timed alone.
+5. `dontinline` for the decoder's methods shortened the first pass by 0.1-0.2 s and changed nothing later.
+   Not worth a JVM flag. Copying fields to local variables in the gather loop changed nothing.
+6. **Exponents** were the worst format: NumPy's default `%.18e` took the general parser at 125 MB/s. With
+   `e+dd` and 19-digit mantissas in the scalar decimal loop it is 722 MB/s (separate runs).
+
+Three alternated runs, each the median of 5 passes, with statistics, in MB/s:
+
+| Input | Scalar kernels | Vectorized loops |
+|---|---|---|
+| Dense ids | 417, 391, 486 | 832, 901, 941 |
+| 19-digit ids | 767, 741, 738 | 817, 909, 867 |
+| 2 dimensions, 6 decimals | 446, 491, 341 | 1221, 1136, 804 |
+| 32 dimensions | 559, 560, 573 | 861, 856, 804 |
+| Every field quoted | 222, 226, 122 | 206, 196, 195 |
+
+The cost is compilation: in a fresh one-core JVM the first 213 MB of dense edges take 1.0-1.1 s against
+0.8-1.0 s, and the first 640 MB take 1.5-1.6 s against 1.7-1.9 s. Peak RSS is 70 MB either way. Processors
+without AVX-512 were not measured.
+
+## Rate of each format
+
+`bench/loading DIRECTORY`, with statistics, median and range of 5 passes. Megabytes are those of the file.
+
+| Input | MB/s | M records/s |
+|---|---|---|
+| CSV, dense ids | 939 (789-978) | 44.1 |
+| TSV with CRLF | 899 (825-1035) | 40.3 |
+| CSV, 19-digit ids | 965 (904-1030) | 20.4 |
+| CSV, host names | 599 (583-603) | 12.7 |
+| CSV, every field quoted | 191 (174-208) | 7.0 |
+| Columns aligned with spaces | 242 (218-256) | 9.0 |
+| CSV, gzip (`gzip -t`: 74 MB/s) | 94 (86-97) | 9.0 |
+| CSV, zstd | 180 (156-216) | 17.0 |
+| Points, 6 decimals | 1289 (604-1370) | 62.7 |
+| Points, 17 digits | 622 (441-640) | 16.6 |
+| Points, `%.18e` | 722 (602-750) | 14.2 |
+| Points, 32 dimensions | 662 (438-683) | 2.5 |
+| Points, 768 dimensions | 469 (396-504) | 0.07 |
+| Parquet, Snappy | 270 (252-292) | 17.9 |
+| Parquet, zstd | 237 (218-295) | 23.0 |
+| Parquet, version 2 encodings | 421 (365-520) | 34.1 |
+| Parquet, 138 MB row group | 695 (603-701) | 32.8 |
+| Parquet, host names | 144 (133-153) | 7.2 |
+| Parquet, 32 dimensions | 822 (776-994) | 3.2 |
+
+## Remaining gap
+
+Dense CSV is still 8 times below the read roofline. The scalar gather and the expansion of separator masks
+are the two largest items in the profile. The Vector API could replace both with byte compress and permute
+on AVX-512 VBMI2; it was not tried, because it needs a second code path and is slow until C2 compiles it.
+Quoted and padded fields are parsed one by one. Above about 100 columns a window has too few rows to vectorize.
