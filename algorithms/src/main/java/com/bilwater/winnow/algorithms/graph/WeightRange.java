@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The inclusive range of weights that a graph job keeps, as {@link WeightKeys}. */
 public record WeightRange(long minKey, long maxKey) {
@@ -27,6 +28,14 @@ public record WeightRange(long minKey, long maxKey) {
               .formatted(MIN_WEIGHT, min, MAX_WEIGHT, max));
     }
     return new WeightRange(WeightKeys.encodeWeight(min), WeightKeys.encodeWeight(max));
+  }
+
+  /** Returns the refusal of a parameter that needs weights, for an input that has none. */
+  public static WinnowException createMissingWeightsError(String name, @Nullable String value) {
+    return new WinnowException(
+        ErrorCode.INVALID_PARAMETER,
+        "%s is '%s' but the input has no weight column; remove the option or select the column with --columns"
+            .formatted(name, value));
   }
 
   private static double parseLimit(

@@ -10,11 +10,11 @@ import com.bilwater.winnow.core.job.ClusterLimits;
  * bound and no result depends on it. journal/msf-plans.md has the measurements behind the rates.
  */
 final class CostModel {
-  private static final double SCAN_NANOS = 12;
+  private static final double SCAN_NANOS = 22;
   private static final double MERGE_NANOS = 15;
-  private static final double FOREST_EDGE_NANOS = 30;
-  private static final double DENSE_LOOKUP_NANOS = 3;
-  private static final double SPARSE_LOOKUP_NANOS = 12;
+  private static final double FOREST_EDGE_NANOS = 70;
+  private static final double DENSE_LOOKUP_NANOS = 6;
+  private static final double SPARSE_LOOKUP_NANOS = 16;
 
   /** The lookups of an edge that enters a forest, and of those that are sorted along with it. */
   private static final double FOREST_EDGE_LOOKUPS = 3;
@@ -117,7 +117,11 @@ final class CostModel {
         Math.max(
             1, Math.ceil((taskRecords - carriedRecords) / (scan.chunkCapacity() - carriedRecords)));
     double chunkRecords = carriedRecords + (taskRecords - carriedRecords) / chunkCount;
-    return chunkCount * (chunkRecords * SCAN_NANOS + estimateForest(domain, chunkRecords));
+    double forestCount = scan.carriesForest(groups) ? 1 : chunkCount;
+    double partitionedRecords =
+        scan.partitioned() ? Math.min(taskRecords, forestCount * domain.maxVertexCount()) : 0;
+    return chunkCount * (chunkRecords * SCAN_NANOS + estimateForest(domain, chunkRecords))
+        + partitionedRecords * SCAN_NANOS;
   }
 
   private static double estimateForest(VertexDomain domain, double records) {

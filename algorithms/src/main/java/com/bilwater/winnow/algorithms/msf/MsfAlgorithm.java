@@ -79,6 +79,11 @@ public final class MsfAlgorithm implements Algorithm {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER, "id_type is string, but msf requires integer vertex ids");
     }
+    for (String name : WeightRange.PARAMETER_NAMES) {
+      if (spec.parameters().containsKey(name) && !statistics.schema().weighted()) {
+        throw WeightRange.createMissingWeightsError(name, spec.parameters().get(name));
+      }
+    }
     return planSelector.apply(new MsfPlanner(spec, statistics, limits)).toJobPlan();
   }
 

@@ -113,6 +113,13 @@ class MsfAlgorithmTest {
   }
 
   @Test
+  void refusesAWeightRangeWithoutWeights() {
+    JobInput input = GraphShape.PATH.createGraph(3, 1, Weights.ABSENT, Ids.DENSE, 8);
+    assertThatThrownBy(() -> runJob(input, SIXTEEN_WORKERS, Map.of("max_weight", "2")))
+        .hasMessageContaining("max_weight is '2' but the input has no weight column");
+  }
+
+  @Test
   void keepsEdgesOfTheLargestFiniteWeight() {
     assertCorrectOnAllClusters(
         JobInput.createEdges(

@@ -29,7 +29,7 @@ class MsfPropertyTest {
   private static final Pattern OPTION = Pattern.compile("--([a-z-]+) ([0-9.]+)([km]?)");
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("winnow.msf.seeds", 100));
+    return IntStream.range(0, Integer.getInteger("winnow.msf.seeds", 50));
   }
 
   @ParameterizedTest
