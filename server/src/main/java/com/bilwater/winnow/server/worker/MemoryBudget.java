@@ -56,6 +56,12 @@ public record MemoryBudget(
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:+UseCompactObjectHeaders",
         "-XX:ReservedCodeCacheSize=48m",
+        // C2 often fails to vectorize a loop after inlining it, and compiles it once per caller.
+        "-XX:CompileCommand=quiet",
+        "-XX:CompileCommand=dontinline,com.bilwater.winnow.core.page.*::*",
+        "-XX:CompileCommand=dontinline,*Kernel::computeDistances",
+        "-XX:CompileCommand=dontinline,*Kernel::addSquares",
+        "-XX:InlineSmallCode=500",
         "-XX:TrimNativeHeapInterval=1000",
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
