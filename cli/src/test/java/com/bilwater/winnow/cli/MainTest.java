@@ -1,0 +1,154 @@
+package com.bilwater.winnow.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The commands that need no cluster. {@code DIR} in an argument stands for the temporary directory.
+ */
+class MainTest {
+  private static final String WORKER =
+      "worker --id w --machine-id w --advertise w --data-directory DIR --credentials DIR"
+          + " --coordinators 127.0.0.1";
+
+  @TempDir Path directory;
+
+  /** Returns standard output and standard error, interleaved. */
+  private String runCommand(int expectedStatus, String arguments) {
+    PrintStream stdout = System.out;
+    PrintStream stderr = System.err;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (PrintStream stream = new PrintStream(output, true, UTF_8)) {
+      System.setOut(stream);
+      System.setErr(stream);
+      int status = Main.runCommand(arguments.replace("DIR", directory.toString()).split(" "));
+      assertThat(status).as("%s", output).isEqualTo(expectedStatus);
+      return output.toString(UTF_8);
+    } finally {
+      System.setOut(stdout);
+      System.setErr(stderr);
+    }
+  }
+
+  private void writeFile(String name, String content) throws IOException {
+    Files.writeString(directory.resolve(name), content);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | bach | Did you mean
+          2 | cluster | Missing required subcommand
+          2 | run forest --input a --output DIR/b | msf, matching, kmeans
+          2 | run msf --input a --output DIR/b --task-memory much | is not a size
+          2 | run msf --input a --output DIR/b --cluster DIR --workers 2 | temporary cluster
+          2 | cluster up DIR --workers 1 | --workers is 1
+          2 | cluster up DIR --coordinators 2 | 1, 3 or 5
+          2 | cluster up DIR --memory 64m | --memory 64m
+          2 | cluster up DIR --max-input-fraction NaN | above 0
+          2 | list --cluster ftp://127.0.0.1 | not a URL
+          2 | coordinator --data-directory DIR --coordinators 127.0.0.1 --index 1 | from 0 to 0
+          2 | plan msf --records -1 --workers 4 --memory 1g | --records is -1
+          5 | list --cluster DIR | not a cluster directory
+          0 | plan msf --records 30000000000 --vertices 125000000 --workers 2000 --memory 64GB | Accepted
+          3 | plan msf --records 30000000000 --vertices 4000000 --workers 2000 --memory 256m --max-rounds 1 | Refused
+          0 | cluster drain --help | --rack
+          """)
+  void reportsStatusAndCause(int expectedStatus, String arguments, String expectedText) {
+    assertThat(runCommand(expectedStatus, arguments))
+        .contains(expectedText)
+        .doesNotContain("Exception");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"name": "a", "type": "msf", "input": "i",} | not valid JSON at line 1
+          {"name": "a", "type": "msf"} | is required
+          {"name": "../a", "type": "msf", "input": "i"} | must be a file name
+          {"name": "a", "type": "msf", "input": "i", "max_round": 2} | unknown key
+          {"name": "a", "type": "msf", "input": "i", "seed": 1.5} | 1.5
+          {"name": "a", "type": "msf", "input": "i"}, {"name": "A", "type": "msf", "input": "i"} | job 2: name
+          """)
+  void rejectsInvalidManifest(String jobs, String expectedText) throws IOException {
+    writeFile("night.json", "\uFEFF{\"jobs\": [" + jobs + "]}");
+    assertThat(runCommand(2, "batch DIR/night.json --output DIR/results")).contains(expectedText);
+  }
+
+  @Test
+  void neverOverwritesInput() throws IOException {
+    ClusterCredentials.generate(directory);
+    writeFile("links.csv", "1,2");
+    writeFile(
+        "night.json",
+        "{\"jobs\": [{\"name\": \"links\", \"type\": \"msf\", \"input\": \"*.csv\"}]}");
+    try (ServerSocket coordinator = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      String cluster =
+          " --credentials DIR --cluster http://127.0.0.1:" + coordinator.getLocalPort();
+      assertThat(runCommand(2, "batch DIR/night.json --output DIR" + cluster))
+          .contains("is an input");
+      assertThat(runCommand(2, "run msf --input DIR/links.csv --output DIR/./links.csv" + cluster))
+          .contains("is an input");
+    }
+    assertThat(directory.resolve("links.csv")).hasContent("1,2");
+  }
+
+  @Test
+  void verifiesEachManifestJobWithItsOwnOptions() throws IOException {
+    writeFile("pings.csv", "ms,from,to\n-1,a,c\n1,a,b\n2,b,c\n9,d,e\n");
+    writeFile("filtered.csv", "source,target,weight\na,b,1\nb,c,2\n");
+    writeFile("all.csv", "source,target,weight\na,c,-1\na,b,1\nd,e,9\n");
+    writeFile(
+        "night.json",
+        """
+        {"jobs": [
+          {"name": "filtered", "type": "msf", "input": "pings.csv", "columns": ["from", "to", "ms"], "min_weight": 0, "max_weight": 2},
+          {"name": "all", "type": "msf", "input": "pings.csv", "columns": "2,3,1", "seed": null}]}
+        """);
+    runCommand(0, "verify-batch DIR/night.json --results DIR");
+    assertThat(
+            runCommand(
+                1, "verify msf --input DIR/pings.csv --columns 2,3,1 --result DIR/filtered.csv"))
+        .contains("(a, c, weight -1.0) should replace");
+  }
+
+  @Test
+  void verifiesWeightedCenters() throws IOException {
+    writeFile("points.csv", "x,traffic\n0,2\n3,1\n");
+    writeFile("centers.csv", "center,x,point_count\n0,1,2\n");
+    String command =
+        "verify kmeans --input DIR/points.csv --weight-column traffic --result DIR/centers.csv --k"
+            + " ";
+    assertThat(runCommand(0, command + 1)).contains("cost 6.0");
+    assertThat(runCommand(1, command + 2)).contains("k is 2");
+  }
+
+  @Test
+  void flagsOverrideConfigurationFile() throws IOException {
+    ClusterCredentials.generate(directory);
+    writeFile(
+        "worker.conf",
+        "\uFEFF# comment\r\nmemory = 1g\r\nRack = \"row 4\" # comment\r\nmax_disk=2g\r\n");
+    assertThat(runCommand(0, WORKER + " --config DIR/worker.conf --memory 512m").split("\0"))
+        .contains("memory=512m", "rack=row 4", "max-disk=2g");
+    writeFile("worker.conf", "memroy = 1g");
+    assertThat(runCommand(2, WORKER + " --config DIR/worker.conf")).contains("'memroy'");
+  }
+}
