@@ -39,7 +39,7 @@ public sealed interface TaskWork {
       implements TaskWork {}
 
   /** How to read an input; {@code layout} is opaque to the driver. */
-  record Inspection(InputSchema schema, byte[] layout) {}
+  record Inspection(InputSchema schema, List<String> sourceColumns, byte[] layout) {}
 
   /** The records that start in a byte range. All records of a compressed file start at byte 0. */
   record SourceSplit(SourceFile source, long start, long end) {}

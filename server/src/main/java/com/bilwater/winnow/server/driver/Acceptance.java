@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver;
 
-import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -23,6 +22,7 @@ final class Acceptance implements CommitQueue.Commit {
   private final Phase computePhase;
   private final Stage loadStage;
   private final int fileCount;
+  private final List<String> columns;
   private final InputStatistics statistics;
   private final ClusterLimits limits;
   private final JobPlan plan;
@@ -36,12 +36,14 @@ final class Acceptance implements CommitQueue.Commit {
       Engine engine,
       Algorithm algorithm,
       Stage loadStage,
-      List<InputFile> files,
+      SourceLoader loader,
       InputStatisticsCollector collector,
       int machineCount) {
     this.engine = engine;
 
     this.loadStage = loadStage;
+    List<InputFile> files = loader.getSources().files();
+    columns = loader.getSourceColumns();
     fileCount = files.size();
     statistics = collector.getStatistics(SourceSet.countBytes(files));
     JobSpec spec = engine.context.assignment.spec();
@@ -82,7 +84,7 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public CatalogMessage createEntry(ManifestPointer manifest) {
-    List<String> columns = statistics.schema().columns().stream().map(Column::name).toList();
+
     InputReport report =
         new InputReport(columns, fileCount, statistics.byteCount(), statistics.recordCount());
     return new CatalogMessage.AcceptJob(

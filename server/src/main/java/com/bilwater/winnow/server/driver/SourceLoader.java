@@ -57,6 +57,10 @@ final class SourceLoader {
     return Objects.requireNonNull(sources);
   }
 
+  List<String> getSourceColumns() {
+    return Objects.requireNonNull(inspection).sourceColumns();
+  }
+
   InputSchema getSchema() {
     return Objects.requireNonNull(inspection).schema();
   }

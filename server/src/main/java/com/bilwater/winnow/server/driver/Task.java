@@ -49,6 +49,7 @@ abstract class Task {
   boolean rerunnable = true;
   boolean launched;
   int failureWeight;
+  int moveCount;
   long nextLaunchMillis;
 
   Task(Stage stage) {

@@ -21,6 +21,7 @@ final class TaskAttempt {
   long runMillis;
   long progress;
   long progressMillis;
+  long statusMillis;
   boolean cancelled;
 
   TaskAttempt(long id, Task task, WorkerState worker, long launchMillis) {

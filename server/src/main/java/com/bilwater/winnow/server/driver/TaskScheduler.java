@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskScheduler {
   private static final long MIN_QUEUE_MILLIS = 40;
+  private static final long MAX_STATUS_AGE_MILLIS = 20;
+  private static final int MAX_MOVES = 4;
   private static final long MIN_STRAGGLER_MILLIS = 300;
   private static final double STRAGGLER_FACTOR = 2.5;
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
@@ -134,13 +136,16 @@ final class TaskScheduler {
     Task task = attempt.task;
     boolean suspect = attempt.worker.suspect;
     if (attempt.state == AttemptStatus.State.QUEUED) {
-      long queuedMillis = now - attempt.launchMillis - MIN_QUEUE_MILLIS;
-      if (queuedMillis > 0) {
+      // Only time that the worker has confirmed counts: the attempt may have started since.
+      long queuedMillis = attempt.statusMillis - attempt.launchMillis - MIN_QUEUE_MILLIS;
+      boolean fresh = now - attempt.statusMillis < MAX_STATUS_AGE_MILLIS;
+      if (task.moveCount < MAX_MOVES && (suspect || (queuedMillis > 0 && fresh))) {
         List<WorkerState> candidates =
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task);
         if (!candidates.isEmpty()
             && (suspect || queuedMillis > estimateTransferMillis(attempt))
             && launchAttempt(task, candidates)) {
+          task.moveCount++;
           cancelAttempt(attempt);
         }
       }
@@ -234,6 +239,9 @@ final class TaskScheduler {
     if (attempt.state != AttemptStatus.State.RUNNING || status.progress() != attempt.progress) {
       attempt.progressMillis = now;
     }
+    // The reply to a start precedes the worker's scheduling decision, however late it arrives.
+    attempt.statusMillis =
+        attempt.state == AttemptStatus.State.UNKNOWN ? attempt.launchMillis : now;
     attempt.state = status.state();
     attempt.runMillis = status.runMillis();
     attempt.progress = status.progress();

@@ -76,7 +76,10 @@ final class InputTask {
             : reader.inspectSideInput(files, mainSchema);
     return RecordCodec.encode(
         TaskWork.Inspection.class,
-        new TaskWork.Inspection(layout.schema(), RecordCodec.encode(InputLayout.class, layout)));
+        new TaskWork.Inspection(
+            layout.schema(),
+            layout.sourceColumns(),
+            RecordCodec.encode(InputLayout.class, layout)));
   }
 
   byte[] countRecords(TaskWork.CountRecords work) {
