@@ -29,8 +29,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlockDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(BlockDirectory.class);
+  private static final long MIN_EVICTED_BYTES = 1 << 20;
   private static final String SUFFIX = ".block";
   private static final Pattern FILE_NAME = Pattern.compile("job.+-(\\d{1,18})\\.block");
+
+  /**
+   * Eviction cuts the CPU time of writing from 3.7 to 0.6 s per GB in a virtual machine whose host
+   * takes back free memory. It is off because a task that reads an evicted copy waits for the disk,
+   * and no cluster run has shown a gain. Turn it on if a profile shows page allocation under {@code
+   * write}, or if both replicas do not fit the page cache. See journal/block-storage.md.
+   */
+  private static final boolean EVICT_COPIES = Boolean.getBoolean("winnow.storage.evictCopies");
 
   private final Path path;
   private final FileStore fileStore;
@@ -111,6 +120,13 @@ public final class BlockDirectory {
 
   void deleteFile(StoredBlock block) {
     deleteFile(getFilePath(block), block.getInfo().byteCount());
+  }
+
+  /** Frees the page cache of a large, fsynced block. A small one is not worth a later disk read. */
+  void evictBlock(StoredBlock block) {
+    if (EVICT_COPIES && block.getInfo().byteCount() >= MIN_EVICTED_BYTES) {
+      PageCache.evictFile(getFilePath(block));
+    }
   }
 
   void syncEntries() throws IOException {

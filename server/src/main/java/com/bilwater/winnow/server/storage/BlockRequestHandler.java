@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link BlockMessage} requests. Each call blocks its own thread, for a bounded time. */
 final class BlockRequestHandler {
@@ -131,27 +132,29 @@ final class BlockRequestHandler {
   private StoreOutcome storeBlock(StoreBlock request) throws IOException {
     environment.checkLease(request.lease());
     BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
-    if (adoptReplica(key, request.durable())) {
+    if (adoptReplica(key, request.durable()) != null) {
       return new StoreOutcome(true, List.of());
     }
-    List<ReplicaFailure> failures = new ArrayList<>();
+
     List<String> sources = new ArrayList<>(request.sourceAddresses());
     boolean expectedLocally = sources.remove(environment.getAddress());
     Future<StoreOutcome> copy = copier.copyBlock(request.lease(), key.blockId(), sources, false);
     awaitDisk(key, copy);
-    failures.addAll(copy.resultNow().replicaFailures());
-    boolean stored = adoptReplica(key, request.durable());
-    if (!stored && expectedLocally) {
+    List<ReplicaFailure> failures = new ArrayList<>(copy.resultNow().replicaFailures());
+    StoredBlock block = adoptReplica(key, request.durable());
+    if (block == null && expectedLocally) {
       failures.add(new ReplicaFailure(key.blockId(), environment.getAddress(), true));
+    } else if (block != null && request.durable()) {
+      store.getDirectory().evictBlock(block);
     }
-    return new StoreOutcome(stored, failures);
+    return new StoreOutcome(block != null, failures);
   }
 
-  /** Returns whether the store has an intact replica, and fsyncs it if {@code durable} is set. */
-  private boolean adoptReplica(BlockKey key, boolean durable) throws IOException {
+  /** Returns the intact replica, if there is one, after an fsync if {@code durable} is set. */
+  private @Nullable StoredBlock adoptReplica(BlockKey key, boolean durable) throws IOException {
     StoredBlock block = store.findBlock(key);
     if (block == null) {
-      return false;
+      return null;
     }
     try {
       if (block.isVerified()) {
@@ -160,13 +163,13 @@ final class BlockRequestHandler {
         verifier.verifyBlock(block);
       }
     } catch (MissingBlockException e) {
-      return false;
+      return null;
     }
     block.markReplica();
     if (durable) {
       awaitDisk(key, syncer.syncBlock(block));
     }
-    return block.equals(store.findBlock(key));
+    return block.equals(store.findBlock(key)) ? block : null;
   }
 
   private Message writePages(WritePages request, BodyReader body) throws IOException {

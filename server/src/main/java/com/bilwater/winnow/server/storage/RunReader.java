@@ -6,7 +6,7 @@ import com.bilwater.winnow.core.page.PageDecoder;
 import com.bilwater.winnow.core.page.PageFormat;
 import java.lang.foreign.MemorySegment;
 
-/** Decodes the pages that a {@link PagePrefetcher} delivers. It uses under 1 KiB of heap. */
+/** Decodes the pages that a {@link PagePrefetcher} delivers. */
 final class RunReader implements RecordReader {
   private final ReadSession session;
   private final PagePrefetcher prefetcher;

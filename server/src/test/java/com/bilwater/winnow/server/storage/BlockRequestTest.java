@@ -13,16 +13,22 @@ import com.bilwater.winnow.protocol.message.BlockMessage.PutRawBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.RawBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
+import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Ack;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +52,26 @@ class BlockRequestTest extends StorageFixture {
     assertThat(target.listFiles().getFirst()).hasSameBinaryContentAs(source.listFiles().getFirst());
     assertThat(source.getRequests(ReadPages.class)).hasSize(1);
     assertThat(target.getStorage().getStoredBytes()).isEqualTo(block.byteCount());
+  }
+
+  @Test
+  void syncsTheFileAndThenItsDirectoryOnceBeforeConfirming() throws IOException {
+    TestNode source = startNode();
+    TestNode target = startNode();
+    BlockInfo block = writeBlocks(source, 1000).getFirst();
+    StoreBlock durableRequest = createStoreRequest(block, source);
+
+    assertThat(
+            recordSyncedPaths(
+                startNode(), new StoreBlock(LEASE, block.blockId(), getAddresses(source), false)))
+        .isEmpty();
+    for (TestNode node : List.of(source, target)) {
+      assertThat(recordSyncedPaths(node, durableRequest))
+          .containsExactly(node.listFiles().getFirst(), node.directory);
+    }
+    assertThat(recordSyncedPaths(target, durableRequest)).isEmpty();
+    target.restartStorage(Long.MAX_VALUE);
+    assertThat(recordSyncedPaths(target, durableRequest)).hasSize(2);
   }
 
   @Test
@@ -131,5 +157,21 @@ class BlockRequestTest extends StorageFixture {
 
     assertThat(node.getStorage().getJobIds()).containsExactly(8L);
     assertThat(node.listFiles()).hasSize(1);
+  }
+
+  private List<Path> recordSyncedPaths(TestNode node, StoreBlock request) throws IOException {
+    Path recordingFile = directory.resolve("fsync.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      assertThat(node.sendRequest(request)).isEqualTo(STORED);
+      recording.stop();
+      recording.dump(recordingFile);
+    }
+    return RecordingFile.readAllEvents(recordingFile).stream()
+        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+        .map(event -> Path.of(event.getString("path")))
+        .filter(path -> path.startsWith(node.directory))
+        .toList();
   }
 }
