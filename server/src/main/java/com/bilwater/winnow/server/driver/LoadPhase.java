@@ -70,7 +70,7 @@ final class LoadPhase implements Phase {
               engine,
               algorithm,
               loaded,
-              mainLoader.getSources().files(),
+              mainLoader,
               Objects.requireNonNull(collector),
               machineCount);
       engine.commits.addCommit(acceptance);
