@@ -67,6 +67,9 @@ with other work (load average up to 149), and on both sides the driver preferred
 does not. Eviction therefore stays a switch, `winnow.storage.evictCopies`, and is off. It could save at most half of the 27
 core-s; the full night has not been timed with it.
 
+All cluster runs in this entry predate the fix of a scheduling livelock in the driver, and neither profiled night had
+finished when it was stopped. Their wall times and CPU totals do not describe the product.
+
 ## Deletion
 
 Unlinking an fsynced file runs at 3 to 10 GB/s, against 64 to 77 GB/s for one that never reached the disk, presumably because
