@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 
@@ -7,8 +8,11 @@ import com.bilwater.winnow.core.round.TaskContext;
  * The map task that assigns each row to its nearest broadcast center. It shuffles {@link
  * CellTotals} by range of centers. In the last round it returns the cost of its rows as an {@link
  * ExactSum}.
+ *
+ * @param rowStride one row in this many is used, selected by a hash of its row number
  */
-record AssignTask(CellTotals.Format format, PointReader.Buffers buffers, int partitionSize)
+record AssignTask(
+    CellTotals.Format format, PointReader.Buffers buffers, int partitionSize, int rowStride)
     implements KMeansTask {
   @Override
   public byte[] runTask(TaskContext context) {
@@ -18,7 +22,11 @@ record AssignTask(CellTotals.Format format, PointReader.Buffers buffers, int par
     try (PointReader reader = PointReader.openInputs(context, format.space(), buffers)) {
       CenterIndex index = new CenterIndex(context, centers, Runs.countRecords(context.getInputs()));
       PointBatch batch = reader.getBatch();
+      int[] rows = new int[buffers.batchRows()];
       while (reader.readBatch()) {
+        if (rowStride > 1) {
+          batch.retainRows(rows, selectRows(reader.getFirstRow(), batch.rowCount, rows));
+        }
         index.findNearest(batch);
         totals.addBatch(batch, centers);
         if (format.kind() != CellTotals.Kind.CENTROIDS) {
@@ -28,5 +36,15 @@ record AssignTask(CellTotals.Format format, PointReader.Buffers buffers, int par
     }
     totals.writeShuffle(context, partitionSize);
     return cost.encodeSum();
+  }
+
+  private int selectRows(long firstRow, int rowCount, int[] rows) {
+    long limit = Long.MAX_VALUE / rowStride;
+    int selectedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      rows[selectedCount] = row;
+      selectedCount += (int) (((Hashing.hashLong(0, firstRow + row) >>> 1) - limit) >>> 63);
+    }
+    return selectedCount;
   }
 }

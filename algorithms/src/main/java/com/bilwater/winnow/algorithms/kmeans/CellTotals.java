@@ -192,6 +192,14 @@ final class CellTotals {
     return weight == 0 ? 0 : sums.getSum(center - firstCenter, component) / weight;
   }
 
+  /** Writes the centroid of a cell to {@code point}; a cell without weight gives its center. */
+  double[] getCentroid(PointSet centers, int center, double[] point) {
+    for (int dimension = 0; dimension < point.length; dimension++) {
+      point[dimension] = centers.getCoordinate(center, dimension) + getMean(center, dimension);
+    }
+    return point;
+  }
+
   double getMaxDistance(int center) {
     return Objects.requireNonNull(maxDistances).get(center - firstCenter);
   }

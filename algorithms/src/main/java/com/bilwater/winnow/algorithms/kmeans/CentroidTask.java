@@ -3,13 +3,12 @@ package com.bilwater.winnow.algorithms.kmeans;
 import com.bilwater.winnow.core.round.TaskContext;
 
 /**
- * The reduce task that moves a range of centers toward the centroids of their points, and commits
- * them with their weights. A center without weight stays where it is.
+ * The reduce task that replaces a range of candidates with the centroids and weights of their
+ * cells.
  *
- * @param stepLength the fraction of the way to the centroid; any value in (0, 2) lowers the cost
- * @param project false for candidates, whose centroids are used exactly as they are
+ * @param rowStride that of the {@link AssignTask}s; above 1 only for unweighted input
  */
-record CentroidTask(CenterRange range, double stepLength, boolean project) implements KMeansTask {
+record CentroidTask(CenterRange range, int rowStride) implements KMeansTask {
   @Override
   public byte[] runTask(TaskContext context) {
     CenterRuns.writePoints(context, computeCentroids(context), position -> position);
@@ -17,29 +16,19 @@ record CentroidTask(CenterRange range, double stepLength, boolean project) imple
   }
 
   PointSet computeCentroids(TaskContext context) {
-    PointSpace space = range.format().space();
-    PointSet centers = CenterRuns.readBroadcast(context, space, 0);
+    PointSet candidates = CenterRuns.readBroadcast(context, range.format().space(), 0);
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     CellTotals totals = range.mergeTotals(context);
-    double[] point = new double[space.dimensionCount()];
-    centers.setCount(0);
-    for (int center = range.start(); center < range.end(); center++) {
-      for (int dimension = 0; dimension < point.length; dimension++) {
-        point[dimension] =
-            centers.getCoordinate(center, dimension) + totals.getMean(center, dimension);
-      }
-      if (project) {
-        // Projecting first keeps a long step from passing through the middle of the sphere.
-        space.projectCenter(point);
-        for (int dimension = 0; dimension < point.length; dimension++) {
-          point[dimension] +=
-              (stepLength - 1) * (point[dimension] - centers.getCoordinate(center, dimension));
-        }
-        space.projectCenter(point);
-      }
-      centers.addPoint(point, totals.getWeight(center));
+    double[] point = new double[candidates.getDimensionCount()];
+    for (int index = range.start(); index < range.end(); index++) {
+      double weight = totals.getWeight(index);
+      // The candidate's own row is certain, so an isolated outlier always weighs exactly 1.
+      double estimate = rowStride == 1 ? weight : 1 + rowStride * Math.max(0, weight - 1);
+      candidates.setPoint(
+          index - range.start(), totals.getCentroid(candidates, index, point), estimate);
     }
+    candidates.setCount(range.end() - range.start());
     context.getMemory().releaseTo(allocatedBytes);
-    return centers;
+    return candidates;
   }
 }

@@ -181,13 +181,11 @@ final class KMeansPlanner {
 
   /** Returns the rough time to decode one row, search {@code searchedCount} centers and add it. */
   private double estimateRowNanos(int searchedCount) {
-    double comparedCount =
-        Math.min(
-            searchedCount,
-            dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT
-                ? 800
-                : DistanceMatrix.getMaxCenterCount(dimensionCount));
-    return dimensionCount * (8 + 0.02 * comparedCount);
+    double maxComparedCount =
+        dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT
+            ? 400
+            : DistanceMatrix.getMaxCenterCount(dimensionCount);
+    return dimensionCount * (8 + 0.05 * Math.min(searchedCount, maxComparedCount));
   }
 
   /**

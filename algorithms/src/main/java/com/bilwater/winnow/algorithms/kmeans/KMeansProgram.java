@@ -66,7 +66,11 @@ final class KMeansProgram implements JobProgram {
                   buffers,
                   Hashing.deriveKey(seed, round.index()),
                   schedule.sampleSizes().get(round.index()))
-              : new AssignTask(schedule.getFormat(round.phase()), buffers, getPartitionSize(round));
+              : new AssignTask(
+                  schedule.getFormat(round.phase()),
+                  buffers,
+                  getPartitionSize(round),
+                  round.phase() == Phase.WEIGH ? schedule.getWeighingStride() : 1);
       byte[] arguments = RecordCodec.encode(KMeansTask.class, task);
       for (List<Run> runs : Runs.splitEvenly(input, round.mapTaskCount())) {
         long bufferedRecords =
@@ -128,9 +132,9 @@ final class KMeansProgram implements JobProgram {
       return new ReportTask(range, centerCount);
     }
     if (round.phase() == Phase.LLOYD) {
-      return new CentroidTask(range, schedule.getStepLength(round.index()), true);
+      return new LloydTask(range, schedule.getStepLength(round.index()));
     }
-    CentroidTask centroids = new CentroidTask(range, 1, false);
+    CentroidTask centroids = new CentroidTask(range, schedule.getWeighingStride());
     return round.reduceTaskCount() > 1
         ? centroids
         : new ReclusterTask(schedule.space(), centroids, centerCount);

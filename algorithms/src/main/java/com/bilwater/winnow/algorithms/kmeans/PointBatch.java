@@ -25,6 +25,21 @@ final class PointBatch {
     return Math.min(MAX_ROW_COUNT, RecordBatch.getMaxCapacity(dimensionCount));
   }
 
+  /** Keeps the coordinates and weights of the first {@code count} of the ascending {@code rows}. */
+  void retainRows(int[] rows, int count) {
+    rowCount = count;
+    for (double[] column : coordinates) {
+      compactColumn(column, rows);
+    }
+    compactColumn(weights, rows);
+  }
+
+  private void compactColumn(double[] values, int[] rows) {
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = values[rows[row]];
+    }
+  }
+
   /** Assigns {@code row} to the nearest of centers [from, to), with {@code point} as a buffer. */
   void scanCenters(int row, PointSet centers, int from, int to, double[] point) {
     getPoint(row, point);

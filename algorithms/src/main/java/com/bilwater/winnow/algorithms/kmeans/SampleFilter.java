@@ -40,11 +40,7 @@ final class SampleFilter {
       candidates.gatherCoordinates(batch.nearestCenters, batch.rowCount, dimension, column);
       addSquares(batch.coordinates[dimension], batch.squaredDistances, batch.rowCount);
     }
-    batch.rowCount = selectRows(batch, threshold);
-    for (double[] coordinates : batch.coordinates) {
-      compactColumn(coordinates, batch.rowCount);
-    }
-    compactColumn(batch.weights, batch.rowCount);
+    batch.retainRows(rows, selectRows(batch, threshold));
   }
 
   /** Remembers the nearest candidates of the rows that {@link #filterRows} kept. */
@@ -75,12 +71,6 @@ final class SampleFilter {
     for (int row = 0; row < rowCount; row++) {
       double difference = coordinates[row] - column[row];
       sums[row] = Math.fma(difference, difference, sums[row]);
-    }
-  }
-
-  private void compactColumn(double[] values, int keptCount) {
-    for (int row = 0; row < keptCount; row++) {
-      values[row] = values[rows[row]];
     }
   }
 

@@ -21,6 +21,14 @@ record Schedule(
     int lloydRoundCount,
     boolean spareRound) {
   private static final int MAX_LLOYD_ROUND_COUNT = 100;
+  private static final double LONG_STEP_LENGTH = 1.7;
+  private static final int MIN_LONG_STEP_CENTER_COUNT = 100;
+
+  /** The mean number of rows per candidate that sampling must leave. */
+  private static final int MIN_WEIGHED_ROWS = 200;
+
+  /** Bounds the factor by which the weight of a few outliers can be wrong. */
+  private static final int MAX_WEIGHING_STRIDE = 4;
 
   /** Up to this many rows, one task can merge all candidate totals on any cluster. */
   private static final long MAX_SMALL_ROW_COUNT = 1 << 21;
@@ -88,8 +96,22 @@ record Schedule(
    * centroid.
    */
   double getStepLength(int index) {
-    // Reclustered centers are near a local minimum, where longer steps converge faster.
-    return sampleSizes.isEmpty() || (index > 0 && index == lloydRoundCount - 1) ? 1 : 1.7;
+    // Reclustered centers are near a local minimum, where long steps converge faster. The last step
+    // ends on the centroids, unless it is the only one and many centers have not converged.
+    boolean endsOnCentroids =
+        index == lloydRoundCount - 1
+            && (index > 0 || parameters.centerCount() < MIN_LONG_STEP_CENTER_COUNT);
+    return sampleSizes.isEmpty() || endsOnCentroids ? 1 : LONG_STEP_LENGTH;
+  }
+
+  /**
+   * Returns s if the weighing round uses one row in s. A Lloyd round corrects the sampling error.
+   */
+  int getWeighingStride() {
+    long rowsPerCandidate = rowCount / getMaxCandidateCount(sampleSizes.size());
+    return space.weighted() || lloydRoundCount == 0
+        ? 1
+        : Math.clamp(rowsPerCandidate / MIN_WEIGHED_ROWS, 1, MAX_WEIGHING_STRIDE);
   }
 
   /** Returns the format of the totals that a round of {@code phase} shuffles. */

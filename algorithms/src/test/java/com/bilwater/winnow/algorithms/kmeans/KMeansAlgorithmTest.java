@@ -81,6 +81,17 @@ class KMeansAlgorithmTest {
     assertEquals(expected.metrics(), actual.metrics());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OUTLIERS", "CAUCHY", "LOG_NORMAL"})
+  void sampledWeighingKeepsTheCostOnHeavyTails(PointShape shape) {
+    double[][] points = shape.createPoints(850_000, 1, 6);
+    JobInput input = JobInput.createPoints(points, null, false);
+    assertEquals(
+        4, Schedule.create(createSpec(6, 0), input.computeStatistics()).getWeighingStride());
+    double cost = runJob(input, createSpec(6, 0)).getValue("cost");
+    assertTrue(cost <= 1.05 * SequentialKMeans.computeCost(points, 6, 1), "cost " + cost);
+  }
+
   @Test
   void seedChangesTheResult() {
     double[][] points = PointShape.UNIFORM.createPoints(20_000, 2, 0);

@@ -1,0 +1,32 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import com.bilwater.winnow.core.round.TaskContext;
+
+/**
+ * The reduce task that moves a range of centers toward the centroids of their points. A center
+ * without weight stays where it is.
+ *
+ * @param stepLength the multiple of the way to the centroid; any value in (0, 2) lowers the cost
+ */
+record LloydTask(CenterRange range, double stepLength) implements KMeansTask {
+  @Override
+  public byte[] runTask(TaskContext context) {
+    PointSpace space = range.format().space();
+    PointSet centers = CenterRuns.readBroadcast(context, space, 0);
+    CellTotals totals = range.mergeTotals(context);
+    double[] point = new double[space.dimensionCount()];
+    for (int center = range.start(); center < range.end(); center++) {
+      // Projecting first keeps a long step from passing through the middle of the sphere.
+      space.projectCenter(totals.getCentroid(centers, center, point));
+      for (int dimension = 0; dimension < point.length; dimension++) {
+        point[dimension] +=
+            (stepLength - 1) * (point[dimension] - centers.getCoordinate(center, dimension));
+      }
+      space.projectCenter(point);
+      centers.setPoint(center - range.start(), point, 1);
+    }
+    centers.setCount(range.end() - range.start());
+    CenterRuns.writePoints(context, centers, position -> position);
+    return new byte[0];
+  }
+}
