@@ -58,4 +58,12 @@ a quarter of the size, which pays for the extra pass. They lose only on bytes.
 - **Vertex count without a round.** Self-loops and rows outside the weight range get a key above every
   weight. A task keeps one only if it is the first to mention a vertex, so the output bound stays n.
 
+## On a local cluster
+
+The dense 100M-edge job ran three times as a merge tree on 16 workers, in 2 rounds and with one digest, and
+the last result passed `verify`. From command to result file it took 20.2 s in cold JVMs, then 8.1 s and 5.5 s
+(loading 1.5 s, rounds 2.3 s and 0.4 s). The cores were shared, at a load average above 100, so this says
+little about the 3 s goal. Earlier runs stalled in the reduce stage. That was first put down to machine load,
+but the stalls ended with the fix of a driver livelock (5e13cf3).
+
 Not measured: the choice between the plans on a cluster, and any plan on separate machines.
