@@ -36,7 +36,7 @@ function createCenterPlot(csv) {
     const values = rows.map((row) => Number(row[index]));
     const min = values.reduce((left, right) => Math.min(left, right));
     const max = values.reduce((left, right) => Math.max(left, right));
-    return { values, middle: (min + max) / 2, extent: max - min || 1, label: `${header[index]} from ${min.toPrecision(4)} to ${max.toPrecision(4)}` };
+    return { values, middle: (min + max) / 2, extent: max - min || 1, label: `${header[index]} from ${Number(min.toPrecision(4))} to ${Number(max.toPrecision(4))}` };
   });
   const [x, y] = axes;
   const scale = Math.min((PLOT_WIDTH - 2 * PLOT_MARGIN) / x.extent, (PLOT_HEIGHT - 2 * PLOT_MARGIN) / y.extent);
@@ -96,7 +96,7 @@ export async function renderJob(api, jobId) {
       "Tasks": formatCount(job.task_count),
       "Reruns": formatCount(job.rerun_task_count),
       "Reruns of stragglers": formatCount(job.speculative_task_count),
-      "Peak input fraction": `${job.peak_input_fraction.toFixed(3)} (limit ${job.max_input_fraction})`,
+      "Peak input fraction": `${job.peak_input_fraction.toFixed(3)} (${job.max_input_fraction < 1 ? `limit ${job.max_input_fraction} or 4,096 records` : "no limit"})`,
     }),
     createHeading("Rounds"),
     createRoundTable(job),

@@ -34,6 +34,7 @@ final class WorkerRequestHandler {
   private final DriverSupervisor supervisor;
   private final RegistrationQueue registrations;
   private int sentViewEntryCount;
+  private long deferredViewCount;
 
   WorkerRequestHandler(
       Catalog catalog,
@@ -163,6 +164,15 @@ final class WorkerRequestHandler {
         detector.sampleIdleIds(),
         heartbeat.drivers().stream().map(DriverProgress::lease).filter(catalog::isRevoked).toList(),
         catalog.getRetirementVersion(),
-        detector.getIntervalMillis());
+        sendsView ? detector.getIntervalMillis() : getScatteredIntervalMillis());
+  }
+
+  /**
+   * Spreads deferred workers over the ticks; otherwise they would keep arriving in the same one.
+   */
+  private int getScatteredIntervalMillis() {
+    int intervalMillis = detector.getIntervalMillis();
+    return intervalMillis / 2
+        + Math.floorMod(deferredViewCount++ * Leader.CHECK_INTERVAL_MILLIS, intervalMillis);
   }
 }
