@@ -38,8 +38,8 @@ final class MatchingPlan {
   private static final int PAGE_HEADER_BYTES = TaskContext.getMaxPageBytes(0, 3);
 
   // The cost model; journal/matching-rounds.md has the measurements.
-  private static final double ROUND_NANOSECONDS = 20e6;
-  private static final double SCAN_EDGE_NANOSECONDS = 5;
+  private static final double ROUND_NANOSECONDS = 100e6;
+  private static final double SCAN_EDGE_NANOSECONDS = 8;
   private static final double MERGE_EDGE_NANOSECONDS = 12;
   private static final double SPARSE_EDGE_FACTOR = 3;
   private static final double LIVE_FRACTION_AFTER_WEIGHT_PHASE = 0.1;
