@@ -176,7 +176,7 @@ final class ClusterUpCommand implements Callable<Integer> {
               + " but must be above 0 and at most 1");
     }
     try {
-      MemoryBudget.create(settings.memoryBytes(), settings.coreCount());
+      MemoryBudget.create(settings.memoryBytes(), settings.coreCount(), settings.tls());
     } catch (WinnowException e) {
       throw new UsageException(e.getReason().message(), e);
     }

@@ -71,6 +71,9 @@ public final class PlanCommand implements Callable<Integer> {
       description = "Graphs: the number of vertices. Default: the worst case, 2 x M.")
   private @Nullable Long vertexCount;
 
+  @Option(names = "--tls", description = "The nodes use TLS, which leaves 12 MiB less for tasks.")
+  private boolean tls;
+
   @Option(
       names = "--sparse-ids",
       description = "Graphs: ids are arbitrary 64-bit values, not 0 to N - 1.")
@@ -144,7 +147,7 @@ public final class PlanCommand implements Callable<Integer> {
             ? MemoryBudget.getDefaultCoreCount(memoryBytes, DEFAULT_MAX_CORE_COUNT)
             : coreCount;
     requireRange("--cores", cores, 1, 1_024);
-    long taskMemoryBytes = MemoryBudget.create(memoryBytes, cores).taskMemoryBytes();
+    long taskMemoryBytes = MemoryBudget.create(memoryBytes, cores, tls).taskMemoryBytes();
     double fraction =
         Objects.requireNonNullElse(
             spec.maxInputFraction(), ClusterSettings.getDefaultInputFraction(workerCount));

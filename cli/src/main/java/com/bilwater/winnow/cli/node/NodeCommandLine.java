@@ -25,7 +25,9 @@ public final class NodeCommandLine {
     command.add(getProcessMarker(settings.getValue(NodeOption.DATA_DIRECTORY, Path::of)));
     if (settings.getRole() == NodeRole.WORKER) {
       WorkerConfiguration worker = NodeConfigurations.configureWorker(settings);
-      command.addAll(MemoryBudget.create(worker.memoryBytes(), worker.coreCount()).getJvmOptions());
+      command.addAll(
+          MemoryBudget.create(worker.memoryBytes(), worker.coreCount(), worker.tlsEnabled())
+              .getJvmOptions());
       command.add("--add-modules=jdk.incubator.vector");
     } else {
       command.addAll(

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final int WORKER_COUNT = 2;
-  private static final long WORKER_MEMORY_BYTES = 180L << 20;
+  private static final long WORKER_MEMORY_BYTES = 216L << 20;
   private static final int HEARTBEAT_INTERVAL_MILLIS = 50;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

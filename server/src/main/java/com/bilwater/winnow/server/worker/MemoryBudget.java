@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * The division of a worker's memory budget. What the components leave is the reserve for the JVM's
- * code, classes, compiler and stacks, for storage buffers, and for socket buffers.
+ * code, classes, compiler and stacks, for storage buffers, and for socket buffers. It was sized
+ * with all task memory resident; see journal/worker-memory.md.
  *
  * @param heapBytes the Java heap: drivers, messages, connections and the batches of tasks
  * @param taskMemoryBytes the off-heap memory that tasks share, and so the largest reservation
@@ -23,18 +24,19 @@ public record MemoryBudget(
    *
    * @throws WinnowException if too little would remain for tasks
    */
-  public static MemoryBudget create(long memoryBytes, int coreCount) {
+  public static MemoryBudget create(long memoryBytes, int coreCount, boolean tlsEnabled) {
     long total = memoryBytes / MEBIBYTE;
     long surplus = Math.max(0, total - BASE_MEBIBYTES);
-    long heap = 36 + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
-    long reserve = 96 + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
-    long shortLane = 8 + surplus / 128;
+    long heap = 32 + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
+    long reserve =
+        (tlsEnabled ? 132 : 120) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
+    long shortLane = 6 + surplus / 128;
     long taskMemory = total - heap - reserve - shortLane;
     if (coreCount < 1 || taskMemory < MIN_TASK_MEBIBYTES) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           ("--memory %dm with --cores %d leaves less than %d MiB for tasks; use at least 1 core,"
-                  + " and 160m plus 12m per core")
+                  + " and 190m plus 12m per core")
               .formatted(total, coreCount, MIN_TASK_MEBIBYTES));
     }
     return new MemoryBudget(
@@ -51,7 +53,10 @@ public record MemoryBudget(
     return List.of(
         "-Xms" + Math.min(heapBytes / MEBIBYTE, 256) + "m",
         "-Xmx" + heapBytes / MEBIBYTE + "m",
+        "-Xmn" + Math.min(heapBytes / MEBIBYTE * 2 / 9, 128) + "m",
         "-Xss512k",
+        // The JDK's class archive is resident as a whole, and a worker uses only part of it.
+        "-Xshare:off",
         coreCount > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:+UseCompactObjectHeaders",
@@ -62,6 +67,14 @@ public record MemoryBudget(
         "-XX:CompileCommand=dontinline,*Kernel::computeDistances",
         "-XX:CompileCommand=dontinline,*Kernel::addSquares",
         "-XX:InlineSmallCode=500",
+        // Inlining these makes single compilations take up to 30 MiB.
+        "-XX:CompileCommand=dontinline,sun.security.util.math.intpoly.IntegerPolynomial$*::*",
+        "-XX:CompileCommand=dontinline,sun.security.ssl.*::*",
+        "-XX:CompileCommand=dontinline,javax.crypto.Cipher::*",
+        "-XX:CompileCommand=dontinline,jdk.internal.classfile.*::*",
+        "-XX:CompileCommand=dontinline,java.lang.invoke.LambdaForm$Name::*",
+        // Otherwise the JDK generates a class for each field that RecordCodec reads often.
+        "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1",
         "-XX:TrimNativeHeapInterval=1000",
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
