@@ -1,7 +1,6 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
 import com.bilwater.winnow.core.hash.Hashing;
-import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 
 /**
@@ -20,7 +19,7 @@ record AssignTask(
     CellTotals totals = new CellTotals(context.getMemory(), format, 0, centers.getCount());
     ExactSum cost = new ExactSum();
     try (PointReader reader = PointReader.openInputs(context, format.space(), buffers)) {
-      CenterIndex index = new CenterIndex(context, centers, Runs.countRecords(context.getInputs()));
+      CenterIndex index = new CenterIndex(context, centers);
       PointBatch batch = reader.getBatch();
       int[] rows = new int[buffers.batchRows()];
       while (reader.readBatch()) {

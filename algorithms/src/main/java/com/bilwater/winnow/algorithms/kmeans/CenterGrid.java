@@ -22,6 +22,7 @@ final class CenterGrid implements BatchSearch {
   private static final int HEADER_LENGTH = 2;
 
   private static final int MAX_SCAN_LENGTH = 64;
+  private static final int MAX_HEAP_CENTER_COUNT = 40_000;
   private static final int SPREAD_BITS = 10;
   private static final int QUERIES_PER_CHILD = 32;
   private static final int MAX_TABLE_BITS = 18;
@@ -44,6 +45,11 @@ final class CenterGrid implements BatchSearch {
   private final IntArray table;
 
   private final int tableDepth;
+
+  /** A copy of the centers, padded with zeros to three dimensions; empty if there are too many. */
+  private final double[] coordinates;
+
+  private final double[] zeros;
   private final long[] codes;
   private final int[] cursors;
   private final int[] ends;
@@ -72,8 +78,13 @@ final class CenterGrid implements BatchSearch {
     cursors = new int[batchRows];
     ends = new int[batchRows];
     rows = new int[batchRows];
+    zeros = new double[batchRows];
 
     int count = centers.getCount();
+    coordinates = new double[count <= MAX_HEAP_CENTER_COUNT ? count * MAX_DIMENSION_COUNT : 0];
+    Arrays.setAll(
+        coordinates,
+        index -> readCoordinate(index / MAX_DIMENSION_COUNT, index % MAX_DIMENSION_COUNT));
     tableDepth =
         Math.min(MAX_TABLE_BITS, 37 - Integer.numberOfLeadingZeros(count)) / dimensionCount;
     table = IntArray.allocate(memory, "grid table", 1L << (tableDepth * dimensionCount));
@@ -197,8 +208,8 @@ final class CenterGrid implements BatchSearch {
   /** Compares each active row with the next group of its list; returns how many rows have more. */
   private int scanGroups(PointBatch batch, int activeCount) {
     double[] x = batch.coordinates[0];
-    double[] y = batch.coordinates[dimensionCount / 2];
-    double[] z = batch.coordinates[dimensionCount - 1];
+    double[] y = dimensionCount > 1 ? batch.coordinates[1] : zeros;
+    double[] z = dimensionCount > 2 ? batch.coordinates[2] : zeros;
     int remainingCount = 0;
     for (int position = 0; position < activeCount; position++) {
       int row = rows[position];
@@ -223,17 +234,21 @@ final class CenterGrid implements BatchSearch {
   }
 
   private double computeSquaredDistance(int center, double x, double y, double z) {
-    double difference = x - centers.getCoordinate(center, 0);
-    double sum = difference * difference;
-    if (dimensionCount > 1) {
-      difference = y - centers.getCoordinate(center, 1);
-      sum = Math.fma(difference, difference, sum);
-    }
-    if (dimensionCount > 2) {
-      difference = z - centers.getCoordinate(center, 2);
-      sum = Math.fma(difference, difference, sum);
-    }
-    return sum;
+    double differenceX = x - getCoordinate(center, 0);
+    double differenceY = y - getCoordinate(center, 1);
+    double differenceZ = z - getCoordinate(center, 2);
+    return Math.fma(
+        differenceZ, differenceZ, Math.fma(differenceY, differenceY, differenceX * differenceX));
+  }
+
+  private double getCoordinate(int center, int dimension) {
+    return coordinates.length > 0
+        ? coordinates[center * MAX_DIMENSION_COUNT + dimension]
+        : readCoordinate(center, dimension);
+  }
+
+  private double readCoordinate(int center, int dimension) {
+    return dimension < dimensionCount ? centers.getCoordinate(center, dimension) : 0;
   }
 
   /** Splits the cells that contain {@code code} while they are due, and returns the last list. */

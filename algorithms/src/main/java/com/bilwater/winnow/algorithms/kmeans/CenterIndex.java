@@ -24,15 +24,14 @@ final class CenterIndex {
    * Creates an index, which may use all remaining task memory and needs that of a {@link
    * PointTree}.
    */
-  CenterIndex(TaskContext context, PointSet centers, long queryCount) {
+  CenterIndex(TaskContext context, PointSet centers) {
     this.context = context;
     this.centers = centers;
     point = new double[centers.getDimensionCount()];
-    search = createSearch(context, centers, queryCount);
+    search = createSearch(context, centers);
   }
 
-  private static @Nullable BatchSearch createSearch(
-      TaskContext context, PointSet centers, long queryCount) {
+  private static @Nullable BatchSearch createSearch(TaskContext context, PointSet centers) {
     int dimensionCount = centers.getDimensionCount();
     int count = centers.getCount();
     long spareBytes =
@@ -49,7 +48,7 @@ final class CenterIndex {
         || spareBytes < DistanceMatrix.getRequiredBytes(dimensionCount, count)) {
       return null;
     }
-    return new DenseSearch(context, centers, queryCount);
+    return new DenseSearch(context, centers);
   }
 
   /** Returns the memory beyond that of a tree that makes searches faster. */

@@ -15,9 +15,9 @@ final class DenseSearch implements BatchSearch {
   private final RowMinima minima;
   private final double[] point;
 
-  DenseSearch(TaskContext context, PointSet centers, long queryCount) {
+  DenseSearch(TaskContext context, PointSet centers) {
     this.centers = centers;
-    matrix = new DistanceMatrix(context, centers, queryCount);
+    matrix = new DistanceMatrix(context, centers);
     point = new double[centers.getDimensionCount()];
     minima = new RowMinima(PointBatch.getMaxRowCount(point.length));
   }

@@ -2,7 +2,6 @@ package com.bilwater.winnow.algorithms.kmeans;
 
 import static com.bilwater.winnow.algorithms.kmeans.DistanceKernel.CENTER_COUNT;
 import static com.bilwater.winnow.algorithms.kmeans.DistanceKernel.DIMENSION_ALIGNMENT;
-import static com.bilwater.winnow.algorithms.kmeans.DistanceKernel.ROW_ALIGNMENT;
 
 import com.bilwater.winnow.core.round.TaskContext;
 import java.lang.foreign.MemorySegment;
@@ -22,12 +21,9 @@ final class DistanceMatrix {
   /** Bounds the error of a distance whose square is too small to compare. */
   private static final double UNDERFLOW_ERROR = 0x1p-40;
 
-  /** Below this many coordinate comparisons, compiling the Vector API costs more than it saves. */
-  private static final double MIN_VECTOR_OPERATIONS = 1e11;
-
   private final TaskContext context;
   private final PointSet centers;
-  private final DistanceKernel kernel;
+
   private final CentralCube cube;
   private final MemorySegment groups;
   private final float[] group;
@@ -36,15 +32,13 @@ final class DistanceMatrix {
   private final double[] squaredNorms;
   private int rowCount;
 
-  DistanceMatrix(TaskContext context, PointSet centers, long queryCount) {
+  DistanceMatrix(TaskContext context, PointSet centers) {
     this.context = context;
     this.centers = centers;
     int dimensionCount = centers.getDimensionCount();
-    boolean small =
-        (double) queryCount * centers.getCount() * dimensionCount < MIN_VECTOR_OPERATIONS;
-    kernel = small ? new ScalarKernel() : new VectorKernel();
+
     cube = CentralCube.create(centers);
-    int capacity = alignLength(PointBatch.getMaxRowCount(dimensionCount), ROW_ALIGNMENT);
+    int capacity = PointBatch.getMaxRowCount(dimensionCount);
     points = new float[alignLength(dimensionCount, DIMENSION_ALIGNMENT)][capacity];
     distances = new float[CENTER_COUNT][capacity];
     squaredNorms = new double[capacity];
@@ -121,7 +115,7 @@ final class DistanceMatrix {
         group,
         0,
         group.length);
-    kernel.computeDistances(points, rowCount, group, distances);
+    DistanceKernel.computeDistances(points, rowCount, group, distances);
     return distances;
   }
 

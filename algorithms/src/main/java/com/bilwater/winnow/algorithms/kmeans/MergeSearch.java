@@ -37,7 +37,7 @@ final class MergeSearch {
     boolean dense =
         point.length > CenterGrid.MAX_DIMENSION_COUNT
             && clusters.getCount() <= DistanceMatrix.getMaxCenterCount(point.length);
-    matrix = dense ? new DistanceMatrix(context, clusters, 4L * clusters.getCount()) : null;
+    matrix = dense ? new DistanceMatrix(context, clusters) : null;
     int capacity = dense ? PointBatch.getMaxRowCount(point.length) : 1;
     batch = new PointBatch(new double[point.length][capacity], new double[capacity]);
     minima = new RowMinima(capacity);

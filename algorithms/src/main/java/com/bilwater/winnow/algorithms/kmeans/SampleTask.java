@@ -31,8 +31,7 @@ record SampleTask(PointSpace space, PointReader.Buffers buffers, long hashKey, i
             context.getMemory(), space.dimensionCount(), Math.clamp(rowCount, 1, sampleSize), 0);
     double[] point = new double[space.dimensionCount()];
     try (PointReader reader = PointReader.openInputs(context, space, buffers)) {
-      CenterIndex index =
-          candidates.getCount() == 0 ? null : new CenterIndex(context, candidates, rowCount);
+      CenterIndex index = candidates.getCount() == 0 ? null : new CenterIndex(context, candidates);
       boolean selective =
           index != null
               && point.length <= CenterGrid.MAX_DIMENSION_COUNT

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -25,10 +26,7 @@ class CenterIndexTest {
             new PointBatch(
                 sliceRows(points, centerCount - 1, QUERY_COUNT), new double[QUERY_COUNT]);
         batch.rowCount = QUERY_COUNT;
-        int[] expected =
-            IntStream.range(0, QUERY_COUNT)
-                .map(row -> SequentialKMeans.findNearest(batch.coordinates, row, centers))
-                .toArray();
+        int[] expected = searchExhaustively(batch, centers);
         for (long optionalBytes :
             new long[] {0, CenterGrid.getMinBytes(centerCount) + 1024, 4 << 20}) {
           assertNearestCenters(expected, centers, batch, optionalBytes);
@@ -55,7 +53,7 @@ class CenterIndexTest {
     String label =
         "%d centers, %d dimensions, %d bytes".formatted(centerCount, centers.length, byteCount);
     try (MemoryOnlyContext context = new MemoryOnlyContext(byteCount)) {
-      CenterIndex index = new CenterIndex(context, context.createPoints(centers), QUERY_COUNT);
+      CenterIndex index = new CenterIndex(context, context.createPoints(centers));
       // Repeated queries refine a grid down to its smallest cells.
       int repeatCount =
           optionalBytes > 0 && centers.length <= CenterGrid.MAX_DIMENSION_COUNT
@@ -76,20 +74,40 @@ class CenterIndexTest {
   }
 
   @Test
-  void scalarAndVectorKernelsAgreeBitForBit() {
+  void gridReadsManyCentersFromTaskMemory() {
+    double[][] centers = PointShape.CITIES.createPoints(50_000, 2, 0);
+    PointBatch batch =
+        new PointBatch(PointShape.CAUCHY.createPoints(QUERY_COUNT, 2, 0), new double[QUERY_COUNT]);
+    batch.rowCount = QUERY_COUNT;
+    assertNearestCenters(searchExhaustively(batch, centers), centers, batch, 16 << 20);
+  }
+
+  private static int[] searchExhaustively(PointBatch batch, double[][] centers) {
+    return IntStream.range(0, QUERY_COUNT)
+        .map(row -> SequentialKMeans.findNearest(batch.coordinates, row, centers))
+        .toArray();
+  }
+
+  /** The calls are numerous enough for the JIT compiler to vectorize the kernel partway. */
+  @Test
+  void kernelEqualsScalarArithmeticBitForBit() {
     SplittableRandom random = new SplittableRandom(0);
-    for (int rowCount = 1; rowCount <= 64; rowCount++) {
-      float[][] points = new float[DistanceKernel.DIMENSION_ALIGNMENT * random.nextInt(1, 12)][];
-      Arrays.setAll(points, _ -> createFloats(64, random));
+    float[][] points = new float[3 * DistanceKernel.DIMENSION_ALIGNMENT][];
+    Arrays.setAll(points, _ -> createFloats(QUERY_COUNT, random));
+    float[][] distances = new float[DistanceKernel.CENTER_COUNT][QUERY_COUNT];
+    for (int call = 0; call < 30_000; call++) {
       float[] centers = createFloats(DistanceKernel.CENTER_COUNT * points.length, random);
-      float[][] expected = new float[DistanceKernel.CENTER_COUNT][64];
-      float[][] actual = new float[DistanceKernel.CENTER_COUNT][64];
-      new ScalarKernel().computeDistances(points, rowCount, centers, expected);
-      new VectorKernel().computeDistances(points, rowCount, centers, actual);
-      for (int center = 0; center < expected.length; center++) {
-        assertArrayEquals(
-            Arrays.copyOf(expected[center], rowCount), Arrays.copyOf(actual[center], rowCount));
+      int rowCount = random.nextInt(1, QUERY_COUNT + 1);
+      DistanceKernel.computeDistances(points, rowCount, centers, distances);
+      int row = random.nextInt(rowCount);
+      int center = call % DistanceKernel.CENTER_COUNT;
+      float expected = 0;
+      for (int dimension = 0; dimension < points.length; dimension++) {
+        float difference =
+            points[dimension][row] - centers[dimension * DistanceKernel.CENTER_COUNT + center];
+        expected = Math.fma(difference, difference, expected);
       }
+      assertEquals(expected, distances[center][row]);
     }
   }
 

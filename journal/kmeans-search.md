@@ -1,0 +1,74 @@
+# k-means: nearest-center search
+
+Nearly all of a job's time is nearest-center search. It must be exact, so that the output does not
+depend on how rows are split into tasks. Timings are from an AMD EPYC virtual machine with AVX-512
+whose cores were shared with other work (load average 8 to 200 on 32 cores). Repeated timings
+differed by up to 2x, so only larger ratios are reliable. No task-level timing had exclusive cores.
+
+## What failed
+
+- **A 16-ary box tree with Vector API kernels** (commit fbc0e12). In one warm process it reclustered
+  6,000 candidates of 32 dimensions in 0.4 s. On one-core workers its tasks allocated heavily and one
+  Lloyd task on 100,000 rows took 18 s. A test took 57 s with it and 4 s without. The vectors were
+  probably boxed where the recursive search exhausted the compiler's inlining budget; a scheduler
+  defect of that time may have added to the cluster figure. A scalar k-d tree and a dense matrix
+  replaced it.
+- **`sun.misc.Unsafe` instead of `MemorySegment`.** C2 spent 8 s on the k-means code, and we blamed
+  the accessors. With `Unsafe` it spent 12 s. The largest item in both was one method with two
+  loops, which is now several small loops over heap arrays.
+- **Tracking minima as integer bits.** C2 does not vectorize a loop with `floatToRawIntBits`: 0.6 to
+  1.0 values per ns. `RowMinima` uses only float minima and maxima.
+- **A small Vector API kernel for the dense matrix** (commit abd00c9). It wins alone (below), but a
+  whole pass over 125,000 rows and 500 centers took 117-187 ms with it and 105-122 ms without.
+
+| Kernel, 32 dimensions | Coordinate comparisons per ns | Compile time, ms |
+|---|---|---|
+| FMA only, in registers (roofline) | 98 | |
+| Vector API, 8 centers at once | 56 | 329 |
+| Vector API, 4 centers | 48 | 567 |
+| **Plain loop, 4 dimensions per pass** | 34 | 85 |
+| Plain loop, 1 dimension per pass | 23 | 37 |
+
+## What worked
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Grid steps as branch-free loops over a batch, with 6k instead of 10k candidates and huge pages (not separated) | `weigh`, 500,000 rows | 470 ms | 130-170 ms |
+| `SampleFilter`: a hashed guess rejects rows before the search | `seed 2`, 5M rows | 660-860 ms | 130-160 ms |
+| Ward's searches in batches on the dense matrix instead of the tree | 4,000 candidates, 32 dimensions | 2.5-2.8 s | 0.45-0.57 s |
+| A heap copy of the grid's centers | geographic, k = 5,000 | 109-113 ns per row | 68-70 ns |
+| The same | 2-D, k = 5,000 | 57-59 ns per row | 56-68 ns |
+
+Splitting grid cells four times as eagerly, and a top table of 2^16 instead of 2^18 cells, gained
+nothing. The polynomial that converts degrees to unit vectors takes 2 ns per row.
+
+## Distance from the roofline
+
+16 workers of 256 MiB on 16 cores, after warm-up, at commit abd00c9. Seconds, from one run unless
+a range is given.
+
+| Job | Load | Seed 1 | Seed 2 | Weigh | Recluster | Lloyd | Measure |
+|---|---|---|---|---|---|---|---|
+| 8M x 2, k = 5,000 (3 runs) | 0.17-0.32 | 0.10 | 0.27-0.33 | 0.39-0.43 | 0.38-0.40 | 0.18-0.20 | 0.14-0.22 |
+| 80M x 2, k = 5,000 | 0.69 | 0.16 | 0.46 | 0.85 | 0.45 | 0.86 | 0.81 |
+| 50M geographic, k = 5,000 | 0.44 | 0.18 | 0.58 | 1.02 | 0.43 | 1.00 | 0.82 |
+| 2M x 32, k = 500 (2 runs) | 0.36 | 0.08 | 0.34-0.38 | 0.60 | in weigh | 0.63-0.73 | 0.25 |
+| 1M x 16, k = 64 | 0.15 | 0.05 | 0.09 | 0.08 | in weigh | 0.14 | 0.05 |
+| 4M x 8, k = 100 | 0.21 | 0.06 | 0.20 | 0.23 | in weigh | 0.12 | 0.11 |
+| 600,000 x 3, k = 300 | 0.07 | 0.04 | 0.04 | 0.13 | in weigh | 0.10 | 0.03 |
+| 2M x 1, k = 16 | 0.08 | 0.03 | 0.04 | 0.09 | in weigh | 0.20 | 0.10 |
+
+The 8M and 80M jobs shuffled 16.4 and 15.5 MB. A round of a 10,000-row job takes 0.03 s.
+
+| Pass | Roofline | One task alone, best | On the cluster |
+|---|---|---|---|
+| 2-D, k = 5,000 | about 10 ns per row (estimate: 150 instructions, all in L2) | 35 ns to search, 10 to sum | 160 ns |
+| 32-D, k = 500 | 163 ns per row (16,000 comparisons at 98 per ns) | 840 ns | 2,000 ns |
+
+The cluster figures include decoding, the slowest task and the commit. In a worker's profile, half
+of a 2-D job is `CenterGrid.scanGroups`. With `-XX:InlineSmallCode=2500` instead of the workers' 500,
+its passes were about 20% faster (4 runs each, before the heap copy).
+
+Not tried: sorting buffered rows by region, which would keep the grid in L1 and allow
+triangle-inequality pruning in high dimensions; bounds kept between passes; reclustering in
+parallel.
