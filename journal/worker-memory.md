@@ -1,0 +1,31 @@
+# A worker's memory budget
+
+## Problem
+
+The first division of 256 MiB was a 116 MiB pool, a 40 MiB heap and a 100 MiB reserve, guessed from a prototype with one
+transport and no algorithms. A 1 GB night peaked at 187-235 MiB, which looked safe. It was not: pool pages become
+resident on first use, and that night uses about half of them.
+
+## Method
+
+A temporary change filled the pool at start, so that `VmHWM` shows the worst case. The table gives the range over the
+workers of one run. The machine was heavily loaded by other work.
+
+| Configuration | Pool | Night, workers | Plaintext | TLS |
+|---|---|---|---|---|
+| First division | 116 | 10 GB, 8 | | 281-292; 281-298 |
+| 36 MiB heap, no class archive, less inlining | 116 | three of 1 GB, 4 | 260-265 | 267-275 |
+| Smaller pool | 96, or 84 with TLS | 10 GB, 8 | 235-257 | 238-259 |
+| At most 20 MiB per compilation | 96, or 84 with TLS | 10 GB, 8 | 233-246 | 236-248 |
+
+The changes of the second row were measured only together. Native memory tracking with TLS showed, in MiB: heap 40, code
+25, metaspace and classes 22, class archive 14, stacks 8, buffers 7, and a compiler peak of 26-30; `libjvm.so` adds 17.
+The largest compilations were the JDK's TLS record ciphers, its elliptic curve addition and its method handle generator.
+
+The third row's spread of 20 MiB came from single large compilations. With the limit, 7-9 compilations per night stopped,
+over all 8 workers. Those methods keep their C1 code. One was a recursive sort, so recursive inlining is now off.
+
+## Decision
+
+Task memory is 90 MiB, or 78 with TLS. Plans for 4M sparse ids need 50-71 MiB. Not measured: the overhead with 1,000
+peers, and on workers with many cores.
