@@ -27,6 +27,7 @@ final class Replicator {
   private final Placement placement;
   private final BitSet retainingWorkers = new BitSet();
   private int pendingRequestCount;
+private int reachableReplicaCount;
   private boolean shortOfCapacity;
 
   Replicator(DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
@@ -42,7 +43,7 @@ final class Replicator {
   }
 
   private int getRequiredCount(Block block) {
-    int minCount = block.durable ? MIN_DURABLE_REPLICAS : 1;
+    int minCount = Math.min(block.targetReplicaCount, MIN_DURABLE_REPLICAS);
     return Math.max(minCount, Math.min(block.targetReplicaCount, workers.getUpMachineCount()));
   }
 
@@ -62,7 +63,9 @@ final class Replicator {
       workerLost |= retainingWorkers.get(worker.index) && !worker.isRetainingReplicas();
       retainingWorkers.set(worker.index, worker.isRetainingReplicas());
     }
-    if (workerLost) {
+    int previousReplicaCount = reachableReplicaCount;
+reachableReplicaCount = Math.min(FULL_REPLICAS, workers.getUpMachineCount());
+if (workerLost || reachableReplicaCount > previousReplicaCount) {
       changedBlocks.addAll(blocks.getBlocks());
     }
     changedBlocks.removeIf(
