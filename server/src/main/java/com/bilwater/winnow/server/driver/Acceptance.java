@@ -98,6 +98,7 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public void finishCommit() {
+loadStage.discardRunTables();
     engine.context.logEvent("accepted with " + statistics.recordCount() + " records");
   }
 }

@@ -16,8 +16,8 @@ final class AttemptDispatcher {
   private static final long UPDATE_TIMEOUT_MILLIS = 10_000;
   private static final long MIN_POLL_MILLIS = 100;
 
-  /** Bounds the heap that the encoded starts of one pass occupy. */
-  private static final int MAX_RUNS_PER_PASS = 8192;
+  /** Bounds the heap that unanswered starts occupy, at about 200 bytes per run. */
+private static final int MAX_PENDING_RUNS = 16_384;
 
   /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
   private static final long NARROW_STAGE_URGENCY = 1L << 56;
@@ -41,6 +41,10 @@ final class AttemptDispatcher {
   void sendUpdates() {
     long now = context.getTimeMillis();
     int runCount = 0;
+for (WorkerState worker : workers.getRing()) {
+boolean pending = worker.updateSentMillis >= 0 && worker.isResponsive() && !worker.suspect;
+runCount += pending ? worker.updateRunCount : 0;
+}
     for (WorkerState worker : workers.getRing()) {
       boolean relevant =
           !worker.attempts.isEmpty()
@@ -51,7 +55,7 @@ final class AttemptDispatcher {
       } else if (!worker.isDown()
           && worker.updateSentMillis < 0
           && now >= worker.nextPollMillis
-          && runCount < MAX_RUNS_PER_PASS) {
+          && runCount < MAX_PENDING_RUNS) {
         runCount += sendUpdate(worker, now);
       }
     }
@@ -73,12 +77,13 @@ final class AttemptDispatcher {
       } else if (attempt.state == AttemptStatus.State.UNKNOWN) {
         started.add(createAttempt(attempt));
         runCount +=
-            started.getLast().work() instanceof TaskWork.Compute work ? work.inputs().size() : 0;
+            started.getLast().work() instanceof TaskWork.Compute work ? work.inputs().size() + work.broadcast().size() : 0;
       } else {
         queriedIds.add(attempt.id);
       }
     }
     worker.updateSentMillis = now;
+worker.updateRunCount = runCount;
     worker.nextPollMillis = now + getPollMillis();
     Message request =
         new TaskMessage.UpdateAttempts(

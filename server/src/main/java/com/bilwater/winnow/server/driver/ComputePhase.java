@@ -82,7 +82,8 @@ final class ComputePhase implements Phase {
     replayed.finishMapStage(program);
     replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), engine.blocks);
     step = replayed.finishReduceStage(program);
-    return replayed.getLiveBlocks();
+    replayed.discardRunTables();
+return replayed.getLiveBlocks();
   }
 
   @Override

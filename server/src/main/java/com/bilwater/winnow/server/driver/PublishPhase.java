@@ -33,9 +33,7 @@ final class PublishPhase implements Phase {
               table.runs(),
               List.of(),
               Task.Resources.createStreaming(engine.placement.getCap()),
-              _ ->
-                  new TaskWork.DigestTable(
-                      table.columns(), engine.lineage.locateRuns(table.runs()))));
+              (_, runs) -> new TaskWork.DigestTable(table.columns(), runs)));
     }
     engine.scheduler.submitStage(digestStage);
   }

@@ -21,7 +21,7 @@ final class RecoveryPhase implements Phase {
   private final Engine engine;
   private final Algorithm algorithm;
   private final Stage stage = new Stage("recovering", false);
-  private final List<Manifest> manifests = new ArrayList<>();
+  private final List<byte[]> manifests = new ArrayList<>();
   private final Set<Block> referencedBlocks = new HashSet<>();
   private boolean readPending;
 
@@ -36,7 +36,7 @@ final class RecoveryPhase implements Phase {
     while (manifests.size() < pointers.size()) {
       switch (pointers.get(manifests.size())) {
         case ManifestPointer.Inline inline ->
-            manifests.add(Manifest.decodeManifest(inline.bytes()));
+            manifests.add(inline.bytes());
         case ManifestPointer.Stored stored -> {
           readManifest(stored.blockId());
           return this;
@@ -62,7 +62,7 @@ final class RecoveryPhase implements Phase {
           reply -> {
             readPending = false;
             if (reply instanceof BlockMessage.RawBlock raw) {
-              manifests.add(Manifest.decodeManifest(raw.bytes()));
+              manifests.add(raw.bytes());
               referencedBlocks.add(block);
             } else {
               boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);
@@ -80,7 +80,7 @@ final class RecoveryPhase implements Phase {
     referencedBlocks.stream()
         .sorted(Comparator.comparingLong(Block::getId))
         .forEach(block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
-    Manifest.Input input = (Manifest.Input) manifests.getFirst();
+    Manifest.Input input = (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
     Stage loadStage = new Stage("loading", true);
     for (int index = 0; index < input.tasks().size(); index++) {
       loadStage.tasks.add(SourceTask.createAccepted(loadStage, engine.placement));
@@ -91,8 +91,8 @@ final class RecoveryPhase implements Phase {
     ComputePhase compute =
         new ComputePhase(engine, algorithm, loadStage, input.statistics(), input.limits(), plan);
     Set<Block> roundBlocks = Set.of();
-    for (Manifest manifest : manifests.subList(1, manifests.size())) {
-      roundBlocks = compute.replayRound((Manifest.Round) manifest);
+    for (byte[] manifest : manifests.subList(1, manifests.size())) {
+      roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));
     }
     retainBlocks(loadStage.getBlocks(_ -> true), true);
     retainBlocks(roundBlocks, false);

@@ -22,13 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class RoundExecution implements CommitQueue.Commit {
   private final Engine engine;
   private final int roundIndex;
-  private final Step.Round plan;
+  private final String name;
+private final List<Run> broadcast;
+private final List<Run> retained;
+private final long inputRecords;
   private final Stage mapStage;
   private final Stage reduceStage;
   private final long broadcastBytes;
   private final BroadcastTree broadcastTree;
   private final long startMillis;
-  private @Nullable StageOutput mapOutput;
+  private int mapStageIndex = -1;
+
   private long endMillis;
   private long maxTaskRecords;
   private long maxTaskMemoryBytes;
@@ -36,10 +40,13 @@ final class RoundExecution implements CommitQueue.Commit {
   RoundExecution(Engine engine, int roundIndex, Step.Round plan) {
     this.engine = engine;
     this.roundIndex = roundIndex;
-    this.plan = plan;
-    String name = "round " + (roundIndex + 1) + ": " + plan.name();
-    mapStage = new Stage(name + " (map)", false);
-    reduceStage = new Stage(name + " (reduce)", false);
+    name = plan.name();
+broadcast = plan.broadcast();
+retained = plan.retained();
+inputRecords = plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum();
+String label = "round " + (roundIndex + 1) + ": " + name;
+mapStage = new Stage(label + " (map)", false);
+reduceStage = new Stage(label + " (reduce)", false);
     broadcastBytes = engine.lineage.estimateBytes(plan.broadcast());
     broadcastTree = new BroadcastTree(broadcastBytes);
     startMillis = engine.context.getTimeMillis();
@@ -51,20 +58,20 @@ final class RoundExecution implements CommitQueue.Commit {
   }
 
   boolean isMapping() {
-    return mapOutput == null;
+    return mapStageIndex < 0;
   }
 
   /** Plans the reduce stage from the finished map stage. */
   void finishMapStage(JobProgram program) {
-    mapOutput = engine.lineage.addStage(mapStage);
-    addTasks(reduceStage, program.planReduceTasks(mapOutput));
+    mapStageIndex = engine.lineage.getStages().size();
+addTasks(reduceStage, program.planReduceTasks(engine.lineage.addStage(mapStage)));
   }
 
   /** Returns the step that follows the finished reduce stage. */
   Step finishReduceStage(JobProgram program) {
     endMillis = engine.context.getTimeMillis();
-    return program.planNextStep(
-        Objects.requireNonNull(mapOutput), engine.lineage.addStage(reduceStage));
+    // The map output takes megabytes, so it is rebuilt instead of kept during the reduce stage.
+return program.planNextStep(mapStage.createOutput(mapStageIndex), engine.lineage.addStage(reduceStage));
   }
 
   private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
@@ -83,26 +90,23 @@ final class RoundExecution implements CommitQueue.Commit {
       maxTaskMemoryBytes = Math.max(maxTaskMemoryBytes, task.memoryBytes());
       Task.Resources resources =
           new Task.Resources(task.memoryBytes(), task.bufferedRecords(), task.maxThreadCount());
-      stage.tasks.add(
+      byte[] arguments = task.arguments();
+stage.tasks.add(
           new RunTask(
               stage,
               engine.lineage,
-              task.inputs(),
-              plan.broadcast(),
+              task.inputs(), broadcast,
               resources,
-              worker -> createWork(task, worker)));
+              (worker, inputs) -> createWork(arguments, worker, inputs)));
     }
   }
 
-  private TaskWork createWork(TaskPlan task, WorkerState worker) {
+  private TaskWork createWork(byte[] arguments, WorkerState worker, List<TaskWork.LocatedRun> inputs) {
     JobAssignment job = engine.context.assignment;
     return new TaskWork.Compute(
         job.spec().type(),
         job.algorithmVersion(),
-        task.arguments(),
-        engine.lineage.locateRuns(task.inputs()),
-        engine.lineage.locateRuns(plan.broadcast()),
-        plan.broadcast().isEmpty() ? List.of() : broadcastTree.getRelays(worker));
+        arguments, inputs, engine.lineage.locateRuns(broadcast), broadcast.isEmpty() ? List.of() : broadcastTree.getRelays(worker));
   }
 
   private List<Block> getBlocks(Predicate<OutputKind> kinds) {
@@ -113,7 +117,7 @@ final class RoundExecution implements CommitQueue.Commit {
 
   /** Returns the round output that later rounds may read: this round's, and what it retains. */
   Set<Block> getLiveBlocks() {
-    Set<Block> blocks = engine.lineage.getBlocks(plan.retained());
+    Set<Block> blocks = engine.lineage.getBlocks(retained);
     blocks.addAll(getBlocks(kind -> !kind.isShuffle()));
     return blocks;
   }
@@ -130,8 +134,7 @@ final class RoundExecution implements CommitQueue.Commit {
   public CatalogMessage createEntry(ManifestPointer manifest) {
     RoundReport report =
         new RoundReport(
-            plan.name(),
-            plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum(),
+            name, inputRecords,
             Block.countRecords(getBlocks(kind -> !kind.isShuffle())),
             maxTaskRecords,
             getBlocks(OutputKind::isShuffle).stream()
@@ -146,8 +149,15 @@ final class RoundExecution implements CommitQueue.Commit {
         engine.context.lease, roundIndex, manifest, report, engine.context.getCounters());
   }
 
-  @Override
+  /** Frees the run tables of the tasks' outputs, which the committed manifest now holds. */
+void discardRunTables() {
+mapStage.discardRunTables();
+reduceStage.discardRunTables();
+}
+
+@Override
   public void finishCommit() {
+discardRunTables();
     engine.context.logEvent("committed round " + (roundIndex + 1));
     engine.retireOutputs(engine.lineage.getStages().indexOf(reduceStage), getLiveBlocks());
   }

@@ -13,11 +13,16 @@ import java.util.function.Function;
 
 /** A task that reads runs. Its output is deterministic, which each rerun's digest confirms. */
 final class RunTask extends Task {
-  private final Lineage lineage;
-  private final List<Run> inputs;
+  /** Creates the work of an attempt on {@code worker}. */
+  interface WorkFactory {
+    TaskWork createWork(WorkerState worker, List<TaskWork.LocatedRun> inputs);
+  }
+
+private final Lineage lineage;
+  private final PackedRuns inputs;
   private final List<Run> broadcast;
   private final Resources resources;
-  private final Function<WorkerState, TaskWork> workFactory;
+  private final WorkFactory workFactory;
   private final long workBytes;
 
   RunTask(
@@ -26,10 +31,10 @@ final class RunTask extends Task {
       List<Run> inputs,
       List<Run> broadcast,
       Resources resources,
-      Function<WorkerState, TaskWork> workFactory) {
+      WorkFactory workFactory) {
     super(stage);
     this.lineage = lineage;
-    this.inputs = inputs;
+    this.inputs = new PackedRuns(inputs);
     this.broadcast = broadcast;
     this.resources = resources;
     this.workFactory = workFactory;
@@ -49,13 +54,13 @@ final class RunTask extends Task {
   @Override
   boolean prepareInputs() {
     boolean broadcastAvailable = lineage.ensureAvailable(broadcast);
-    return lineage.ensureAvailable(inputs) && broadcastAvailable;
+    return lineage.ensureAvailable(inputs.unpackRuns()) && broadcastAvailable;
   }
 
   @Override
   Map<WorkerState, Long> getLocalBytes() {
     Map<WorkerState, Long> localBytes = new HashMap<>();
-    for (Run run : inputs) {
+    for (Run run : inputs.unpackRuns()) {
       for (BlockRange range : lineage.getRanges(run)) {
         for (WorkerState holder : range.block().getHolders()) {
           localBytes.merge(holder, range.estimateBytes(), Long::sum);
@@ -72,7 +77,7 @@ final class RunTask extends Task {
 
   @Override
   TaskWork createWork(WorkerState worker) {
-    return workFactory.apply(worker);
+    return workFactory.createWork(worker, lineage.locateRuns(inputs.unpackRuns()));
   }
 
   @Override

@@ -110,7 +110,14 @@ final class Stage {
     return new StageOutput(runs, summaries);
   }
 
-  List<Manifest.TaskRecord> createRecords() {
+  /** Keeps only what a rerun is compared with: each output's summary and digest. */
+void discardRunTables() {
+for (Task task : tasks) {
+task.output = new TaskOutput(List.of(), task.getOutput().summary(), task.getOutput().digest());
+}
+}
+
+List<Manifest.TaskRecord> createRecords() {
     return tasks.stream()
         .map(task -> new Manifest.TaskRecord(task.getOutput(), task.localityGroup))
         .toList();

@@ -37,7 +37,7 @@ abstract class Task {
   final Map<OutputKind, List<Block>> streams = new EnumMap<>(OutputKind.class);
 
   /** The unavailable blocks for which the task is being rerun. */
-  final Set<Block> missingBlocks = new LinkedHashSet<>();
+  final List<Block> missingBlocks = new ArrayList<>();
 
   @Nullable TaskOutput output;
   @Nullable Reason failure;

@@ -58,7 +58,9 @@ final class TaskScheduler {
     if (task.failure != null) {
       throw new WinnowException(task.failure);
     }
-    task.missingBlocks.add(missingBlock);
+    if (!task.missingBlocks.contains(missingBlock)) {
+task.missingBlocks.add(missingBlock);
+}
     if (activeTasks.add(task)) {
       context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
       context.requestAdvance();
@@ -271,7 +273,7 @@ final class TaskScheduler {
       for (int index = 0; index < written.size(); index++) {
         blocks.completeBlock(written.get(index), stream.blocks().get(index));
       }
-      task.streams.put(stream.kind(), written);
+      task.streams.put(stream.kind(), List.copyOf(written));
     }
     withdrawTask(task);
     context.recordProgress();

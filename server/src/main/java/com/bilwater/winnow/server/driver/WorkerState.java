@@ -27,7 +27,10 @@ final class WorkerState {
   /** When the unanswered attempt update was sent, or -1. */
   long updateSentMillis = -1;
 
-  long nextPollMillis;
+  /** The located runs in the last attempt update. */
+int updateRunCount;
+
+long nextPollMillis;
   long nextInventoryMillis;
   long lastLaunchMillis = Long.MIN_VALUE / 2;
 
