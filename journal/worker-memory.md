@@ -23,7 +23,9 @@ The changes of the second row were measured only together. Native memory trackin
 The largest compilations were the JDK's TLS record ciphers, its elliptic curve addition and its method handle generator.
 
 The third row's spread of 20 MiB came from single large compilations. With the limit, 7-9 compilations per night stopped,
-over all 8 workers. Those methods keep their C1 code. One was a recursive sort, so recursive inlining is now off.
+over all 8 workers. Those methods keep their C1 code. With TLS, `EdgeSorter.splitRange` was among them on 3 workers.
+Turning recursive inlining off did not cure that: it still stopped on 1 worker, in a run that peaked at 233-247 MiB.
+What the stopped compilations cost in speed was not measured.
 
 ## Decision
 
