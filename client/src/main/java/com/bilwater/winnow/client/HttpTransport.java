@@ -23,19 +23,20 @@ import org.jspecify.annotations.Nullable;
  * <p>It uses {@link HttpURLConnection}, which starts faster than {@code java.net.http} and applies
  * its timeout to each read, so that a download from a paused node fails.
  */
-final class HttpTransport {
+public final class HttpTransport {
   private static final int MAX_ERROR_BYTES = 64 * 1024;
 
   private final String authorization;
   private final @Nullable SSLSocketFactory socketFactory;
 
   /** With {@code tls}, plaintext URLs are rejected, so that no redirect can expose the token. */
-  HttpTransport(ClientCredentials credentials, boolean tls) throws IOException {
+  public HttpTransport(ClientCredentials credentials, boolean tls) throws IOException {
     authorization = "Bearer " + credentials.getToken();
     socketFactory = tls ? credentials.createSslContext().getSocketFactory() : null;
   }
 
-  HttpURLConnection createRequest(String method, URI url, int timeoutMillis) throws IOException {
+  public HttpURLConnection createRequest(String method, URI url, int timeoutMillis)
+      throws IOException {
     String expectedScheme = socketFactory == null ? "http" : "https";
     if (!expectedScheme.equals(url.getScheme())) {
       throw new WinnowException(
@@ -61,7 +62,7 @@ final class HttpTransport {
    * @throws IOException if a retry may succeed
    * @throws WinnowException if the server rejected the request
    */
-  static InputStream openResponse(HttpURLConnection connection) throws IOException {
+  public static InputStream openResponse(HttpURLConnection connection) throws IOException {
     int statusCode = connection.getResponseCode();
     if (statusCode / 100 == 2) {
       return connection.getInputStream();

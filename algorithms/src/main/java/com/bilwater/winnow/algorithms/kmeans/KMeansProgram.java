@@ -174,6 +174,8 @@ final class KMeansProgram implements JobProgram {
             Map.of(
                 "candidate_count",
                 candidateCount,
+                "planned_candidate_count",
+                (long) schedule.getMaxCandidateCount(schedule.sampleSizes().size()),
                 "empty_center_count",
                 ReportTask.countEmptyCenters(reduceOutput.summaries())));
     List<Column> columns = ReportTask.getColumns(schedule.getFormat(Phase.MEASURE), inputColumns);

@@ -25,7 +25,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
 /** Reads a manifest by converting each job's keys to command-line options. */
-final class BatchManifest {
+public final class BatchManifest {
   private static final long MAX_MANIFEST_BYTES = 16 << 20;
   private static final int MAX_JOB_COUNT = 1_000;
   private static final Pattern JOB_NAME =
@@ -40,7 +40,7 @@ final class BatchManifest {
   }
 
   /** Returns the jobs of {@code file}, with inputs resolved against its directory. */
-  static List<JobSpec> readJobs(Path file) throws IOException {
+  public static List<JobSpec> readJobs(Path file) throws IOException {
     BatchManifest manifest =
         new BatchManifest(Objects.requireNonNull(file.toAbsolutePath().getParent()));
     List<JobSpec> jobs = new ArrayList<>();

@@ -62,6 +62,7 @@ final class Acceptance implements CommitQueue.Commit {
             current.taskMemoryBytes(),
             current.slotMemoryBytes(),
             current.maxInputFraction());
+    engine.context.logEvent("loaded " + statistics.recordCount() + " records");
     plan = Admission.admitJob(algorithm, spec, statistics, limits);
     computePhase = new ComputePhase(engine, algorithm, loadStage, statistics, limits, plan);
   }

@@ -36,6 +36,7 @@ final class PublishPhase implements Phase {
               (_, runs) -> new TaskWork.DigestTable(table.columns(), runs)));
     }
     engine.scheduler.submitStage(digestStage);
+    engine.context.logEvent("prepares its result");
   }
 
   @Override

@@ -22,6 +22,7 @@ final class RepairPhase implements Phase {
         .forEach(replicas -> resultBlocks.add(engine.blocks.registerBlock(replicas.block())));
     engine.placement.setCap(new RecordCap(0, result.maxStoredRecords(), 0, 0));
     engine.inventory.retainOnly(resultBlocks);
+    engine.context.logEvent("repairs its result");
   }
 
   @Override

@@ -1,0 +1,97 @@
+package com.bilwater.winnow.bench.faults;
+
+/**
+ * One fault of a schedule.
+ *
+ * @param occurrence the fault starts when this many jobs have reached {@code phase}
+ * @param seed selects the node, the damaged bytes and the like
+ */
+record Fault(Kind kind, Target target, Phase phase, int occurrence, int durationMillis, long seed) {
+  /** The duration of a fault that is undone only when every job has finished. */
+  static final int PERSISTENT = Integer.MAX_VALUE;
+
+  /** What happens to the target. Every fault is undone after its duration. */
+  enum Kind {
+    KILL,
+    PAUSE,
+    SLOW,
+    PARTITION,
+    /** Packets are lost in one direction. */
+    ONE_WAY_PARTITION,
+    /** One side cannot send requests to the other, but still answers them. */
+    REQUEST_PARTITION,
+    /** The target loses a random half of the other nodes. */
+    PARTIAL_PARTITION,
+    EMPTY_DISK,
+    OLD_DISK,
+    CORRUPT_BLOCKS,
+    TRUNCATE_BLOCKS,
+    FULL_DISK,
+    CLOCK_JUMP;
+
+    boolean isPartition() {
+      return name().endsWith("PARTITION");
+    }
+
+    boolean damagesBlocks() {
+      return this == CORRUPT_BLOCKS || this == TRUNCATE_BLOCKS;
+    }
+
+    boolean destroysData() {
+      return this == EMPTY_DISK || this == OLD_DISK || damagesBlocks();
+    }
+
+    boolean isSupported() {
+      return isPartition()
+          ? NodeNetwork.isAvailable()
+          : this != CLOCK_JUMP || NodeProcess.findClockLibrary().isPresent();
+    }
+  }
+
+  /** The nodes that fail. */
+  enum Target {
+    WORKER,
+    /** The worker that drives the job that triggered the fault. */
+    DRIVER,
+    RACK,
+    LEADER,
+    FOLLOWER,
+    CLUSTER;
+
+    boolean isCoordinator() {
+      return this == LEADER || this == FOLLOWER;
+    }
+  }
+
+  /** A phase of a job, with the log line that precedes it. */
+  enum Phase {
+    LOADING("epoch=1 Starting the driver"),
+    ACCEPTANCE(" loaded \\d+ records"),
+    ROUND_1(" accepted with "),
+    ROUND_2(" committed round 1$"),
+    ROUND_3(" committed round 2$"),
+    ROUND_4(" committed round 3$"),
+    ROUND_5(" committed round 4$"),
+    ROUND_6(" committed round 5$"),
+    PUBLICATION(" (prepares|publishes) its result"),
+    DOWNLOAD(" downloading job "),
+    REPAIR(" repairs its result| resumes after round "),
+    GARBAGE_COLLECTION(" deleting job ");
+
+    final String triggerRegex;
+
+    Phase(String triggerRegex) {
+      this.triggerRegex = triggerRegex;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "%s of %s in %s %s"
+        .formatted(
+            kind,
+            target,
+            phase,
+            durationMillis == PERSISTENT ? "until the end" : "for " + durationMillis + " ms");
+  }
+}

@@ -1,0 +1,105 @@
+package com.bilwater.winnow.bench.faults;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives each node a network namespace on one bridge, and drops packets between chosen nodes.
+ *
+ * <p>The bridge is created in the caller's namespace, which {@code bench/faults} makes private. A
+ * dropped packet is routed to a hardware address that no node has, so its sender gets no error.
+ */
+final class NodeNetwork implements AutoCloseable {
+  static final int NODE_PORT = 7401;
+
+  private static final String DROP_GATEWAY = "10.77.0.2";
+  private static final int DROP_TABLE = 100;
+
+  private final Shell shell = new Shell();
+
+  /** The processes that keep the namespaces alive while their nodes restart. */
+  private final List<Process> holders = new ArrayList<>();
+
+  NodeNetwork(int nodeCount) throws IOException {
+    shell.runCommand(
+        "ip link add name nodes up type bridge && ip address add 10.77.0.1/16 dev nodes");
+    for (int index = 0; index < nodeCount; index++) {
+      Process holder = new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; exec cat").start();
+      holders.add(holder);
+      if (holder.inputReader().readLine() == null) {
+        throw new IOException("'unshare --net' failed: " + holder.errorReader().readLine());
+      }
+      shell.runCommand(
+          "ip link add name node%d up master nodes type veth peer name eth0 netns %d"
+              .formatted(index, holder.pid()));
+      runIpCommands(
+          index,
+          List.of(
+              "link set lo up",
+              "link set eth0 up",
+              "address add " + getHost(index) + "/16 dev eth0",
+              "neighbor add " + DROP_GATEWAY + " lladdr 02:00:00:00:00:02 dev eth0 nud permanent",
+              "route add default via " + DROP_GATEWAY + " table " + DROP_TABLE));
+    }
+  }
+
+  /** Returns whether this process was started in a private network namespace. */
+  static boolean isAvailable() {
+    return Boolean.getBoolean("winnow.privateNetwork");
+  }
+
+  static String getHost(int nodeIndex) {
+    return "10.77." + (1 + nodeIndex / 200) + "." + (1 + nodeIndex % 200);
+  }
+
+  List<String> getCommandPrefix(int nodeIndex) {
+    return List.of("nsenter", "--net", "--target", Long.toString(holders.get(nodeIndex).pid()));
+  }
+
+  /**
+   * Starts or stops dropping what {@code sources} send to {@code targets}.
+   *
+   * @param requestsOnly whether connections that the targets open keep working
+   */
+  void setDropped(
+      List<NodeProcess> sources, List<NodeProcess> targets, boolean requestsOnly, boolean dropped)
+      throws IOException {
+    for (NodeProcess source : sources) {
+      // The priority keeps the equal rules of overlapping partitions distinct.
+      int priority = 1 + Math.floorMod(List.of(sources, targets).hashCode(), 32_000);
+      runIpCommands(
+          source.getIndex(),
+          targets.stream()
+              .map(
+                  target ->
+                      "rule %s priority %d to %s %s lookup %d"
+                          .formatted(
+                              dropped ? "add" : "delete",
+                              priority,
+                              getHost(target.getIndex()),
+                              requestsOnly
+                                  ? "dport " + (NODE_PORT - 1) + "-" + (NODE_PORT + 1)
+                                  : "",
+                              DROP_TABLE))
+              .toList());
+    }
+  }
+
+  private void runIpCommands(int nodeIndex, List<String> commands) throws IOException {
+    shell.runCommand(
+        "%s ip -batch - <<<'%s'"
+            .formatted(String.join(" ", getCommandPrefix(nodeIndex)), String.join("\n", commands)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (shell) {
+      for (int index = 0; index < holders.size(); index++) {
+        shell.runCommand("ip link delete node" + index);
+        holders.get(index).destroy();
+      }
+      shell.runCommand("ip link delete nodes");
+    }
+  }
+}

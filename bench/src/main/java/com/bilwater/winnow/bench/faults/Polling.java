@@ -1,0 +1,28 @@
+package com.bilwater.winnow.bench.faults;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** Waits for what the cluster does in the background. */
+final class Polling {
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private static final long INTERVAL_MILLIS = 100;
+
+  private Polling() {}
+
+  /**
+   * Calls {@code check} until it finds no problem; after {@link #TIMEOUT}, returns the problems.
+   */
+  static List<String> waitUntilEmpty(Callable<List<String>> check) throws Exception {
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<String> problems = check.call();
+      if (problems.isEmpty() || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        return problems;
+      }
+      Thread.sleep(INTERVAL_MILLIS);
+    }
+  }
+}

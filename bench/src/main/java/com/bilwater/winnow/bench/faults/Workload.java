@@ -1,0 +1,78 @@
+package com.bilwater.winnow.bench.faults;
+
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.generator.Dataset;
+import com.bilwater.winnow.generator.DatasetWriter;
+import com.bilwater.winnow.generator.NightJob;
+import com.bilwater.winnow.generator.NightSpec;
+import com.bilwater.winnow.generator.PartSelection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The generated jobs that the harness runs. */
+enum Workload {
+  /** The standard night of 40 jobs. */
+  NIGHT,
+  /** Skewed and degenerate inputs; at scale 1 the hub has 50M edges and 4M ids are sparse. */
+  SHAPES;
+
+  List<NightJob> createJobs(long seed, double scale) {
+    return this == SHAPES
+        ? new ShapeCatalog(seed, scale).createJobs()
+        : new NightSpec(seed, scale, NightSpec.Preset.STANDARD, NightSpec.IdMix.MIXED).createJobs();
+  }
+
+  /** Writes each distinct dataset of {@code jobs} once. */
+  static List<JobSpec> writeInputs(List<NightJob> jobs, Path inputDirectory) throws IOException {
+    Files.createDirectories(inputDirectory);
+    Map<Dataset, Path> files = new HashMap<>();
+    List<JobSpec> specs = new ArrayList<>();
+    for (NightJob job : jobs) {
+      Path file = inputDirectory.resolve(job.name() + ".csv");
+      if (files.putIfAbsent(job.dataset(), file) == null) {
+        new DatasetWriter(PartSelection.ALL).writeDataset(job.dataset(), file, 0);
+      }
+      specs.add(
+          createSpec(
+              job.name(),
+              job.type(),
+              files.getOrDefault(job.dataset(), file),
+              job.seed(),
+              job.centerCount() == 0
+                  ? Map.of()
+                  : Map.of("k", Integer.toString(job.centerCount()))));
+    }
+    return specs;
+  }
+
+  /** Returns {@code job} with a new hard link as its input, which the caller may delete. */
+  static JobSpec linkInput(JobSpec job, Path directory) throws IOException {
+    Path link =
+        Files.createLink(directory.resolve(job.name() + "-input.csv"), Path.of(job.input()));
+    return createSpec(job.name(), job.type(), link, job.seed(), job.parameters());
+  }
+
+  static JobSpec createSpec(
+      String name, String type, Path input, long seed, Map<String, String> parameters) {
+    return new JobSpec(
+        name,
+        type,
+        input.toString(),
+        InputOptions.DEFAULTS,
+        null,
+        seed,
+        JobSpec.DEFAULT_MAX_ROUNDS,
+        null,
+        null,
+        0,
+        0,
+        null,
+        parameters);
+  }
+}

@@ -1,0 +1,55 @@
+package com.bilwater.winnow.bench.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.cli.cluster.LocalCluster;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code bench/faults}, whose exit status is 0 only if every check passes. */
+@EnabledOnOs(OS.LINUX)
+class FaultCampaignIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void seededSchedulesKeepEveryPromiseOnSkewedInputs() throws Exception {
+    assertThat(runFaults("run --output run --workload shapes --scale 0.005 --schedules 4"))
+        .contains("4 schedules without a violation");
+  }
+
+  @Test
+  void resultsAreIdenticalOnAnotherClusterSize() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(0, "batch examples/night.json --output expected --workers 2");
+    try {
+      runner.runWinnow(0, "cluster up cluster --workers 5 --tls");
+      String urls =
+          LocalCluster.open(directory.resolve("cluster")).getCoordinatorUrls().stream()
+              .map(URI::toString)
+              .collect(Collectors.joining(","));
+      assertThat(
+              runFaults(
+                  "observe examples/night.json --expected expected --output observed"
+                      + " --credentials cluster/credentials --cluster "
+                      + urls))
+          .contains(" 0 violations");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  private String runFaults(String arguments) throws Exception {
+    return new CommandRunner(directory)
+        .startProgram(CommandRunner.REPOSITORY.resolve("bench/faults"), arguments, Map.of())
+        .expectExit(0)
+        .readStdout();
+  }
+}
