@@ -41,14 +41,15 @@ public final class NightWriter {
                   maxPartCount, Math.max(1, job.dataset().getRecordCount() / MIN_PART_ROW_COUNT));
       listener.accept(
           job, writer.writeDataset(job.dataset(), outputDirectory.resolve(input), partCount));
+      String options = job.centerCount() == 0 ? "" : ", \"k\": " + job.centerCount();
+      if (selection.machineCount() > 1) {
+        String path = outputDirectory.resolve(input).toAbsolutePath().normalize().toString();
+        input = "worker://" + path.replace("\\", "\\\\").replace("\"", "\\\"");
+        options += ", \"min_records\": " + job.dataset().getRecordCount();
+      }
       entries.add(
           "  {\"name\": \"%s\", \"type\": \"%s\", \"input\": \"%s\", \"seed\": %s%s}"
-              .formatted(
-                  job.name(),
-                  job.type(),
-                  input,
-                  job.seed(),
-                  job.centerCount() == 0 ? "" : ", \"k\": " + job.centerCount()));
+              .formatted(job.name(), job.type(), input, job.seed(), options));
     }
     return Files.writeString(manifest, "{\"jobs\": [\n" + String.join(",\n", entries) + "\n]}\n");
   }

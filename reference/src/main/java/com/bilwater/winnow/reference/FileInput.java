@@ -10,10 +10,9 @@ import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /** The files of an input or a result, cut into splits of record batches. */
-final class FileInput {
+final class FileInput implements BatchInput {
   private static final long SPLIT_BYTES = 8 << 20;
 
   private record Split(InputFile file, long startByte) {}
@@ -33,7 +32,8 @@ final class FileInput {
     }
   }
 
-  InputSchema getSchema() {
+  @Override
+  public InputSchema getSchema() {
     return layout.schema();
   }
 
@@ -42,19 +42,14 @@ final class FileInput {
     splits.forEach(split -> readBatches(split, writer));
   }
 
-  /** Returns a source whose consumers receive the batches through {@code adapter}. */
-  <C> RecordSource<C> createSource(Function<C, RecordWriter> adapter) {
-    return new RecordSource<>() {
-      @Override
-      public int getSplitCount() {
-        return splits.size();
-      }
+  @Override
+  public int getSplitCount() {
+    return splits.size();
+  }
 
-      @Override
-      public void readSplit(int splitIndex, C consumer) {
-        readBatches(splits.get(splitIndex), adapter.apply(consumer));
-      }
-    };
+  @Override
+  public void readSplit(int splitIndex, RecordWriter writer) {
+    readBatches(splits.get(splitIndex), writer);
   }
 
   private void readBatches(Split split, RecordWriter writer) {

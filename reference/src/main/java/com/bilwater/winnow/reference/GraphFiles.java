@@ -21,7 +21,7 @@ final class GraphFiles {
   private static final long UNKNOWN_SOURCE = -1;
   private static final long UNKNOWN_TARGET = -2;
 
-  private final FileInput input;
+  private final BatchInput input;
   private final double minWeight;
   private final double maxWeight;
   private final boolean stringIds;
@@ -32,8 +32,8 @@ final class GraphFiles {
   private final List<String> names = new ArrayList<>();
   private final List<Edge> resultEdges = new ArrayList<>();
 
-  GraphFiles(InputStore store, JobSpec job, String resultLocation) {
-    input = new FileInput(store, job.input(), InputShape.EDGES, job.inputOptions());
+  GraphFiles(InputStore store, JobSpec job, BatchInput input, String resultLocation) {
+    this.input = input;
     minWeight = Double.parseDouble(job.parameters().getOrDefault("min_weight", "-Infinity"));
     maxWeight = Double.parseDouble(job.parameters().getOrDefault("max_weight", "Infinity"));
     stringIds = input.getSchema().getTypes().getFirst() == ColumnType.STRING;

@@ -22,16 +22,24 @@ public final class ResultVerifier {
    * @throws InvalidResultException if the result is not a valid answer
    */
   public static Record verifyResult(InputStore store, JobSpec job, String resultLocation) {
+    InputShape shape = job.type().equals("kmeans") ? InputShape.POINTS : InputShape.EDGES;
+    return verifyResult(
+        store, job, new FileInput(store, job.input(), shape, job.inputOptions()), resultLocation);
+  }
+
+  /** Checks a result against {@code input} instead of the job's files. */
+  public static Record verifyResult(
+      InputStore store, JobSpec job, BatchInput input, String resultLocation) {
     return switch (job.type()) {
       case "msf" -> {
-        GraphFiles files = new GraphFiles(store, job, resultLocation);
+        GraphFiles files = new GraphFiles(store, job, input, resultLocation);
         yield ForestChecker.checkForest(files.getInput(), files.getResult());
       }
       case "matching" -> {
-        GraphFiles files = new GraphFiles(store, job, resultLocation);
+        GraphFiles files = new GraphFiles(store, job, input, resultLocation);
         yield MatchingChecker.checkMatching(files.getInput(), files.getResult());
       }
-      case "kmeans" -> verifyCenters(store, job, resultLocation);
+      case "kmeans" -> verifyCenters(store, job, input, resultLocation);
       default ->
           throw new WinnowException(
               ErrorCode.INVALID_PARAMETER, "Job type '" + job.type() + "' has no checker");
@@ -39,8 +47,7 @@ public final class ResultVerifier {
   }
 
   private static ClusteringChecker.Report verifyCenters(
-      InputStore store, JobSpec job, String resultLocation) {
-    FileInput input = new FileInput(store, job.input(), InputShape.POINTS, job.inputOptions());
+      InputStore store, JobSpec job, BatchInput input, String resultLocation) {
     InputSchema schema = input.getSchema();
     int dimensionCount = schema.columns().size() - (schema.weighted() ? 1 : 0);
     List<ClusteringChecker.Center> centers = readCenters(store, resultLocation, dimensionCount);

@@ -33,6 +33,7 @@ final class Connection implements BodyReader, BodyWriter {
   Connection(SocketStream socket, ByteStream stream) {
     this.socket = socket;
     this.stream = stream;
+    TrafficCounter.HANDSHAKES.addCount(1);
   }
 
   SocketStream getSocket() {
@@ -68,6 +69,8 @@ final class Connection implements BodyReader, BodyWriter {
       throw createProtocolError("Body is " + unwrittenBodyBytes + " bytes short of its size");
     }
     stream.flush();
+    TrafficCounter.SENT_MESSAGES.addCount(1);
+    TrafficCounter.SENT_BYTES.addCount(body.getSizeBytes() + HEADER_BYTES + message.length);
   }
 
   void readHeader(int maxMessageBytes) throws IOException {
@@ -82,6 +85,8 @@ final class Connection implements BodyReader, BodyWriter {
           "Malformed frame with type " + frameType + " and body length " + unreadBodyBytes);
     }
     checkMessageLength(messageLength, maxMessageBytes);
+    TrafficCounter.RECEIVED_MESSAGES.addCount(1);
+    TrafficCounter.RECEIVED_BYTES.addCount(unreadBodyBytes + HEADER_BYTES + messageLength);
   }
 
   byte getFrameType() {

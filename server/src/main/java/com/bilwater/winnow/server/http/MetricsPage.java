@@ -2,7 +2,9 @@ package com.bilwater.winnow.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.protocol.transport.TrafficCounter;
 import java.io.IOException;
+import java.util.Locale;
 
 /** Builds a response in the Prometheus text format. Add the samples of a metric consecutively. */
 public final class MetricsPage {
@@ -17,6 +19,17 @@ public final class MetricsPage {
   /** Adds a sample of a counter, whose name ends in {@code _total}. */
   public void addCounter(String name, String help, double value, String... labels) {
     addSample("counter", name, help, value, labels);
+  }
+
+  /** Adds this process's {@link TrafficCounter} totals. */
+  public void addTrafficCounters() {
+    for (TrafficCounter counter : TrafficCounter.values()) {
+      String name = counter.name().toLowerCase(Locale.ROOT);
+      addCounter(
+          "winnow_transport_" + name + "_total",
+          "Traffic with other nodes: " + name.replace('_', ' ') + ".",
+          (double) counter.getTotal());
+    }
   }
 
   /** Sends the page as the response to {@code call}. */

@@ -63,6 +63,7 @@ final class WorkerReporter implements MembershipAgent.Participant, AutoCloseable
   MetricsPage createMetricsPage(long memoryBudgetBytes, int connectionCount) {
     TaskLoad load = tasks.getLoad();
     MetricsPage page = new MetricsPage();
+    page.addTrafficCounters();
     addGauge(page, "running_tasks", "Attempts that are running.", load.runningCount());
     addGauge(page, "queued_tasks", "Attempts that wait for a core or memory.", load.queuedCount());
     addGauge(page, "drivers", "Job drivers on this worker.", drivers.getProgress().size());
