@@ -67,8 +67,6 @@ public record MemoryBudget(
         "-XX:CompileCommand=dontinline,*Kernel::computeDistances",
         "-XX:CompileCommand=dontinline,*Kernel::addSquares",
         "-XX:InlineSmallCode=500",
-        // One compilation took up to 39 MiB. A method above the limit keeps its C1 code.
-        "-XX:CompileCommand=MemLimit,*.*,16m",
         // Inlining these makes single compilations take up to 30 MiB.
         "-XX:CompileCommand=dontinline,sun.security.util.math.intpoly.IntegerPolynomial$*::*",
         "-XX:CompileCommand=dontinline,sun.security.ssl.*::*",
