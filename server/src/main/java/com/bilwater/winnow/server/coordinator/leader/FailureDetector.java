@@ -27,11 +27,12 @@ import org.slf4j.LoggerFactory;
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final int MIN_INTERVAL_MILLIS = 100;
-  private static final int MAX_HEARTBEATS_PER_SECOND = 2_000;
+  private static final int MAX_HEARTBEATS_PER_SECOND = 1_000;
   private static final long LATENESS_MARGIN_MILLIS = 300;
   private static final long FAILOVER_GRACE_MILLIS = 1_000;
   private static final long LEADER_PAUSE_MILLIS = 250;
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final int JOIN_TIMEOUT_FACTOR = 6;
   private static final int MAX_CONCURRENT_PROBES = 32;
   private static final int MAX_SUSPECT_IDS = 256;
   private static final int MAX_IDLE_IDS = 32;
@@ -57,6 +58,7 @@ final class FailureDetector {
   private int nextIdleIndex;
   private int probeCount;
   private long checkMillis;
+  private long lastJoinMillis;
 
   FailureDetector(
       WorkerTable workers,
@@ -69,11 +71,15 @@ final class FailureDetector {
     this.workerTimeoutMillis = workerTimeoutMillis;
     startMillis = environment.getTimeMillis();
     checkMillis = startMillis;
+    lastJoinMillis = startMillis;
   }
 
   void recordHeartbeat(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
     Liveness liveness = getLiveness(worker);
     liveness.heartbeatMillis = environment.getTimeMillis();
+    if (liveness.heartbeat == null) {
+      lastJoinMillis = liveness.heartbeatMillis;
+    }
     liveness.heartbeat = heartbeat;
     liveness.unresponsive = false;
   }
@@ -114,10 +120,16 @@ final class FailureDetector {
     idleIds = newIdleIds;
   }
 
-  /** A first heartbeat may take longer: after a failover, the whole fleet connects at once. */
+  /**
+   * Grows with the fleet, because a worker may reconnect behind all the others, as it must after a
+   * failover.
+   */
   private long getTimeoutMillis(Liveness liveness) {
+    // While workers are joining, the size of the fleet and of the connection backlog is unknown.
+    boolean joining = checkMillis - lastJoinMillis <= workerTimeoutMillis;
     return Math.max(
-        workerTimeoutMillis, (liveness.heartbeat == null ? 60L : 5L) * getIntervalMillis());
+        (joining ? JOIN_TIMEOUT_FACTOR : 1) * workerTimeoutMillis,
+        (liveness.heartbeat == null ? 30L : 15L) * getIntervalMillis());
   }
 
   private void probeWorker(WorkerEntry worker, Liveness liveness) {

@@ -40,6 +40,17 @@ class MembershipTest {
   }
 
   @Test
+  void extendsTheTimeoutUpToALimitWhileWorkersKeepJoining() {
+    cluster.workers.get("a").state = ProcessState.PAUSED;
+    for (int index = 0; index < 12; index++) {
+      assertEquals("UP", cluster.getWorkerStates().getFirst());
+      cluster.startWorker("new-" + index);
+      cluster.advanceTime(5_100);
+    }
+    assertEquals("DOWN", cluster.getWorkerStates().getFirst());
+  }
+
+  @Test
   void failoverAndLeaderPauseAppendNoRecord() throws IOException {
     cluster.submitJob("");
     cluster.advanceTime(1_000);

@@ -1,0 +1,65 @@
+# The replicated log
+
+## Problem
+
+Stock Ratis loses acknowledged writes when a member returns with an old disk. The feasibility study's gate
+paused elections after `start()`, which leaves a window if the process is paused in between, and a returning
+member did not catch up while the leader stayed up. The Raft port also needs the cluster credential.
+
+## Transport
+
+| Option | Evidence | Decision |
+|---|---|---|
+| gRPC with a server proxy | The study measured 192-207 MiB without an HTTP server. It gates only inbound messages and needs its own authentication. | Not built |
+| A custom `RpcType` over the node transport | 137-153 MiB with TLS and the HTTP API after a small 40-job night (a different workload) | Chosen |
+
+Every outbound vote request passes the gate too, so there is no election pause and no window.
+
+## Findings in the source of Ratis 3.3.1
+
+These come from reading. None was reproduced on stock Ratis.
+
+- `LINEARIZABLE` reads skip the quorum check when the commit index was acknowledged for an earlier read
+  (`ReadIndexHeartbeats.addAppendEntriesListener`), so a deposed leader can answer. Reads use our own probes.
+- A follower's match index only increases, which explains the member that did not catch up.
+- A member paused for 60 s closes itself by default. That is turned off.
+- A received snapshot is not fsynced. The state machine syncs it when loading it.
+- `startLeaderElection` refuses unless the last entry has the current term. `ElectionTrigger` calls the
+  package-private `changeToCandidate` by reflection; check it when upgrading Ratis.
+
+## Quorums that are still forming
+
+With five members, M can acknowledge an entry, restart with an old disk, and take its floors from three peers
+that lack the entry. The leader then counts M's lost acknowledgement. Messages therefore carry incarnation
+ids, and a leader abandons a term in which it counted a member that has since restarted. This also resets the
+match index. The cost is one election per restart. Resetting the index in place would avoid that, but races
+with the appender thread; it was not built.
+
+## Evidence that the test detects a missing gate
+
+`RatisLogTest.keepsWritesThatOnlyAStoppedMemberStillHolds` is the study's scenario. With
+`isSufficient(reports, uptime)` in `VoteGate` replaced by `true`, the old-disk and empty-disk cases both failed:
+
+    acknowledged writes ==> expected: <200> but was: <100>
+
+With the gate, both pass. So did 50 random faults each on 3 and 5 members under continuous writes
+(`-Dwinnow.raft.faultCount=50`). A run with 150 ended on SIGTERM without a result. Members in these tests stop
+through `close()`, not through power loss. The protocol has not been model-checked.
+
+## Failover
+
+Ratis's election timeout also bounds the fsync of a vote, so it stays at 2-4 s as a fallback. Probes every
+50 ms touch no disk, and the member with the most recent log stands once a majority has no leader.
+
+Seconds from the signal to the next commit, with three processes and 16 simulated workers. The cores and disk
+were shared, at a load average of 90-175 on 32 cores.
+
+| Signal | Runs |
+|---|---|
+| SIGKILL | 1.35, 34.98, 0.48, 0.50, 0.29 |
+| SIGSTOP | 1.46, 0.86, 0.71, 0.69, 0.68 |
+
+The 35 s run is unexplained. The term advanced by one during the wait, so it was not a series of failed
+elections. A stalled fsync would fit, but the logs were not kept. With 2,000 TLS workers at a load average near
+130, full collections took up to 657 ms, above the 500 ms report lifetime, and leadership changed three times
+in five minutes.
