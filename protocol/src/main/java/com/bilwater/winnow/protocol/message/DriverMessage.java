@@ -38,8 +38,8 @@ public sealed interface DriverMessage extends Message {
   /** Sent once, as soon as an attempt ends. If it is lost, the driver's next query finds out. */
   record AttemptFinished(JobLease lease, AttemptStatus status) implements Request {}
 
-  /** From the coordinator, on behalf of the client. */
-  record ListUploads(JobLease lease) implements Request {}
+  /** From the coordinator on behalf of the client, or from a worker that validates a chunk. */
+  record ListUploads(JobLease lease, boolean fromClient) implements Request {}
 
   /** At most 256 chunks that the client has yet to upload. */
   record PendingUploads(List<UploadChunk> chunks) implements DriverMessage {}

@@ -121,10 +121,10 @@ public final class JobDriver {
         context.runAction(() -> engine.scheduler.applyStatus(finished.status()));
         yield new Message.Ack();
       }
-      case DriverMessage.ListUploads _ ->
+      case DriverMessage.ListUploads listing ->
           new DriverMessage.PendingUploads(
               getUploads().stream()
-                  .flatMap(upload -> upload.listMissingChunks().stream())
+                  .flatMap(upload -> upload.listMissingChunks(listing.fromClient()).stream())
                   .toList());
       case DriverMessage.UploadStored stored ->
           getUploads().stream()

@@ -26,6 +26,7 @@ final class Upload {
   private static final long MAX_CHUNK_BYTES = 8 << 20;
   private static final int CHUNKS_PER_CAP = 8;
   private static final int MAX_LISTED_CHUNKS = 256;
+  private static final int MAX_FAILED_LISTINGS = 2;
 
   private static final class Chunk {
     final String location;
@@ -40,6 +41,10 @@ final class Upload {
     }
   }
 
+  /** The worker of the first chunk in each of the client's listings since a chunk was stored. */
+  private final List<WorkerState> listedWorkers = new ArrayList<>();
+
+  private final List<WorkerState> avoidedWorkers = new ArrayList<>();
   private final Engine engine;
   private final List<Chunk> chunks = new ArrayList<>();
   private final Map<String, List<Chunk>> chunksByLocation = new HashMap<>();
@@ -92,7 +97,10 @@ final class Upload {
   }
 
   /** Assigns workers to missing chunks, and returns where to send them. */
-  List<UploadChunk> listMissingChunks() {
+  List<UploadChunk> listMissingChunks(boolean fromClient) {
+    if (fromClient) {
+      avoidFailingWorker();
+    }
     List<UploadChunk> missing = new ArrayList<>();
     JobLease lease = engine.context.lease;
     String driverId =
@@ -111,15 +119,39 @@ final class Upload {
                     lease.epoch(),
                     chunk.block.getId(),
                     driverId);
+        if (fromClient && missing.isEmpty()) {
+          listedWorkers.add(chunk.block.replicas.getFirst().worker);
+        }
         missing.add(new UploadChunk(chunk.location, chunk.offset, chunk.length, url));
       }
     }
+    if (missing.isEmpty()) {
+      // The other workers may have no capacity.
+      avoidedWorkers.clear();
+    }
     return missing;
+  }
+
+  /**
+   * Moves chunks off a worker to which the client repeatedly fails to send one. Nothing else
+   * reveals that its disk is full, that the client cannot reach it, or that it cannot reach the
+   * driver.
+   */
+  private void avoidFailingWorker() {
+    if (listedWorkers.size() == MAX_FAILED_LISTINGS) {
+      WorkerState worker = listedWorkers.removeFirst();
+      if (listedWorkers.stream().allMatch(worker::equals) && !avoidedWorkers.contains(worker)) {
+        avoidedWorkers.add(worker);
+        worker.recordWriteFailure(engine.context.getTimeMillis());
+        refreshChunks();
+      }
+    }
   }
 
   private void allocateChunk(Chunk chunk) {
     List<WorkerState> candidates = new ArrayList<>(engine.workers.getRing());
     Collections.rotate(candidates, engine.context.random.nextInt(candidates.size()));
+    candidates.removeAll(avoidedWorkers);
     candidates.stream()
         .filter(worker -> engine.placement.canStore(worker, 0))
         .min(Comparator.comparingLong(worker -> machineBytes.getOrDefault(worker.machine, 0L)))
@@ -139,6 +171,7 @@ final class Upload {
     }
     engine.blocks.completeBlock(chunk.block, new BlockInfo(blockId, 0, byteCount, false));
     engine.context.recordProgress();
+    listedWorkers.clear();
     return true;
   }
 

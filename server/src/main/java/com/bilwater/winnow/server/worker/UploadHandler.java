@@ -65,7 +65,7 @@ final class UploadHandler implements HttpEndpoint.Handler {
 
   private UploadChunk findPendingChunk(WorkerInfo driver, JobLease lease, HttpCall call) {
     String urlPrefix = baseUrl + call.getExchange().getRequestURI().getRawPath() + "?";
-    Message request = new DriverMessage.ListUploads(lease);
+    Message request = new DriverMessage.ListUploads(lease, false);
     for (UploadChunk chunk :
         callDriver(driver, request, DriverMessage.PendingUploads.class).chunks()) {
       if (chunk.url().startsWith(urlPrefix)) {

@@ -172,7 +172,9 @@ class WorkerNodeTest {
     while (true) {
       Message reply =
           client.call(
-              address, new DriverMessage.ListUploads(new JobLease(0, 1)), Duration.ofMinutes(1));
+              address,
+              new DriverMessage.ListUploads(new JobLease(0, 1), false),
+              Duration.ofMinutes(1));
       if (reply instanceof DriverMessage.PendingUploads(var chunks) && !chunks.isEmpty()) {
         return chunks;
       }

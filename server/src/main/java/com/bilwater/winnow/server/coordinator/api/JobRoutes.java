@@ -188,7 +188,7 @@ final class JobRoutes {
       Message reply =
           workerClient.call(
               host.get().getInfo().address(),
-              new DriverMessage.ListUploads(job.getLease()),
+              new DriverMessage.ListUploads(job.getLease(), true),
               DRIVER_TIMEOUT);
       return reply instanceof DriverMessage.PendingUploads pending ? pending.chunks() : List.of();
     } catch (TransportException _) {
