@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.TLS_WORKER_TASK_BYTES;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYTES;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -66,11 +67,12 @@ class MatchingPlanTest {
 
   @Test
   void designJobsAreAcceptedWithinSixRounds() {
-    checkAccepted(100_000_000, 4_000_000, createLimits(16, WORKER_TASK_BYTES, 0.75));
-    checkAccepted(100_000_000, 4_000_000, createLimits(64, WORKER_TASK_BYTES, 0.1));
-    checkAccepted(1_000_000_000, 4_000_000, createLimits(16, WORKER_TASK_BYTES, 0.75));
-    checkAccepted(1_000_000_000, 4_000_000, createLimits(1000, WORKER_TASK_BYTES, 0.02));
-    checkAccepted(1_000_000_000, 4_000_000, createLimits(1000, 80 << 20, 0.02));
+    for (long taskBytes : List.of(WORKER_TASK_BYTES, TLS_WORKER_TASK_BYTES)) {
+      checkAccepted(100_000_000, 4_000_000, createLimits(16, taskBytes, 0.75));
+      checkAccepted(100_000_000, 4_000_000, createLimits(64, taskBytes, 0.1));
+      checkAccepted(1_000_000_000, 4_000_000, createLimits(16, taskBytes, 0.75));
+      checkAccepted(1_000_000_000, 4_000_000, createLimits(1000, taskBytes, 0.02));
+    }
     checkAccepted(
         30_000_000_000L,
         4_000_000,

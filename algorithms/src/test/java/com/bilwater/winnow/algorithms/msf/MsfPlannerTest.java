@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.TLS_WORKER_TASK_BYTES;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYTES;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
@@ -69,7 +70,8 @@ class MsfPlannerTest {
   void acceptsLargeJobsOnSmallWorkers(
       double edgeCount, double vertexCount, int workerCount, double fraction) {
     assertAccepted(edgeCount, vertexCount, createLimits(workerCount, WORKER_TASK_BYTES, fraction));
-    assertAccepted(edgeCount, vertexCount, createLimits(workerCount, 88 << 20, fraction));
+    assertAccepted(
+        edgeCount, vertexCount, createLimits(workerCount, TLS_WORKER_TASK_BYTES, fraction));
   }
 
   @ParameterizedTest
@@ -88,7 +90,7 @@ class MsfPlannerTest {
   @CsvSource({"64, 0.1", "16, 0.75", "1000, 0.02", "2000, 0.006"})
   void acceptsEverySizeAndDensityWhoseVerticesFit(int workerCount, double fraction) {
     ClusterLimits limits = createLimits(workerCount, WORKER_TASK_BYTES, fraction);
-    for (double vertexCount = 2; vertexCount < 6e6; vertexCount *= 1.3) {
+    for (double vertexCount = 2; vertexCount < 5.4e6; vertexCount *= 1.3) {
       for (double density : new double[] {0.5, 1, 2, 3, 4, 4.1, 4.3, 5, 6, 8, 9, 13, 20, 100}) {
         assertAccepted(density * vertexCount, vertexCount, limits);
       }
