@@ -34,10 +34,7 @@ record MatchingOptions(boolean prefersLightEdges, WeightRange weightRange, boole
       boolean needsWeights =
           name.equals(EDGE_ORDER) ? prefersLightEdges : WeightRange.PARAMETER_NAMES.contains(name);
       if (needsWeights && !weighted) {
-        throw new WinnowException(
-            ErrorCode.INVALID_PARAMETER,
-            "%s is '%s' but the input has no weight column; remove the option or select the column with --columns"
-                .formatted(name, parameters.get(name)));
+        throw WeightRange.createMissingWeightsError(name, parameters.get(name));
       }
     }
     return new MatchingOptions(
