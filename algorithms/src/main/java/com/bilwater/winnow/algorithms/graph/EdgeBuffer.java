@@ -12,6 +12,11 @@ import java.lang.foreign.MemorySegment;
  * key, then either both ids packed in one word or one word for each.
  */
 public final class EdgeBuffer {
+  private static final int STAGED_EDGES = 256;
+
+  /** Edges pass through this array in bulk, because each segment access has its own checks. */
+  private final long[] stagedWords = new long[3 * STAGED_EDGES];
+
   private final MemorySegment words;
   private final long capacity;
   private final boolean packed;
@@ -66,36 +71,73 @@ public final class EdgeBuffer {
   /** Appends {@code count} edges from {@code position} to {@code edges}. */
   public void copyEdges(long position, int count, EdgeBatch edges) {
     int start = edges.getSize();
-    for (int index = 0; index < count; index++) {
-      readEdge(position + index, edges, start + index);
+    for (int done = 0; done < count; done += STAGED_EDGES) {
+      int stagedCount = Math.min(STAGED_EDGES, count - done);
+      MemorySegment.copy(
+          words,
+          JAVA_LONG_UNALIGNED,
+          (position + done) * edgeBytes,
+          stagedWords,
+          0,
+          stagedCount * getWordCount());
+      if (packed) {
+        unpackNarrowEdges(edges, start + done, stagedCount);
+      } else {
+        unpackWideEdges(edges, start + done, stagedCount);
+      }
     }
     edges.setSize(start + count);
   }
 
-  private void readEdge(long position, EdgeBatch edges, int index) {
-    edges.getKeys()[index] = getWord(position, 0);
-    long ids = getWord(position, 1);
-    if (packed) {
-      edges.getLowerIds()[index] = minId + ((ids ^ Long.MIN_VALUE) >>> 32);
-      edges.getHigherIds()[index] = minId + (ids & 0xffffffffL);
-    } else {
-      edges.getLowerIds()[index] = ids;
-      edges.getHigherIds()[index] = getWord(position, 2);
+  private void unpackNarrowEdges(EdgeBatch edges, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      long ids = stagedWords[2 * index + 1];
+      edges.getKeys()[start + index] = stagedWords[2 * index];
+      edges.getLowerIds()[start + index] = minId + ((ids ^ Long.MIN_VALUE) >>> 32);
+      edges.getHigherIds()[start + index] = minId + (ids & 0xffffffffL);
+    }
+  }
+
+  private void unpackWideEdges(EdgeBatch edges, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      edges.getKeys()[start + index] = stagedWords[3 * index];
+      edges.getLowerIds()[start + index] = stagedWords[3 * index + 1];
+      edges.getHigherIds()[start + index] = stagedWords[3 * index + 2];
     }
   }
 
   /** Overwrites the edges at {@code position} with {@code count} edges from {@code start} on. */
   public void writeEdges(long position, EdgeBatch edges, int start, int count) {
-    long[] keys = edges.getKeys();
-    long[] lowerIds = edges.getLowerIds();
-    long[] higherIds = edges.getHigherIds();
-    for (int index = start; index < start + count; index++) {
-      long target = position + index - start;
-      setWord(target, 0, keys[index]);
-      setWord(target, 1, getSecondWord(lowerIds[index], higherIds[index]));
-      if (!packed) {
-        setWord(target, 2, higherIds[index]);
+    for (int done = 0; done < count; done += STAGED_EDGES) {
+      int stagedCount = Math.min(STAGED_EDGES, count - done);
+      if (packed) {
+        packNarrowEdges(edges, start + done, stagedCount);
+      } else {
+        packWideEdges(edges, start + done, stagedCount);
       }
+      MemorySegment.copy(
+          stagedWords,
+          0,
+          words,
+          JAVA_LONG_UNALIGNED,
+          (position + done) * edgeBytes,
+          stagedCount * getWordCount());
+    }
+  }
+
+  private void packNarrowEdges(EdgeBatch edges, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      stagedWords[2 * index] = edges.getKeys()[start + index];
+      stagedWords[2 * index + 1] =
+          getSecondWord(edges.getLowerIds()[start + index], edges.getHigherIds()[start + index]);
+    }
+  }
+
+  private void packWideEdges(EdgeBatch edges, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      stagedWords[3 * index] = edges.getKeys()[start + index];
+      stagedWords[3 * index + 1] = edges.getLowerIds()[start + index];
+      stagedWords[3 * index + 2] = edges.getHigherIds()[start + index];
     }
   }
 
@@ -145,7 +187,26 @@ public final class EdgeBuffer {
     prefetchedBits = bits;
   }
 
-  void swapEdges(long first, long second) {
+  /** Swaps each of {@code count} edges from {@code start} on with the edge at its target. */
+  void swapWithTargets(long start, long[] targets, int count) {
+    for (int word = 0; word < getWordCount(); word++) {
+      swapColumn(words, edgeBytes, word * (long) Long.BYTES, start, targets, count);
+    }
+  }
+
+  /** Takes the fields as arguments, because the compiler reloads fields after a segment store. */
+  private static void swapColumn(
+      MemorySegment words, long edgeBytes, long wordOffset, long start, long[] targets, int count) {
+    long offset = start * edgeBytes + wordOffset;
+    for (int index = 0; index < count; index++, offset += edgeBytes) {
+      long targetOffset = targets[index] * edgeBytes + wordOffset;
+      long value = words.get(JAVA_LONG_UNALIGNED, offset);
+      words.set(JAVA_LONG_UNALIGNED, offset, words.get(JAVA_LONG_UNALIGNED, targetOffset));
+      words.set(JAVA_LONG_UNALIGNED, targetOffset, value);
+    }
+  }
+
+  private void swapEdges(long first, long second) {
     swapWords(first, second, 0);
     swapWords(first, second, 1);
     if (!packed) {

@@ -187,18 +187,12 @@ public final class EdgeSorter {
   private void swapIntoBuckets(long start, int count, RadixDigit digit, long[] heads) {
     assignTargets(start, count, digit, heads);
     buffer.prefetchEdges(targets, count);
-    swapWithTargets(start, count);
+    buffer.swapWithTargets(start, targets, count);
   }
 
   private void assignTargets(long start, int count, RadixDigit digit, long[] heads) {
     for (int index = 0; index < count; index++) {
       targets[index] = heads[digit.getClampedBucket(buffer.getWord(start + index, digit.word()))]++;
-    }
-  }
-
-  private void swapWithTargets(long start, int count) {
-    for (int index = 0; index < count; index++) {
-      buffer.swapEdges(start + index, targets[index]);
     }
   }
 }
