@@ -14,7 +14,7 @@ import java.lang.foreign.MemorySegment;
  *
  * <p>Cells hold bijective hashes of the ids, in ascending unsigned order. So the layout does not
  * depend on the insertion order, and loading a written set is one sequential pass. Its state is the
- * list of hashes.
+ * list of hashes. A probe starts at a cache line, and about 96% of them end in that line.
  */
 final class SparseVertexSet extends VertexSet {
   /** The largest hash. Its membership is stored in {@link #hasLargestHash}. */
@@ -23,18 +23,17 @@ final class SparseVertexSet extends VertexSet {
   /** Probing does not wrap. At load 2/3 it passes this many extra cells with probability 1e-80. */
   private static final int OVERFLOW_CELL_COUNT = 256;
 
-  private static final int PROBE_GROUP_CELLS = 4;
+  private static final int LINE_CELLS = 8;
   private static final int PREFETCH_COUNT = 256;
 
   private final MemorySegment cells;
   private final long homeCount;
   private final long hashKey;
   private final long[] hashes = new long[PREFETCH_COUNT];
-  private final long[] probeStarts = new long[PREFETCH_COUNT];
-
-  /** Keeps the compiler from removing the prefetching loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedBits;
+  private final long[] positions = new long[PREFETCH_COUNT];
+  private final long[] pendingLines = new long[PREFETCH_COUNT];
+  private final int[] pendingIndexes = new int[PREFETCH_COUNT];
+  private final long[] lastCells = new long[PREFETCH_COUNT];
 
   private long storedCount;
   private long usedCellCount;
@@ -59,42 +58,45 @@ final class SparseVertexSet extends VertexSet {
   }
 
   private long getHome(long hash) {
-    return Math.unsignedMultiplyHigh(hash, homeCount);
+    return Math.unsignedMultiplyHigh(hash, homeCount) & -LINE_CELLS;
   }
 
   /** Returns 1 if cell {@code index} is smaller than {@code hash}, or else 0, without a branch. */
   private long countSmaller(long index, long hash) {
-    long cell = getCell(index);
+    return countBelow(getCell(index), hash);
+  }
+
+  private static long countBelow(long cell, long hash) {
     return ((~cell & hash) | (~(cell ^ hash) & (cell - hash))) >>> 63;
   }
 
-  /** Returns the first cell from {@code start} that is not smaller than {@code hash}. */
-  private long findCell(long start, long hash) {
-    // From the home cell on, the smaller cells are consecutive, so they can be counted in groups.
-    long index = start;
-    long smallerCount;
-    do {
-      smallerCount =
-          countSmaller(index, hash)
-              + countSmaller(index + 1, hash)
-              + countSmaller(index + 2, hash)
-              + countSmaller(index + 3, hash);
-      index += smallerCount;
-    } while (smallerCount == PROBE_GROUP_CELLS);
-    return index;
+  /** Returns the start of the line that holds {@code hash}, or would after an insertion. */
+  private long findLine(long hash) {
+    long lineStart = getHome(hash);
+    while (countSmaller(lineStart + LINE_CELLS - 1, hash) == 1) {
+      lineStart += LINE_CELLS;
+    }
+    return lineStart;
+  }
+
+  /** Returns the first cell of {@link #findLine} that is not smaller than {@code hash}. */
+  private long findCell(long lineStart, long hash) {
+    long index = lineStart + 4 * countSmaller(lineStart + 3, hash);
+    index += 2 * countSmaller(index + 1, hash);
+    return index + countSmaller(index, hash);
   }
 
   @Override
   boolean containsId(long id) {
     long hash = Hashing.hashLong(hashKey, id);
-    return countAbsent(getHome(hash), hash) == 0;
+    return countAbsent(findCell(findLine(hash), hash), hash) == 0;
   }
 
-  private int countAbsent(long probeStart, long hash) {
+  private int countAbsent(long index, long hash) {
     if (hash == EMPTY) {
       return hasLargestHash ? 0 : 1;
     }
-    long difference = getCell(findCell(probeStart, hash)) ^ hash;
+    long difference = getCell(index) ^ hash;
     return (int) ((difference | -difference) >>> 63);
   }
 
@@ -107,7 +109,7 @@ final class SparseVertexSet extends VertexSet {
   void addIds(long[] ids, int[] rows, int rowCount) {
     for (int start = 0; start < rowCount; start += PREFETCH_COUNT) {
       int count = Math.min(PREFETCH_COUNT, rowCount - start);
-      prefetchCells(ids, rows, start, count);
+      findLines(ids, rows, start, count);
       for (int index = 0; index < count; index++) {
         addHash(hashes[index]);
       }
@@ -119,7 +121,7 @@ final class SparseVertexSet extends VertexSet {
       hasLargestHash = true;
       return;
     }
-    long index = findCell(getHome(hash), hash);
+    long index = findCell(findLine(hash), hash);
     if (getCell(index) == hash) {
       return;
     }
@@ -142,26 +144,66 @@ final class SparseVertexSet extends VertexSet {
     int selectedCount = 0;
     for (int start = 0; start < rowCount; start += PREFETCH_COUNT) {
       int count = Math.min(PREFETCH_COUNT, rowCount - start);
-      prefetchCells(ids, rows, start, count);
-      for (int index = 0; index < count; index++) {
-        selected[selectedCount] = rows[start + index];
-        selectedCount += countAbsent(probeStarts[index], hashes[index]);
+      findLines(ids, rows, start, count);
+      for (int step = LINE_CELLS / 2; step > 0; step /= 2) {
+        advanceSearches(step, count);
       }
+      selectedCount = appendAbsentRows(rows, start, count, selected, selectedCount);
     }
     return selectedCount;
   }
 
-  /** Loads the one or two cache lines of {@code count} probe groups, so that the misses overlap. */
-  private void prefetchCells(long[] ids, int[] rows, int start, int count) {
+  /** Takes one step of {@code count} binary searches, which therefore overlap. */
+  private void advanceSearches(long step, int count) {
+    for (int index = 0; index < count; index++) {
+      positions[index] += step & -countSmaller(positions[index] + step - 1, hashes[index]);
+    }
+  }
+
+  private int appendAbsentRows(
+      int[] rows, int start, int count, int[] selected, int selectedStart) {
+    int selectedCount = selectedStart;
+    for (int index = 0; index < count; index++) {
+      selected[selectedCount] = rows[start + index];
+      selectedCount += countAbsent(positions[index], hashes[index]);
+    }
+    return selectedCount;
+  }
+
+  /** Stores {@link #findLine} of {@code count} rows in {@link #positions}; the misses overlap. */
+  private void findLines(long[] ids, int[] rows, int start, int count) {
+    computeHomes(ids, rows, start, count);
+    for (int pendingCount = count; pendingCount > 0; pendingCount = advanceLines(pendingCount)) {
+      loadLastCells(pendingCount);
+    }
+  }
+
+  private void computeHomes(long[] ids, int[] rows, int start, int count) {
     for (int index = 0; index < count; index++) {
       hashes[index] = Hashing.hashLong(hashKey, ids[rows[start + index]]);
-      probeStarts[index] = getHome(hashes[index]);
+      pendingLines[index] = getHome(hashes[index]);
+      pendingIndexes[index] = index;
     }
-    long loadedBits = 0;
-    for (int index = 0; index < count; index++) {
-      loadedBits ^= getCell(probeStarts[index]) ^ getCell(probeStarts[index] + PROBE_GROUP_CELLS);
+  }
+
+  private void loadLastCells(int pendingCount) {
+    for (int pending = 0; pending < pendingCount; pending++) {
+      lastCells[pending] = getCell(pendingLines[pending] + LINE_CELLS - 1);
     }
-    prefetchedBits ^= loadedBits;
+  }
+
+  /** Moves the probes whose line has only smaller cells to the next line, and counts them. */
+  private int advanceLines(int pendingCount) {
+    int remainingCount = 0;
+    for (int pending = 0; pending < pendingCount; pending++) {
+      int index = pendingIndexes[pending];
+      long lineStart = pendingLines[pending];
+      positions[index] = lineStart;
+      pendingIndexes[remainingCount] = index;
+      pendingLines[remainingCount] = lineStart + LINE_CELLS;
+      remainingCount += (int) countBelow(lastCells[pending], hashes[index]);
+    }
+    return remainingCount;
   }
 
   @Override
@@ -208,7 +250,7 @@ final class SparseVertexSet extends VertexSet {
 
   private long findPartitionStart(int partition, int partitionCount) {
     long minHash = Long.divideUnsigned(EMPTY, partitionCount) * partition;
-    return findCell(getHome(minHash), minHash);
+    return findCell(findLine(minHash), minHash);
   }
 
   @Override
