@@ -15,9 +15,10 @@ import java.util.List;
 final class AttemptDispatcher {
   private static final long UPDATE_TIMEOUT_MILLIS = 10_000;
   private static final long MIN_POLL_MILLIS = 100;
+  private static final long BUSY_CLUSTER_POLL_MILLIS = 700;
 
   /** Bounds the heap that unanswered starts occupy, at about 200 bytes per run. */
-private static final int MAX_PENDING_RUNS = 16_384;
+  private static final int MAX_PENDING_RUNS = 16_384;
 
   /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
   private static final long NARROW_STAGE_URGENCY = 1L << 56;
@@ -41,29 +42,36 @@ private static final int MAX_PENDING_RUNS = 16_384;
   void sendUpdates() {
     long now = context.getTimeMillis();
     int runCount = 0;
-for (WorkerState worker : workers.getRing()) {
-boolean pending = worker.updateSentMillis >= 0 && worker.isResponsive() && !worker.suspect;
-runCount += pending ? worker.updateRunCount : 0;
-}
+    for (WorkerState worker : workers.getRing()) {
+      boolean pending = worker.updateSentMillis >= 0 && worker.isResponsive() && !worker.suspect;
+      runCount += pending ? worker.updateRunCount : 0;
+    }
     for (WorkerState worker : workers.getRing()) {
       boolean relevant =
           !worker.attempts.isEmpty()
               || (worker.suspect && worker.replicaCount > 0)
               || worker.pendingCopyCount > 0;
       if (!relevant) {
-        worker.nextPollMillis = now + getPollMillis();
+        worker.lastPollMillis = now;
       } else if (!worker.isDown()
           && worker.updateSentMillis < 0
-          && now >= worker.nextPollMillis
+          && (worker.updateRequired || now - worker.lastPollMillis >= getPollMillis(worker))
           && runCount < MAX_PENDING_RUNS) {
         runCount += sendUpdate(worker, now);
       }
     }
   }
 
-  /** Returns an interval that keeps a driver under about 1,000 polls per second. */
-  private long getPollMillis() {
-    return Math.max(MIN_POLL_MILLIS, workers.getRing().size());
+  /**
+   * Returns an interval that keeps a driver under about 1,000 polls per second. A healthy worker's
+   * attempts are moved or duplicated only to idle workers, so without any the interval is longer.
+   */
+  private long getPollMillis(WorkerState worker) {
+    boolean urgent =
+        worker.suspect
+            || !worker.isResponsive()
+            || !context.environment.getClusterView().idleWorkerIds().isEmpty();
+    return Math.max(urgent ? MIN_POLL_MILLIS : BUSY_CLUSTER_POLL_MILLIS, workers.getRing().size());
   }
 
   private int sendUpdate(WorkerState worker, long now) {
@@ -77,14 +85,17 @@ runCount += pending ? worker.updateRunCount : 0;
       } else if (attempt.state == AttemptStatus.State.UNKNOWN) {
         started.add(createAttempt(attempt));
         runCount +=
-            started.getLast().work() instanceof TaskWork.Compute work ? work.inputs().size() + work.broadcast().size() : 0;
+            started.getLast().work() instanceof TaskWork.Compute work
+                ? work.inputs().size() + work.broadcast().size()
+                : 0;
       } else {
         queriedIds.add(attempt.id);
       }
     }
     worker.updateSentMillis = now;
-worker.updateRunCount = runCount;
-    worker.nextPollMillis = now + getPollMillis();
+    worker.updateRunCount = runCount;
+    worker.lastPollMillis = now;
+    worker.updateRequired = false;
     Message request =
         new TaskMessage.UpdateAttempts(
             context.lease,

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * no state that a successor cannot rebuild from the log and the workers.
  */
 public final class JobDriver {
-  static final long TICK_MILLIS = 25;
+  static final long TICK_MILLIS = 50;
 
   private final DriverContext context;
   private final AlgorithmRegistry algorithms;

@@ -59,8 +59,8 @@ final class TaskScheduler {
       throw new WinnowException(task.failure);
     }
     if (!task.missingBlocks.contains(missingBlock)) {
-task.missingBlocks.add(missingBlock);
-}
+      task.missingBlocks.add(missingBlock);
+    }
     if (activeTasks.add(task)) {
       context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
       context.requestAdvance();
@@ -186,7 +186,7 @@ task.missingBlocks.add(missingBlock);
     task.attempts.add(attempt);
     worker.attempts.add(attempt);
     worker.lastLaunchMillis = now;
-    worker.nextPollMillis = now;
+    worker.updateRequired = true;
     worker.machine.bufferedRecords += attempt.resources.bufferedRecords();
     context.recordHeldRecords(worker.machine);
     return true;
@@ -195,7 +195,7 @@ task.missingBlocks.add(missingBlock);
   private void cancelAttempt(TaskAttempt attempt) {
     attempt.cancelled = true;
     attempt.task.attempts.remove(attempt);
-    attempt.worker.nextPollMillis = context.getTimeMillis();
+    attempt.worker.updateRequired = true;
     for (List<Block> stream : attempt.streams.values()) {
       for (Block block : stream) {
         // An open block stays reserved until its writer has stopped or is lost.

@@ -28,9 +28,14 @@ final class WorkerState {
   long updateSentMillis = -1;
 
   /** The located runs in the last attempt update. */
-int updateRunCount;
+  int updateRunCount;
 
-long nextPollMillis;
+  /** When the last attempt update was sent, or last was unnecessary. */
+  long lastPollMillis;
+
+  /** Whether an attempt was launched or cancelled since the last attempt update. */
+  boolean updateRequired;
+
   long nextInventoryMillis;
   long lastLaunchMillis = Long.MIN_VALUE / 2;
 
