@@ -10,11 +10,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * A bounded pool of platform threads whose users fall back to virtual threads. The kernel wakes a
  * platform thread directly, and it may block on the disk; a virtual thread costs only a few KiB.
  */
-final class ElasticExecutor {
+public final class ElasticExecutor {
   private final AtomicInteger activeThreadCount = new AtomicInteger();
   private final Executor platformThreads;
 
-  ElasticExecutor(String threadName) {
+  /** Creates a pool whose threads start on demand and end when idle. */
+  public ElasticExecutor(String threadName) {
     platformThreads =
         new ThreadPoolExecutor(
             0,
@@ -23,6 +24,13 @@ final class ElasticExecutor {
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
             Thread.ofPlatform().daemon().name(threadName).factory());
+  }
+
+  /** Runs {@code action}, on a virtual thread if {@code maxThreadCount} are already active. */
+  public void executeAction(Runnable action, int maxThreadCount) {
+    if (!tryExecute(action, maxThreadCount)) {
+      Thread.startVirtualThread(action);
+    }
   }
 
   /** Runs {@code action} on a platform thread unless {@code maxThreadCount} are already active. */

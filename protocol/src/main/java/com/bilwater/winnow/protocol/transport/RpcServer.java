@@ -29,7 +29,7 @@ public final class RpcServer<M> implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
   private static final int MAX_LINGERING_THREADS = 32;
   private static final int MAX_PLATFORM_THREADS = 64;
-  private static final int LINGER_MILLIS = 500;
+  private static final int LINGER_MILLIS = 2000;
   private static final int IDLE_TIMEOUT_MILLIS = 600_000;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final long ACCEPT_RETRY_NANOS = 5_000_000;
@@ -126,8 +126,8 @@ public final class RpcServer<M> implements AutoCloseable {
         sessions.add(session);
         if (!listener.isOpen()) {
           session.close();
-        } else if (!executor.tryExecute(session, MAX_LINGERING_THREADS)) {
-          Thread.startVirtualThread(session);
+        } else {
+          executor.executeAction(session, MAX_LINGERING_THREADS);
         }
       } catch (IOException e) {
         if (listener.isOpen()) {

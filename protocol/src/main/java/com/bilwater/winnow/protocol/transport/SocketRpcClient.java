@@ -55,9 +55,7 @@ final class SocketRpcClient<M> implements RpcClient<M> {
   @Override
   public CompletableFuture<M> callAsync(String address, M request, Duration timeout) {
     AsyncCall asyncCall = new AsyncCall(new Call(address, request, timeout));
-    if (!executor.tryExecute(asyncCall, MAX_PLATFORM_THREADS)) {
-      Thread.startVirtualThread(asyncCall);
-    }
+    executor.executeAction(asyncCall, MAX_PLATFORM_THREADS);
     return asyncCall;
   }
 

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -22,24 +21,18 @@ import java.util.concurrent.TimeUnit;
  */
 final class FairExecutor implements AutoCloseable {
   private final SequencedMap<Long, Deque<Runnable>> queuesByJobId = new LinkedHashMap<>();
-  private final ExecutorService threads;
+  private final ThreadPoolExecutor threads;
 
   FairExecutor(String threadName, int threadCount) {
-    threads = createThreadPool(threadCount, Thread.ofPlatform().daemon().name(threadName));
-  }
-
-  /** Returns a pool with an unbounded queue whose threads start on demand and end when idle. */
-  static ExecutorService createThreadPool(int threadCount, Thread.Builder builder) {
-    ThreadPoolExecutor pool =
+    threads =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            builder.factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+            Thread.ofPlatform().daemon().name(threadName).factory());
+    threads.allowCoreThreadTimeOut(true);
   }
 
   /** Returns the queue of one job. */

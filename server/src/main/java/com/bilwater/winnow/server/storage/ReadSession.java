@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
@@ -37,9 +36,7 @@ public final class ReadSession implements AutoCloseable {
   private final BufferPool buffers;
   private final Set<PagePrefetcher> prefetchers = ConcurrentHashMap.newKeySet();
   private final Set<ReplicaFailure> broadcastFailures = ConcurrentHashMap.newKeySet();
-  private final ExecutorService fetchExecutor =
-      FairExecutor.createThreadPool(
-          BufferSlots.MAX_SLOT_COUNT, Thread.ofVirtual().name("block-fetch"));
+  private final Executor fetchExecutor = new FetchExecutor();
 
   ReadSession(
       long jobId,
@@ -124,7 +121,6 @@ public final class ReadSession implements AutoCloseable {
   @Override
   public void close() {
     prefetchers.forEach(this::closePrefetcher);
-    fetchExecutor.shutdown();
   }
 
   long getJobId() {

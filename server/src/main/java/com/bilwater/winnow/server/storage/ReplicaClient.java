@@ -64,7 +64,7 @@ final class ReplicaClient {
       Body body,
       ResponseReader<T> reader) {
     List<String> candidates = new ArrayList<>(addresses);
-    IOException lastFailure = new MissingBlockException(key);
+    IOException lastFailure = null;
     for (Duration timeout : List.of(FAILOVER_TIMEOUT, NORMAL_TIMEOUT, FINAL_TIMEOUT)) {
       for (String address : peerHealth.sortByPenalty(candidates)) {
         if ((timeout.equals(FAILOVER_TIMEOUT) && candidates.size() == 1)
@@ -86,6 +86,9 @@ final class ReplicaClient {
           }
         }
       }
+    }
+    if (lastFailure == null) {
+      lastFailure = new MissingBlockException(key);
     }
     throw new WinnowException(
         ErrorCode.BLOCK_UNAVAILABLE,

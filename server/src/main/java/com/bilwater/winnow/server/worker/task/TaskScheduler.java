@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the cores between them and long tasks. One that turns out to be long gives its slot back.
  */
 final class TaskScheduler implements AutoCloseable {
-  private static final long SAMPLE_INTERVAL_NANOS = 6_000_000;
+  private static final long SAMPLE_INTERVAL_NANOS = 25_000_000;
   private static final long CONFIRMATION_INTERVAL_NANOS = 1_000_000;
   private static final int MIN_BLOCKED_SAMPLES = 2;
   private static final long MAX_SHORT_TASK_NANOS = 200_000_000;

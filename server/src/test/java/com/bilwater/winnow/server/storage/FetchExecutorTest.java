@@ -1,0 +1,40 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class FetchExecutorTest {
+  @Test
+  void fetchBeyondTheLimitReusesThreadWithoutItsInterrupt() throws Exception {
+    FetchExecutor executor = new FetchExecutor();
+    Semaphore finishPermits = new Semaphore(0);
+    Set<Thread> finishedThreads = ConcurrentHashMap.newKeySet();
+    for (int index = 0; index < BufferSlots.MAX_SLOT_COUNT; index++) {
+      executor.execute(
+          () -> {
+            finishPermits.acquireUninterruptibly();
+            finishedThreads.add(Thread.currentThread());
+            Thread.currentThread().interrupt();
+          });
+    }
+    CompletableFuture<Boolean> threadReused = new CompletableFuture<>();
+    CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          threadReused.complete(finishedThreads.contains(Thread.currentThread()));
+          interrupted.complete(Thread.currentThread().isInterrupted());
+        });
+
+    finishPermits.release(BufferSlots.MAX_SLOT_COUNT);
+
+    assertThat(threadReused.get()).isTrue();
+    assertThat(interrupted.get()).isFalse();
+  }
+}
