@@ -54,13 +54,24 @@ the first round, and all rows weighed:
 | Weighing a quarter (65 per candidate) | 2.653e9 | |
 | **Spark 4.3 ML, same file** | **2.901e9** | **11.05e12** |
 
-Weighing a quarter of the rows changed the median cost of 5 seeds by at most 0.4% on Cauchy,
-log-normal, Pareto and outlier inputs. It is used while 200 rows per candidate remain. A third
-seeding round was not measured.
+A third seeding round was not measured.
 
-Two misses against Spark:
+## Sampling rows
 
-- On these 2-D cities the cost is 9.0% lower, not 10%. With 20k candidates and 30 rounds it is 9.9%
+4M points in 2 dimensions, k = 250, median cost of 3 seeds:
+
+| Rows used | Cities | Pareto tails | Cauchy | CPU on cities, ms |
+|---|---|---|---|---|
+| All | 2.771e10 | 1.325e11 | 93,310 | 1,107 |
+| An eighth in `weigh` | 2.769e10 | 1.329e11 | 94,594 | 749 |
+| Also a sixth in `lloyd` | 2.772e10 | not measured | 95,951 | 668 |
+
+We accept 2.8% on Cauchy data for 40% less work. In 32 dimensions, 45 rows per candidate cost
+nothing (9.732e12 against 9.745e12).
+
+## Misses
+
+- Against Spark, on the 2-D cities the cost is 9.0% lower, not 10%. With 20k candidates and 30 rounds it is 9.9%
   lower, so no split of six rounds is likely to get there.
 - With far fewer clusters than centers in 32 dimensions (20 cities, k = 200) the cost is 0.4%
   higher: 5.412e12 against 5.390e12. Splitting a high-dimensional Gaussian converges slowly, and

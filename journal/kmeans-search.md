@@ -38,9 +38,12 @@ differed by up to 2x, so only larger ratios are reliable. No task-level timing h
 | Ward's searches in batches on the dense matrix instead of the tree | 4,000 candidates, 32 dimensions | 2.5-2.8 s | 0.45-0.57 s |
 | A heap copy of the grid's centers | geographic, k = 5,000 | 109-113 ns per row | 68-70 ns |
 | The same | 2-D, k = 5,000 | 57-59 ns per row | 56-68 ns |
+| Cells of up to four centers packed into the reference, and split four times as eagerly | 2-D, k = 5,000 | 40 ns per row | 21 ns |
+| The same, with 2.5 KiB of grid per center | geographic, k = 5,000 | 68-73 ns per row | 45-52 ns |
 
-Splitting grid cells four times as eagerly, and a top table of 2^16 instead of 2^18 cells, gained
-nothing. The polynomial that converts degrees to unit vectors takes 2 ns per row.
+With the earlier 768 bytes per center, the packed geographic grid ran out of cells and took 106 ns.
+Before packing, eager splitting gained nothing. Nor did a top table of 2^16 instead of 2^18 cells.
+The polynomial that converts degrees to unit vectors takes 2 ns per row.
 
 ## Distance from the roofline
 

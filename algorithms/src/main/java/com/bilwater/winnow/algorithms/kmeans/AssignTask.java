@@ -11,7 +11,11 @@ import com.bilwater.winnow.core.round.TaskContext;
  * @param rowStride one row in this many is used, selected by a hash of its row number
  */
 record AssignTask(
-    CellTotals.Format format, PointReader.Buffers buffers, int partitionSize, int rowStride)
+    CellTotals.Format format,
+    PointReader.Buffers buffers,
+    int partitionSize,
+    int rowStride,
+    long hashKey)
     implements KMeansTask {
   @Override
   public byte[] runTask(TaskContext context) {
@@ -42,7 +46,7 @@ record AssignTask(
     int selectedCount = 0;
     for (int row = 0; row < rowCount; row++) {
       rows[selectedCount] = row;
-      selectedCount += (int) (((Hashing.hashLong(0, firstRow + row) >>> 1) - limit) >>> 63);
+      selectedCount += (int) (((Hashing.hashLong(hashKey, firstRow + row) >>> 1) - limit) >>> 63);
     }
     return selectedCount;
   }

@@ -2,8 +2,6 @@ package com.bilwater.winnow.algorithms.kmeans;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.round.TaskMemory;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /**
  * A row count and a vector sum per cell, independent of the order and grouping of the terms.
@@ -20,7 +18,7 @@ final class BinnedSums {
   private static final int MIN_EXPONENT = -960;
 
   /** Per cell: the row count, the bin, then a high and a low integer per component. */
-  private final MemorySegment fields;
+  private final LongArray fields;
 
   private final int fieldCount;
   private final int binBits;
@@ -31,8 +29,7 @@ final class BinnedSums {
 
   BinnedSums(TaskMemory memory, int cellCount, int componentCount, int binBits) {
     fieldCount = getFieldCount(componentCount);
-    fields =
-        memory.allocateBytes("sums", (long) cellCount * fieldCount * Long.BYTES).fill((byte) 0);
+    fields = LongArray.allocate(memory, "sums", (long) cellCount * fieldCount);
     this.binBits = binBits;
     binRatio = Math.scalb(1.0, binBits);
     scales = new double[-2 * MIN_EXPONENT / binBits];
@@ -53,14 +50,23 @@ final class BinnedSums {
    */
   void addRows(int[] cells, double[][] terms, double[] bounds, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
+      addToField((long) cells[row] * fieldCount, 1);
+    }
+    if (terms.length > 0) {
+      addTerms(cells, terms, bounds, rowCount);
+    }
+  }
+
+  private void addTerms(int[] cells, double[][] terms, double[] bounds, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       long start = (long) cells[row] * fieldCount;
-      addToField(start, 1);
-      if (bounds[row] * scales[(int) getField(start + 1)] >= binRatio / 2) {
+
+      if (bounds[row] * scales[(int) fields.get(start + 1)] >= binRatio / 2) {
         raiseBin(start, (Math.getExponent(bounds[row]) + 1 - MIN_EXPONENT) / binBits);
       }
     }
     for (int row = 0; row < rowCount; row++) {
-      bounds[row] = scales[(int) getField((long) cells[row] * fieldCount + 1)];
+      bounds[row] = scales[(int) fields.get((long) cells[row] * fieldCount + 1)];
     }
     for (int component = 0; component < terms.length; component++) {
       addColumn(cells, HEADER_LENGTH + 2 * component, terms[component], bounds, rowCount);
@@ -78,11 +84,11 @@ final class BinnedSums {
   }
 
   private void raiseBin(long start, long bin) {
-    boolean adjacent = bin == getField(start + 1) + 1;
-    setField(start + 1, bin);
+    boolean adjacent = bin == fields.get(start + 1) + 1;
+    fields.set(start + 1, bin);
     for (long index = start + HEADER_LENGTH; index < start + fieldCount; index += 2) {
-      setField(index + 1, adjacent ? getField(index) : 0);
-      setField(index, 0);
+      fields.set(index + 1, adjacent ? fields.get(index) : 0);
+      fields.set(index, 0);
     }
   }
 
@@ -93,10 +99,10 @@ final class BinnedSums {
     for (int row = 0; row < batch.getRowCount(); row++) {
       long start = (long) cells[row] * fieldCount;
       addToField(start, counts[row]);
-      if (bins[row] > getField(start + 1)) {
+      if (bins[row] > fields.get(start + 1)) {
         raiseBin(start, bins[row]);
       }
-      long binDistance = getField(start + 1) - bins[row];
+      long binDistance = fields.get(start + 1) - bins[row];
       for (int field = HEADER_LENGTH; binDistance < 2 && field < fieldCount; field += 2) {
         addToField(start + field + binDistance, batch.getLongs(firstColumn + field)[row]);
         addToField(
@@ -107,30 +113,22 @@ final class BinnedSums {
 
   void writeCell(int cell, RowWriter writer, int firstColumn) {
     for (int field = 0; field < fieldCount; field++) {
-      writer.setLong(firstColumn + field, getField((long) cell * fieldCount + field));
+      writer.setLong(firstColumn + field, fields.get((long) cell * fieldCount + field));
     }
   }
 
   long getRowCount(int cell) {
-    return getField((long) cell * fieldCount);
+    return fields.get((long) cell * fieldCount);
   }
 
   double getSum(int cell, int component) {
     long start = (long) cell * fieldCount;
     long index = start + HEADER_LENGTH + 2L * component;
-    return ((double) getField(index) + (double) getField(index + 1) / binRatio)
-        / scales[(int) getField(start + 1)];
-  }
-
-  private long getField(long index) {
-    return fields.get(ValueLayout.JAVA_LONG_UNALIGNED, index * Long.BYTES);
-  }
-
-  private void setField(long index, long value) {
-    fields.set(ValueLayout.JAVA_LONG_UNALIGNED, index * Long.BYTES, value);
+    return ((double) fields.get(index) + (double) fields.get(index + 1) / binRatio)
+        / scales[(int) fields.get(start + 1)];
   }
 
   private void addToField(long index, long value) {
-    setField(index, getField(index) + value);
+    fields.set(index, fields.get(index) + value);
   }
 }

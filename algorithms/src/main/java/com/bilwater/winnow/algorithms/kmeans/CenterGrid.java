@@ -14,6 +14,7 @@ import java.util.Arrays;
  */
 final class CenterGrid implements BatchSearch {
   static final int MAX_DIMENSION_COUNT = 3;
+  static final long MAX_BYTES = 48L << 20;
 
   /** Lists are padded to a multiple of this length. */
   private static final int GROUP_LENGTH = 4;
@@ -22,9 +23,9 @@ final class CenterGrid implements BatchSearch {
   private static final int HEADER_LENGTH = 2;
 
   private static final int MAX_SCAN_LENGTH = 64;
-  private static final int MAX_HEAP_CENTER_COUNT = 40_000;
+  private static final int INTS_PER_CELL = 2;
   private static final int SPREAD_BITS = 10;
-  private static final int QUERIES_PER_CHILD = 32;
+  private static final int QUERIES_PER_CHILD = 8;
   private static final int MAX_TABLE_BITS = 18;
 
   private final PointSet centers;
@@ -35,22 +36,23 @@ final class CenterGrid implements BatchSearch {
   private final long[] spreadTable = new long[1 << SPREAD_BITS];
   private final CellFilter filter;
 
-  /** Cell references and lists. A reference is a list's offset, or ~(offset of the children). */
+  private final PackedCenters packedCenters;
+
+  /** The lists. They share their memory with {@link #cells}. */
   private final IntArray pool;
 
+  /** One reference per cell: {@link PackedCenters}, a list's offset, or ~(its first child). */
+  private final LongArray cells;
+
   private final int poolCapacity;
-  private int poolLength = 1;
+  private int poolLength = INTS_PER_CELL;
 
   /** The reference of the cell that contains each code prefix of {@link #tableDepth} levels. */
-  private final IntArray table;
+  private final LongArray table;
 
   private final int tableDepth;
-
-  /** A copy of the centers, padded with zeros to three dimensions; empty if there are too many. */
-  private final double[] coordinates;
-
-  private final double[] zeros;
   private final long[] codes;
+  private final long[] references;
   private final int[] cursors;
   private final int[] ends;
   private final int[] rows;
@@ -75,21 +77,19 @@ final class CenterGrid implements BatchSearch {
     }
     int batchRows = PointBatch.getMaxRowCount(dimensionCount);
     codes = new long[batchRows];
+    references = new long[batchRows];
     cursors = new int[batchRows];
     ends = new int[batchRows];
     rows = new int[batchRows];
-    zeros = new double[batchRows];
 
     int count = centers.getCount();
-    coordinates = new double[count <= MAX_HEAP_CENTER_COUNT ? count * MAX_DIMENSION_COUNT : 0];
-    Arrays.setAll(
-        coordinates,
-        index -> readCoordinate(index / MAX_DIMENSION_COUNT, index % MAX_DIMENSION_COUNT));
     tableDepth =
         Math.min(MAX_TABLE_BITS, 37 - Integer.numberOfLeadingZeros(count)) / dimensionCount;
-    table = IntArray.allocate(memory, "grid table", 1L << (tableDepth * dimensionCount));
+    table = LongArray.allocate(memory, "grid table", 1L << (tableDepth * dimensionCount));
     poolCapacity = (int) ((maxBytes - table.segment().byteSize()) / Integer.BYTES);
     pool = IntArray.allocate(memory, "grid cells", poolCapacity);
+    cells = new LongArray(pool.segment());
+    packedCenters = new PackedCenters(centers);
     filter = new CellFilter(centers, pool, origin, cellsPerUnit);
     createRoot();
   }
@@ -97,13 +97,14 @@ final class CenterGrid implements BatchSearch {
   /** Returns the size of a grid that has only its root cell. */
   static long getMinBytes(long centerCount) {
     return 1024
-        + Math.min(256 * centerCount, Integer.BYTES << MAX_TABLE_BITS)
+        + Math.min(512 * centerCount, Long.BYTES << MAX_TABLE_BITS)
         + Integer.BYTES * centerCount;
   }
 
   /** Returns a size at which a grid rarely runs out of cells. */
-  static long getPreferredBytes(long centerCount) {
-    return Math.min(48L << 20, getMinBytes(centerCount) + 65536 + 768 * centerCount);
+  static long getPreferredBytes(long centerCount, long queryCount) {
+    long refinedBytes = Math.min(2048 * centerCount, 4 * queryCount);
+    return Math.min(MAX_BYTES, getMinBytes(centerCount) + 65536 + 512 * centerCount + refinedBytes);
   }
 
   private void createRoot() {
@@ -123,13 +124,13 @@ final class CenterGrid implements BatchSearch {
     for (int depth = tableDepth + 1; activeCount > 0; depth++) {
       activeCount = descendLevel(activeCount, getShift(depth));
     }
-    int foundCount = openLists(batch.rowCount);
-    Arrays.fill(batch.nearestCenters, PointTree.NOT_FOUND);
-    Arrays.fill(batch.squaredDistances, Double.MAX_VALUE);
+    packedCenters.findNearest(batch, references);
+    int listCount = selectListRows(batch.rowCount);
+    int foundCount = openLists(batch, listCount);
     for (activeCount = foundCount; activeCount > 0; ) {
       activeCount = scanGroups(batch, activeCount);
     }
-    return batch.rowCount - foundCount;
+    return listCount - foundCount;
   }
 
   /** Returns the number of code bits below the prefix that identifies a cell at {@code depth}. */
@@ -151,18 +152,17 @@ final class CenterGrid implements BatchSearch {
     }
   }
 
-  /** Sets each cursor to a reference, and collects the rows whose cell has children. */
+  /** Reads each row's reference, and collects the rows whose cell has children. */
   private int readTable(int rowCount) {
     int shift = getShift(tableDepth);
     long mask = (1L << (tableDepth * dimensionCount)) - 1;
     int activeCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      cursors[row] = table.get((codes[row] >>> shift) & mask);
+      references[row] = table.get((codes[row] >>> shift) & mask);
     }
     for (int row = 0; row < rowCount; row++) {
-      int reference = cursors[row];
       rows[activeCount] = row;
-      activeCount += reference >>> 31;
+      activeCount += (int) (references[row] >>> 63);
     }
     return activeCount;
   }
@@ -172,30 +172,39 @@ final class CenterGrid implements BatchSearch {
     int remainingCount = 0;
     for (int position = 0; position < activeCount; position++) {
       int row = rows[position];
-      int reference = pool.get(~cursors[row] + ((codes[row] >>> shift) & mask));
-      cursors[row] = reference;
+      long reference = cells.get(~references[row] + ((codes[row] >>> shift) & mask));
+      references[row] = reference;
       rows[remainingCount] = row;
-      remainingCount += reference >>> 31;
+      remainingCount += (int) (reference >>> 63);
     }
     return remainingCount;
   }
 
-  /** Counts a query of each row's list, and collects the rows that the grid can resolve. */
-  private int openLists(int rowCount) {
+  /** Collects the rows that are outside the grid, or whose cell has a list. */
+  private int selectListRows(int rowCount) {
+    int listCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      ends[row] = pool.get(cursors[row] + 1L);
+      rows[listCount] = row;
+      listCount += (1 - PackedCenters.countPacked(references[row])) | (int) (codes[row] >>> 63);
     }
+    return listCount;
+  }
+
+  /** Counts a query of each selected row's list, and keeps the rows that it can resolve. */
+  private int openLists(PointBatch batch, int listCount) {
     int activeCount = 0;
-    for (int row = 0; row < rowCount; row++) {
+    for (int position = 0; position < listCount; position++) {
+      int row = rows[position];
+      batch.nearestCenters[row] = PointTree.NOT_FOUND;
+      batch.squaredDistances[row] = Double.MAX_VALUE;
       if (codes[row] >= 0) {
-        int list = cursors[row];
-        int length = ends[row];
+        int list = (int) references[row];
         int remainingCount = pool.get(list);
         pool.set(list, remainingCount - 1);
         if (remainingCount <= 0) {
           list = refineCell(codes[row]);
-          length = pool.get(list + 1L);
         }
+        int length = pool.get(list + 1L);
         cursors[row] = list + HEADER_LENGTH;
         ends[row] = list + HEADER_LENGTH + length;
         rows[activeCount] = row;
@@ -208,8 +217,8 @@ final class CenterGrid implements BatchSearch {
   /** Compares each active row with the next group of its list; returns how many rows have more. */
   private int scanGroups(PointBatch batch, int activeCount) {
     double[] x = batch.coordinates[0];
-    double[] y = dimensionCount > 1 ? batch.coordinates[1] : zeros;
-    double[] z = dimensionCount > 2 ? batch.coordinates[2] : zeros;
+    double[] y = batch.coordinates[dimensionCount / 2];
+    double[] z = batch.coordinates[dimensionCount - 1];
     int remainingCount = 0;
     for (int position = 0; position < activeCount; position++) {
       int row = rows[position];
@@ -234,48 +243,51 @@ final class CenterGrid implements BatchSearch {
   }
 
   private double computeSquaredDistance(int center, double x, double y, double z) {
-    double differenceX = x - getCoordinate(center, 0);
-    double differenceY = y - getCoordinate(center, 1);
-    double differenceZ = z - getCoordinate(center, 2);
-    return Math.fma(
-        differenceZ, differenceZ, Math.fma(differenceY, differenceY, differenceX * differenceX));
-  }
-
-  private double getCoordinate(int center, int dimension) {
-    return coordinates.length > 0
-        ? coordinates[center * MAX_DIMENSION_COUNT + dimension]
-        : readCoordinate(center, dimension);
-  }
-
-  private double readCoordinate(int center, int dimension) {
-    return dimension < dimensionCount ? centers.getCoordinate(center, dimension) : 0;
+    double difference = x - centers.getCoordinate(center, 0);
+    double sum = difference * difference;
+    if (dimensionCount > 1) {
+      difference = y - centers.getCoordinate(center, 1);
+      sum = Math.fma(difference, difference, sum);
+    }
+    if (dimensionCount > 2) {
+      difference = z - centers.getCoordinate(center, 2);
+      sum = Math.fma(difference, difference, sum);
+    }
+    return sum;
   }
 
   /** Splits the cells that contain {@code code} while they are due, and returns the last list. */
   private int refineCell(long code) {
     int cell = 0;
     for (int depth = 0; ; depth++) {
-      int reference = pool.get(cell);
+      long reference = cells.get(cell);
       if (reference >= 0
           && (pool.get(reference) > 0 || !splitCell(cell, depth, code >>> getShift(depth)))) {
-        return reference;
+        return (int) reference;
       }
-      cell = ~pool.get(cell) + ((int) (code >>> getShift(depth + 1)) & ((1 << dimensionCount) - 1));
+      int firstChild = (int) ~cells.get(cell);
+      cell = firstChild + ((int) (code >>> getShift(depth + 1)) & ((1 << dimensionCount) - 1));
+      if (cells.get(cell) > Integer.MAX_VALUE) {
+        return (int) cells.get(firstChild - 1L);
+      }
     }
   }
 
   /** Splits the cell with a code {@code prefix}, or returns false if depth or memory prevent it. */
   private boolean splitCell(int cell, int depth, long prefix) {
-    int list = pool.get(cell);
+    int list = (int) cells.get(cell);
     int length = pool.get(list + 1L);
     int childCount = 1 << dimensionCount;
     if (depth == maxDepth
-        || poolLength + childCount * (length + 1L + HEADER_LENGTH + GROUP_LENGTH) > poolCapacity) {
+        || poolLength + childCount * (length + 2L * INTS_PER_CELL + HEADER_LENGTH + GROUP_LENGTH)
+            > poolCapacity) {
       pool.set(list, Integer.MAX_VALUE);
       return false;
     }
-    int firstChild = poolLength;
-    poolLength += childCount;
+    // The reference before the children is their parent's list.
+    int firstChild = poolLength / INTS_PER_CELL + 1;
+    cells.set(firstChild - 1L, list);
+    poolLength += (childCount + 1) * INTS_PER_CELL;
     setReference(cell, depth, prefix, ~firstChild);
     double side = 1 << (maxDepth - depth - 1);
     Arrays.fill(corner, 0);
@@ -297,22 +309,29 @@ final class CenterGrid implements BatchSearch {
     return true;
   }
 
-  private void setReference(int cell, int depth, long prefix, int reference) {
-    pool.set(cell, reference);
+  private void setReference(int cell, int depth, long prefix, long reference) {
+    cells.set(cell, reference);
     int shift = (tableDepth - depth) * dimensionCount;
     for (int index = shift < 0 ? 0 : 1 << shift; index > 0; index--) {
       table.set((prefix << shift) + index - 1, reference);
     }
   }
 
-  /** Completes the list whose members were written at the end of the pool; returns its offset. */
-  private int endList(int length) {
+  /**
+   * Completes the list whose members were written at the end of the pool; returns its reference.
+   */
+  private long endList(int length) {
     int list = poolLength;
+    if (length <= PackedCenters.LENGTH && PackedCenters.canPack(centers)) {
+      return PackedCenters.packIndexes(pool, list + HEADER_LENGTH, length);
+    }
     int extraGroupCount = (length - 1) / GROUP_LENGTH;
+    // The last third of the pool is kept for the busiest cells.
+    int delayBits = poolLength > poolCapacity / 3 * 2 ? 3 : 0;
     int queryCount =
         extraGroupCount == 0
             ? Integer.MAX_VALUE
-            : (QUERIES_PER_CHILD << dimensionCount) / extraGroupCount;
+            : (QUERIES_PER_CHILD << (dimensionCount + delayBits)) / extraGroupCount;
     pool.set(list, length > MAX_SCAN_LENGTH ? 0 : queryCount);
     pool.set(list + 1L, length);
     // Any center may pad a list: it comes last, so it cannot win a tie.

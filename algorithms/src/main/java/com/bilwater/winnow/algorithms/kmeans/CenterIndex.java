@@ -39,7 +39,7 @@ final class CenterIndex {
             - PointTree.getRequiredBytes(count)
             - TaskMemory.ALIGNMENT_BYTES;
     if (dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT) {
-      long gridBytes = Math.min(CenterGrid.getPreferredBytes(count), spareBytes);
+      long gridBytes = Math.min(CenterGrid.MAX_BYTES, spareBytes);
       return gridBytes < CenterGrid.getMinBytes(count)
           ? null
           : new CenterGrid(context.getMemory(), centers, gridBytes);
@@ -52,9 +52,9 @@ final class CenterIndex {
   }
 
   /** Returns the memory beyond that of a tree that makes searches faster. */
-  static long getOptionalBytes(int dimensionCount, int centerCount) {
+  static long getOptionalBytes(int dimensionCount, int centerCount, long queryCount) {
     return dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT
-        ? CenterGrid.getPreferredBytes(centerCount)
+        ? CenterGrid.getPreferredBytes(centerCount, queryCount)
         : DistanceMatrix.getRequiredBytes(dimensionCount, centerCount);
   }
 

@@ -32,7 +32,7 @@ public final class KMeansAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 1;
+    return 2;
   }
 
   @Override

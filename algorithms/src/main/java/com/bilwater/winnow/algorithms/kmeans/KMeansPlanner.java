@@ -104,6 +104,7 @@ final class KMeansPlanner {
     long mapBytes =
         reserveScanBytes(
             previousCount,
+            taskCount,
             scan,
             DistinctSample.getRequiredBytes(dimensionCount, Math.min(taskRows, sampleSize)));
     int bufferBytes = getShuffleBufferBytes(dimensionCount + 1, sampleSize, taskCount);
@@ -139,7 +140,8 @@ final class KMeansPlanner {
               (long) Math.sqrt(ratio * (double) schedule.rowCount() / cellCount), 1, taskCount);
     }
     PointReader.Buffers scan = planScan(Math.ceilDiv(schedule.rowCount(), taskCount));
-    long mapBytes = reserveScanBytes(cellCount, scan, format.getRequiredBytes(cellCount));
+    long mapBytes =
+        reserveScanBytes(cellCount, taskCount, scan, format.getRequiredBytes(cellCount));
     long shuffleRecords = Math.min(schedule.rowCount(), (long) taskCount * cellCount);
     int maxReducerCount =
         singleReducer
@@ -234,11 +236,13 @@ final class KMeansPlanner {
     return (int) Math.max(RowWriter.getReadBufferBytes(columnCount, runRows), preferredBytes);
   }
 
-  private long reserveScanBytes(int searchedCount, PointReader.Buffers scan, long stateBytes) {
+  private long reserveScanBytes(
+      int searchedCount, int taskCount, PointReader.Buffers scan, long stateBytes) {
     return reserveBytes(
         searchedCount,
         scan.bufferBytes() + stateBytes + PointTree.getRequiredBytes(searchedCount),
-        CenterIndex.getOptionalBytes(dimensionCount, searchedCount));
+        CenterIndex.getOptionalBytes(
+            dimensionCount, searchedCount, schedule.rowCount() / taskCount));
   }
 
   /** Returns the reservation of a task that holds a broadcast and {@code otherBytes}. */

@@ -59,18 +59,18 @@ final class KMeansProgram implements JobProgram {
               List.of(),
               round.mapBytes()));
     } else {
+      // The position among all rounds would depend on the cluster.
+      long hashKey =
+          Hashing.deriveKey(seed, ((long) round.phase().ordinal() << Integer.SIZE) + round.index());
       KMeansTask task =
           round.phase() == Phase.SEED
-              ? new SampleTask(
-                  space,
-                  buffers,
-                  Hashing.deriveKey(seed, round.index()),
-                  schedule.sampleSizes().get(round.index()))
+              ? new SampleTask(space, buffers, hashKey, schedule.sampleSizes().get(round.index()))
               : new AssignTask(
                   schedule.getFormat(round.phase()),
                   buffers,
                   getPartitionSize(round),
-                  round.phase() == Phase.WEIGH ? schedule.getWeighingStride() : 1);
+                  schedule.getRowStride(round.phase(), round.index()),
+                  hashKey);
       byte[] arguments = RecordCodec.encode(KMeansTask.class, task);
       for (List<Run> runs : Runs.splitEvenly(input, round.mapTaskCount())) {
         long bufferedRecords =
@@ -131,10 +131,11 @@ final class KMeansProgram implements JobProgram {
     if (round.phase() == Phase.MEASURE) {
       return new ReportTask(range, centerCount);
     }
+    int rowStride = schedule.getRowStride(round.phase(), round.index());
     if (round.phase() == Phase.LLOYD) {
-      return new LloydTask(range, schedule.getStepLength(round.index()));
+      return new LloydTask(range, schedule.getStepLength(round.index()), rowStride > 1);
     }
-    CentroidTask centroids = new CentroidTask(range, schedule.getWeighingStride());
+    CentroidTask centroids = new CentroidTask(range, rowStride);
     return round.reduceTaskCount() > 1
         ? centroids
         : new ReclusterTask(schedule.space(), centroids, centerCount);

@@ -27,8 +27,14 @@ record Schedule(
   /** The mean number of rows per candidate that sampling must leave. */
   private static final int MIN_WEIGHED_ROWS = 200;
 
+  /** The same without a grid, where a search costs more and sampling costs less. */
+  private static final int MIN_DENSE_WEIGHED_ROWS = 64;
+
+  /** The mean number of rows per center that sampling must leave in a Lloyd round. */
+  private static final int MIN_LLOYD_ROWS = 2500;
+
   /** Bounds the factor by which the weight of a few outliers can be wrong. */
-  private static final int MAX_WEIGHING_STRIDE = 4;
+  private static final int MAX_ROW_STRIDE = 8;
 
   /** Up to this many rows, one task can merge all candidate totals on any cluster. */
   private static final long MAX_SMALL_ROW_COUNT = 1 << 21;
@@ -104,14 +110,22 @@ record Schedule(
     return sampleSizes.isEmpty() || endsOnCentroids ? 1 : LONG_STEP_LENGTH;
   }
 
-  /**
-   * Returns s if the weighing round uses one row in s. A Lloyd round corrects the sampling error.
-   */
-  int getWeighingStride() {
-    long rowsPerCandidate = rowCount / getMaxCandidateCount(sampleSizes.size());
-    return space.weighted() || lloydRoundCount == 0
-        ? 1
-        : Math.clamp(rowsPerCandidate / MIN_WEIGHED_ROWS, 1, MAX_WEIGHING_STRIDE);
+  /** Returns s if round {@code index} of {@code phase} uses one row in s. */
+  int getRowStride(Phase phase, int index) {
+    if (space.weighted() || lloydRoundCount == 0) {
+      return 1;
+    }
+    long sampledRows = rowCount;
+    if (phase == Phase.WEIGH) {
+      long rowsPerCandidate =
+          space.dimensionCount() <= CenterGrid.MAX_DIMENSION_COUNT
+              ? MIN_WEIGHED_ROWS
+              : MIN_DENSE_WEIGHED_ROWS;
+      sampledRows = rowsPerCandidate * getMaxCandidateCount(sampleSizes.size());
+    } else if (phase == Phase.LLOYD && getStepLength(index) > 1) {
+      sampledRows = (long) MIN_LLOYD_ROWS * parameters.centerCount();
+    }
+    return Math.clamp(rowCount / sampledRows, 1, MAX_ROW_STRIDE);
   }
 
   /** Returns the format of the totals that a round of {@code phase} shuffles. */

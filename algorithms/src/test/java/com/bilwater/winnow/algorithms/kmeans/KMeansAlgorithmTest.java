@@ -53,6 +53,7 @@ class KMeansAlgorithmTest {
   @ParameterizedTest
   @CsvSource({
     "OUTLIERS,2200000,2,1200,true",
+    "CITIES,2200000,2,200,false",
     "LATTICE,400000,3,100,false",
     "CAUCHY,60000,19,100,true",
     "CITIES,200000,6,30,false"
@@ -87,7 +88,8 @@ class KMeansAlgorithmTest {
     double[][] points = shape.createPoints(850_000, 1, 6);
     JobInput input = JobInput.createPoints(points, null, false);
     assertEquals(
-        4, Schedule.create(createSpec(6, 0), input.computeStatistics()).getWeighingStride());
+        4,
+        Schedule.create(createSpec(6, 0), input.computeStatistics()).getRowStride(Phase.WEIGH, 0));
     double cost = runJob(input, createSpec(6, 0)).getValue("cost");
     assertTrue(cost <= 1.05 * SequentialKMeans.computeCost(points, 6, 1), "cost " + cost);
   }

@@ -75,7 +75,11 @@ class KMeansPlannerTest {
   void trafficStopsGrowingOnceEveryWorkerHasATask() {
     ClusterLimits limits = createLimits(250, WORKER_TASK_BYTES, 0.1);
     List<RoundBound> rounds = admitJob(createSpec(5000, 0), 200_000_000, 2, limits).rounds();
-    assertEquals(rounds, admitJob(createSpec(5000, 0), 2_000_000_000, 2, limits).rounds());
+    List<RoundBound> largerRounds =
+        admitJob(createSpec(5000, 0), 2_000_000_000, 2, limits).rounds();
+    assertEquals(
+        rounds.stream().map(RoundBound::shuffleRecords).toList(),
+        largerRounds.stream().map(RoundBound::shuffleRecords).toList());
     RoundBound weighing =
         rounds.stream().filter(round -> round.name().equals("weigh")).findAny().orElseThrow();
     assertTrue(weighing.taskRecords() < weighing.shuffleRecords() / 30, weighing.toString());
