@@ -74,7 +74,8 @@ final class FaultCluster implements AutoCloseable {
 
   private List<String> createCommand(LocalNode node, int index) throws IOException {
     NodeSettings settings = cluster.createNodeSettings(node);
-    List<String> command = new ArrayList<>();
+    // Linux schedules a session as one group, so nodes that shared one could be starved together.
+    List<String> command = new ArrayList<>(List.of("setsid"));
     if (network != null) {
       command.addAll(network.getCommandPrefix(index));
       settings.setValue(NodeOption.BIND, NodeNetwork.getHost(index));

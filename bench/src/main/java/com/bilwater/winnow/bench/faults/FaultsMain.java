@@ -51,7 +51,9 @@ public final class FaultsMain {
 
   /** Returns whether {@code violations} is empty. */
   static boolean printViolations(List<String> violations) {
-    violations.forEach(violation -> System.out.println("VIOLATION " + violation));
+    violations.stream()
+        .distinct()
+        .forEach(violation -> System.out.println("VIOLATION " + violation));
     return violations.isEmpty();
   }
 }

@@ -131,7 +131,8 @@ final class HistoryChecker {
         statuses.stream().filter(status -> status.state().isTerminal()).toList();
     if (outcomes.isEmpty()) {
       reportViolation(
-          "P1", "did not finish; last status: " + (statuses.isEmpty() ? null : statuses.getLast()));
+          "P1",
+          "did not finish; " + (statuses.isEmpty() ? "no status" : statuses.getLast().progress()));
       return;
     }
     JobStatus outcome = outcomes.getFirst();

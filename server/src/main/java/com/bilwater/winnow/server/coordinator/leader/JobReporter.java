@@ -47,7 +47,8 @@ final class JobReporter {
         Math.max(0, acceptedMillis - submission.time().wallMillis()) / 1e3,
         Math.max(0, endMillis - acceptedMillis) / 1e3,
         submission.maxInputFraction(),
-        recordCount == 0 ? 0 : (double) counters.peakHeldRecords() / recordCount,
+        // The count includes buffer reservations, which can exceed a small input.
+        recordCount == 0 ? 0 : Math.min(1, (double) counters.peakHeldRecords() / recordCount),
         counters.peakHeldRecords(),
         acceptance == null ? 0 : acceptance.taskMemoryBytes(),
         acceptance == null ? null : acceptance.input(),
