@@ -41,7 +41,7 @@ class LocalInputTest {
       Files.createDirectories(root.resolve(name).getParent());
       Files.writeString(root.resolve(name), "1,2\n");
     }
-    store = new InputStores(List.of(root.toString()), Map.of());
+    store = new InputStores(List.of(root.toString()), List.of(), Map.of());
   }
 
   @ParameterizedTest
@@ -93,6 +93,23 @@ class LocalInputTest {
         () -> store.openFile(new InputFile(link.toString(), 4, "")),
         ErrorCode.INPUT_NOT_ALLOWED,
         "link.csv");
+  }
+
+  @Test
+  void refusesCredentialFilesUnderARootByAnyName() throws IOException {
+    Path secret = root.resolve("a.csv");
+    store = new InputStores(List.of("/"), List.of(root.resolve("absent.key"), secret), Map.of());
+    for (Path path :
+        List.of(
+            secret,
+            root.resolve("day=1/../a.csv"),
+            Files.createSymbolicLink(root.resolve("symbolic.csv"), secret),
+            Files.createLink(root.resolve("hard.csv"), secret))) {
+      InputFile file = store.listFiles(path.toString()).getFirst();
+      MemoryInput.assertRefused(
+          () -> store.openFile(file), ErrorCode.INPUT_NOT_ALLOWED, "credential");
+    }
+    store.openFile(store.listFiles(root + "/b.csv").getFirst()).close();
   }
 
   @Test

@@ -61,6 +61,7 @@ class S3InputTest {
   private static InputStore createStore(String root, String secretKey) {
     return new InputStores(
         List.of(root),
+        List.of(),
         Map.of(
             "AWS_ENDPOINT_URL",
             "http://127.0.0.1:" + server.getPort(),

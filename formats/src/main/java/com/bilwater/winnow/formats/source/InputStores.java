@@ -17,15 +17,18 @@ public final class InputStores implements InputStore {
    * Creates the stores.
    *
    * @param roots directories, and {@code s3://BUCKET/PREFIX} locations
+   * @param credentialFiles files that are refused even under a root
    * @param environment the process environment, which has the S3 endpoint and credentials
    */
-  public InputStores(List<String> roots, Map<String, String> environment) {
+  public InputStores(
+      List<String> roots, List<Path> credentialFiles, Map<String, String> environment) {
     localStore =
         new LocalInputStore(
             roots.stream()
                 .filter(root -> !root.startsWith(S3InputStore.SCHEME))
                 .map(Path::of)
-                .toList());
+                .toList(),
+            credentialFiles);
     s3Store =
         new S3InputStore(
             roots.stream().filter(root -> root.startsWith(S3InputStore.SCHEME)).toList(),
@@ -34,7 +37,7 @@ public final class InputStores implements InputStore {
 
   /** Returns stores without roots, for commands that run with the user's own permissions. */
   public static InputStores createUnrestricted(Map<String, String> environment) {
-    return new InputStores(List.of("/", S3InputStore.SCHEME), environment);
+    return new InputStores(List.of("/", S3InputStore.SCHEME), List.of(), environment);
   }
 
   @Override

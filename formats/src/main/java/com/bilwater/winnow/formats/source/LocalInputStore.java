@@ -7,23 +7,30 @@ import com.bilwater.winnow.core.job.LocalInputFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 
-/** Local files whose paths, with symbolic links resolved, are under one of the input roots. */
+/**
+ * Local files whose paths, with symbolic links resolved, are under one of the input roots.
+ * Credential files are never opened, under any name, because a refusal quotes the content of its
+ * file.
+ */
 public final class LocalInputStore implements InputStore {
   private final List<Path> roots;
+  private final List<Path> credentialFiles;
 
-  public LocalInputStore(List<Path> roots) {
+  LocalInputStore(List<Path> roots, List<Path> credentialFiles) {
+    this.credentialFiles = List.copyOf(credentialFiles);
     this.roots = List.copyOf(roots);
   }
 
   /** Returns a store of all local files, for commands that run with the user's own permissions. */
   public static LocalInputStore createUnrestricted() {
-    return new LocalInputStore(List.of(Path.of("/")));
+    return new LocalInputStore(List.of(Path.of("/")), List.of());
   }
 
   @Override
@@ -35,6 +42,13 @@ public final class LocalInputStore implements InputStore {
   public ByteSource openFile(InputFile file) throws IOException {
     Path path = resolveAllowedPath(Path.of(file.location()));
     try {
+      for (Path credentialFile : credentialFiles) {
+        if (Files.exists(credentialFile) && Files.isSameFile(path, credentialFile)) {
+          throw new WinnowException(
+              ErrorCode.INPUT_NOT_ALLOWED,
+              file.location() + " is a credential of the cluster and cannot be an input");
+        }
+      }
       return new FileSource(
           file, FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS));
     } catch (NoSuchFileException e) {

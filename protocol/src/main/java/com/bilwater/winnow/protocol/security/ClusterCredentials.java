@@ -11,6 +11,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLContext;
@@ -80,6 +81,14 @@ public final class ClusterCredentials {
       throw new IOException("The node secret and the client token in " + directory + " are equal");
     }
     return new ClusterCredentials(directory, nodeSecret, clientToken);
+  }
+
+  /** Returns the paths of the credential files, some of which may not exist. */
+  public List<Path> listFiles() {
+    Path parent = directory;
+    return parent == null
+        ? List.of()
+        : Stream.of(CredentialFile.values()).map(file -> file.resolvePath(parent)).toList();
   }
 
   /** Returns the cluster's public identifier, which is derived from the node secret. */

@@ -102,7 +102,9 @@ public final class WorkerNode implements AutoCloseable {
             budget.taskMemoryBytes(),
             storage.getStoredBytes() + storage.getFreeBytes(),
             WorkerInfo.State.UP);
-    InputStore inputs = new InputStores(configuration.inputRoots(), configuration.environment());
+    InputStore inputs =
+        new InputStores(
+            configuration.inputRoots(), credentials.listFiles(), configuration.environment());
     WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     DriverSettings settings =

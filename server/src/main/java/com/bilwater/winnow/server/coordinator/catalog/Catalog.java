@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ public final class Catalog {
       int jobCount) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+  private static final Set<ErrorCode> QUOTING_ERROR_CODES =
+      Set.of(ErrorCode.INPUT_MALFORMED, ErrorCode.INPUT_AMBIGUOUS, ErrorCode.INVALID_PARAMETER);
 
   private final WorkerTable workers = new WorkerTable();
   private final Map<Long, JobEntry> jobs = new TreeMap<>();
@@ -132,13 +135,19 @@ public final class Catalog {
     }
   }
 
+  /** Omits the message of an input error, because it may quote input values. */
   private static void logEvent(JobEntry job, JobEvent event) {
+    Reason reason = job.getReason();
+    String message =
+        reason != null && QUOTING_ERROR_CODES.contains(reason.code())
+            ? reason.code() + "; 'winnow events' shows the message"
+            : event.message();
     LOG.info(
         "job={} epoch={} {}: {}",
         job.id(),
         job.driver().epoch(),
         event.type(),
-        event.message().replaceAll("\\p{Cntrl}", " "));
+        message.replaceAll("\\p{Cntrl}", " "));
   }
 
   private void deleteJob(long jobId) {
