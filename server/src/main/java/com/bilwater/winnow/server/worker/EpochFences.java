@@ -59,19 +59,21 @@ final class EpochFences {
 
   /** Rejects the job's epochs up to {@code lastEpoch} from now on. */
   void retireJob(long jobId, int lastEpoch) {
+    // The last epoch of a deleted job is Integer.MAX_VALUE.
+    int minEpoch = Math.clamp(lastEpoch + 1L, 0, Integer.MAX_VALUE);
     synchronized (this) {
       Fence fence = findFence(jobId);
-      if (fence.minEpoch > lastEpoch) {
+      if (fence.minEpoch >= minEpoch) {
         return;
       }
-      fence.minEpoch = lastEpoch + 1;
+      fence.minEpoch = minEpoch;
       activeFences.remove(jobId);
       retiredFences.put(jobId, fence);
       if (retiredFences.size() > MAX_RETIRED_JOBS) {
         retiredFences.pollFirstEntry();
       }
     }
-    notifyListeners(jobId, lastEpoch + 1);
+    notifyListeners(jobId, minEpoch);
   }
 
   synchronized List<Long> getActiveJobIds() {

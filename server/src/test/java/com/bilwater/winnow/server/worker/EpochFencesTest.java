@@ -36,6 +36,20 @@ class EpochFencesTest {
   }
 
   @Test
+  void fencesEveryEpochOfADeletedJob() {
+    List<Integer> minEpochs = new ArrayList<>();
+    fences.addListener((_, minEpoch) -> minEpochs.add(minEpoch));
+    fences.checkLease(new JobLease(7, 2));
+
+    fences.retireJob(7, Integer.MAX_VALUE);
+    fences.retireJob(7, Integer.MAX_VALUE);
+
+    assertStale(new JobLease(7, 1));
+    assertStale(new JobLease(7, 3));
+    assertThat(minEpochs).containsExactly(Integer.MAX_VALUE);
+  }
+
+  @Test
   void grantsEachLeaseToOneDriver() {
     JobLease lease = new JobLease(7, 1);
     fences.checkLease(lease);
