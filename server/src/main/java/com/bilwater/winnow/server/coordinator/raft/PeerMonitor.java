@@ -20,7 +20,13 @@ final class PeerMonitor implements AutoCloseable {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
-  private static final Duration REPORT_LIFETIME = Duration.ofMillis(500);
+
+  /**
+   * A leader that is silent for this long is replaced, so it must exceed a full garbage collection.
+   */
+  private static final Duration REPORT_LIFETIME = Duration.ofMillis(1_500);
+
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(500);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** A report, the confirmation round at which it was requested, and its arrival time. */
@@ -66,7 +72,7 @@ final class PeerMonitor implements AutoCloseable {
   synchronized boolean confirmTerm(long term) throws InterruptedException {
     long round = ++requestedRound;
     notifyAll();
-    long deadlineNanos = System.nanoTime() + REPORT_LIFETIME.toNanos();
+    long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
     while (countConfirmations(round, term) + 1 < configuration.getMajorityCount()) {
       if (!waitForSignal(deadlineNanos)) {
         return false;
