@@ -39,6 +39,11 @@ final class BlockStore {
     final Map<Long, StoredBlock> blocks = new TreeMap<>();
     final Map<Long, BlockWriter> writers = new HashMap<>();
 
+    /**
+     * Not replicas any more. The error may pass, so the files stay for the next start to verify.
+     */
+    final Map<Long, StoredBlock> unreadableBlocksByFileNumber = new HashMap<>();
+
     /** The epoch of the last driver that listed the blocks. */
     int listedEpoch;
   }
@@ -99,7 +104,7 @@ final class BlockStore {
         file.close();
         throw e;
       }
-    } catch (CorruptBlockException | NoSuchFileException e) {
+    } catch (UnreadableBlockException | CorruptBlockException | NoSuchFileException e) {
       throw discardBlock(block, e);
     }
   }
@@ -109,23 +114,32 @@ final class BlockStore {
     OpenBlock open = openBlock(block);
     try (FileChannel file = open.file()) {
       return operation.applyTo(file, open.trailer());
-    } catch (CorruptBlockException e) {
+    } catch (UnreadableBlockException | CorruptBlockException e) {
       throw discardBlock(block, e);
     }
   }
 
-  /** Deletes a damaged block, unless it is already deleted, and returns the exception to throw. */
+  /**
+   * Reports a damaged block, deletes it unless it is only unreadable, and returns the exception to
+   * throw.
+   */
   MissingBlockException discardBlock(StoredBlock block, IOException cause) {
     BlockKey key = block.getKey();
+    boolean unreadable = cause instanceof UnreadableBlockException;
     synchronized (this) {
       JobBlocks job = jobs.get(key.jobId());
       if (job == null || !job.blocks.remove(key.blockId(), block)) {
         return new MissingBlockException(key);
       }
       damagedJobIds.add(key.jobId());
+      if (unreadable) {
+        job.unreadableBlocksByFileNumber.put(block.getFileNumber(), block);
+      }
     }
-    LOG.warn("Deleting damaged {}: {}", key, cause.toString());
-    directory.deleteFile(block);
+    LOG.warn("Discarding damaged {}: {}", key, cause.toString());
+    if (!unreadable) {
+      directory.deleteFile(block);
+    }
     return new MissingBlockException(key);
   }
 
@@ -257,7 +271,13 @@ final class BlockStore {
               job.blocks,
               block ->
                   blockIds.test(block.getKey().blockId()) || (retiring && block.isCacheOnly()));
-      if (retiring && job.blocks.isEmpty() && job.writers.isEmpty()) {
+      blocks.addAll(
+          removeValues(
+              job.unreadableBlocksByFileNumber, block -> blockIds.test(block.getKey().blockId())));
+      if (retiring
+          && job.blocks.isEmpty()
+          && job.unreadableBlocksByFileNumber.isEmpty()
+          && job.writers.isEmpty()) {
         jobs.remove(lease.jobId());
       }
     }

@@ -25,7 +25,13 @@ final class FileRangeReader implements BodyReader {
   @Override
   public void readFully(ByteBuffer destination) throws IOException {
     while (destination.hasRemaining()) {
-      int byteCount = file.read(destination, offset);
+      int byteCount;
+      try {
+        byteCount = file.read(destination, offset);
+      } catch (IOException e) {
+        // An interrupt closes the channel.
+        throw file.isOpen() ? new UnreadableBlockException(e) : e;
+      }
       if (byteCount < 0) {
         throw new CorruptBlockException("The file is truncated before offset " + offset);
       }

@@ -63,7 +63,7 @@ public final class StorageService implements AutoCloseable {
     store = new BlockStore(new BlockDirectory(blockDirectory, maxDiskBytes), environment);
     copier = new BlockCopier(store, this::createReplicaClient, threadCount);
     syncer = new BlockSyncer(store, 2 * threadCount);
-    verifier = new BlockVerifier(store, requestBuffers);
+    verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
     requestHandler =
         new BlockRequestHandler(

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -115,6 +117,42 @@ class CorruptionTest extends StorageFixture {
 
     assertThrowsCode(ErrorCode.INCOMPATIBLE_VERSION, () -> damaged.restartStorage(Long.MAX_VALUE));
     assertThat(file).exists();
+  }
+
+  @Test
+  @Timeout(60)
+  void scrubReportsDamageToAVerifiedBlockThatNobodyReads() throws Exception {
+    var store = new BlockStore(new BlockDirectory(damaged.directory, Long.MAX_VALUE), damaged);
+    try (var verifier =
+        new BlockVerifier(
+            store, new BufferPool(PageFormat.MAX_PAGE_BYTES, 1), Duration.ofMillis(10))) {
+      verifier.awaitRecovery(Duration.ofMinutes(1));
+      assertThat(store.getBlocks()).singleElement().matches(StoredBlock::isVerified);
+      applyDamage(Damage.FLIPPED_PAGE_BIT);
+      while (store.getDamagedJobIds().isEmpty()) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(store.getDamagedJobIds()).containsExactly(LEASE.jobId());
+    assertThat(store.getBlocks()).isEmpty();
+  }
+
+  @Test
+  void unreadableReplicaIsNotCountedAndIsKeptUntilItsJobIsDeleted() throws IOException {
+    // Opening a directory succeeds, and reading it fails.
+    Path file = damaged.listFiles().getFirst();
+    Files.delete(file);
+    Path entry = Files.createDirectories(file.resolve("x".repeat(100)));
+
+    assertThat(readRun(damaged, locateStream(blocks, damaged, intact)))
+        .containsExactly(expectedFailure);
+    Files.delete(entry);
+    damaged.getStorage().retireJob(LEASE.jobId(), List.of(blocks.getFirst().blockId()));
+    assertThat(damaged.listBlocks()).isEmpty();
+    assertThat(file).exists();
+
+    damaged.getStorage().retireJob(LEASE.jobId(), List.of());
+    assertReplicaDiscarded();
   }
 
   private void assertReplicaDiscarded() throws IOException {

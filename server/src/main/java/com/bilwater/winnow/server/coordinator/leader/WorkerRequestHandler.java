@@ -56,7 +56,17 @@ final class WorkerRequestHandler {
 
   void handleRequest(Message request, Consumer<Message> onReply) {
     switch (request) {
-      case MembershipMessage.Heartbeat heartbeat -> onReply.accept(handleHeartbeat(heartbeat));
+      case MembershipMessage.Heartbeat heartbeat -> {
+        Message reply = handleHeartbeat(heartbeat);
+        if (heartbeat.damagedJobIds().isEmpty()) {
+          onReply.accept(reply);
+        } else {
+          // The reply makes the worker forget the damage, so the request must commit first.
+          appender.appendRecord(
+              new CatalogRecord.RequestRepair(heartbeat.damagedJobIds()),
+              rejection -> onReply.accept(rejection == null ? reply : createReply(rejection)));
+        }
+      }
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
         registrations.registerWorker(
@@ -145,9 +155,7 @@ final class WorkerRequestHandler {
     }
     detector.recordHeartbeat(worker, heartbeat);
     supervisor.recordProgress(process, heartbeat.drivers());
-    if (!heartbeat.damagedJobIds().isEmpty()) {
-      appender.proposeRecord(new CatalogRecord.RequestRepair(heartbeat.damagedJobIds()));
-    }
+
     boolean sendsView =
         sentViewEntryCount < MAX_VIEW_ENTRIES_PER_TICK || supervisor.isDriverHost(process);
     List<WorkerInfo> changes =

@@ -5,6 +5,7 @@ import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createC
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createPublication;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -34,6 +35,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JobLifeCycleTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
+
+  @Test
+  void acknowledgesADamageReportOnlyAfterItCommits() {
+    LeaderHarness cluster = new LeaderHarness("a", "b", "c");
+    long jobId = cluster.runJob("a", "b", "c");
+    var report =
+        new MembershipMessage.Heartbeat(
+            "a",
+            cluster.workers.get("a").info.incarnation(),
+            -1,
+            true,
+            false,
+            new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1),
+            List.of(),
+            List.of(jobId));
+
+    cluster.logUnavailable = true;
+    assertEquals(new MembershipMessage.NotLeader(null), cluster.sendRequest(report));
+    cluster.logUnavailable = false;
+    assertInstanceOf(MembershipMessage.HeartbeatReply.class, cluster.sendRequest(report));
+    assertTrue(cluster.catalog.getJob(jobId).driver().repairRequested());
+  }
 
   @Test
   void appliesRepeatedDriverRequestsOnce() {

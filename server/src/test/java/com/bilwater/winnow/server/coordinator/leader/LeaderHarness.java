@@ -69,6 +69,7 @@ final class LeaderHarness implements LeaderEnvironment {
   Leader leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
   long timeMillis;
   long wallClockOffsetMillis;
+  boolean logUnavailable;
 
   private final Deque<Runnable> events = new ArrayDeque<>();
   private long lastIncarnation;
@@ -180,6 +181,11 @@ final class LeaderHarness implements LeaderEnvironment {
 
   @Override
   public void appendRecord(CatalogRecord record, LogTime time, Consumer<Reason> onApplied) {
+    if (logUnavailable) {
+      events.add(
+          () -> onApplied.accept(new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "injected failure")));
+      return;
+    }
     records.add(record);
     CatalogRecord decoded =
         CatalogFormat.decodeValue(
