@@ -30,9 +30,12 @@ public final class NodeCommandLine {
               .getJvmOptions());
       command.add("--add-modules=jdk.incubator.vector");
     } else {
-      command.addAll(
-          getCoordinatorJvmOptions(
-              NodeConfigurations.configureCoordinator(settings).memoryBytes()));
+      var coordinator = NodeConfigurations.configureCoordinator(settings);
+      command.addAll(getCoordinatorJvmOptions(coordinator.memoryBytes()));
+      if (!coordinator.tlsEnabled()) {
+        // A coordinator has no per-record code, so only the cryptographic intrinsics justify C2.
+        command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.5"));
+      }
     }
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");

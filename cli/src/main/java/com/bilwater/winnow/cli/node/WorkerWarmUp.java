@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -36,7 +37,8 @@ import org.slf4j.LoggerFactory;
  */
 final class WorkerWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
-  private static final int PASS_COUNT = 4;
+  private static final int PASS_COUNT = 3;
+  private static final int CONCURRENT_JOB_COUNT = 2;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(40);
 
   private final Path directory;
@@ -61,7 +63,7 @@ final class WorkerWarmUp {
               configuration.credentialsDirectory(),
               configuration.tlsEnabled(),
               algorithms)) {
-        new WorkerWarmUp(directory).runJobs(cluster);
+        new WorkerWarmUp(directory).runJobs(cluster, configuration.tlsEnabled());
       } catch (TimeoutException e) {
         LOG.info("The warm-up stopped at its limit of {} s", TIME_LIMIT.toSeconds());
       } catch (IOException | ExecutionException | RuntimeException e) {
@@ -69,21 +71,41 @@ final class WorkerWarmUp {
       }
       Directories.deleteTree(directory);
     }
+    // Frees superseded machine code, which would cause a full collection during the first jobs.
+    System.gc();
   }
 
-  private void runJobs(EmbeddedCluster cluster)
+  private void runJobs(EmbeddedCluster cluster, boolean tlsEnabled)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    // Small varied jobs come first, so that C2 sees most branches before it compiles a kernel.
+    addGraph("msf", 20_000, 15_000, Weights.LATENCY, Ids.SPARSE);
+    addGraph("matching", 20_000, 15_000, Weights.NONE, Ids.SPARSE);
+    addPoints(20_000, 1, false, 16);
+    addPoints(8_000, 8, false, 40);
+    addGraph("matching", 60_000, 300, Weights.LATENCY, Ids.DENSE);
+    addPoints(20_000, 3, false, 100);
+    addGraph("msf", 100_000, 2_000, Weights.LATENCY, Ids.SPARSE);
+    addGraph("matching", 300_000, 5_000, Weights.LATENCY, Ids.SPARSE);
+    addPoints(300_000, 2, false, 200);
     addGraph("msf", 400_000, 20_000, Weights.LATENCY, Ids.DENSE);
     addGraph("matching", 400_000, 30_000, Weights.NONE, Ids.DENSE);
-    addPoints(300_000, 2, false, 200);
     addPoints(200_000, 2, true, 200);
-    addGraph("msf", 100_000, 20_000, Weights.LATENCY, Ids.SPARSE);
-    addGraph("matching", 100_000, 10_000, Weights.LATENCY, Ids.SPARSE);
     addPoints(20_000, 32, false, 30);
+    long jobId = 0;
     for (int pass = 0; pass < PASS_COUNT; pass++) {
-      for (JobSpec job : jobs) {
-        long remainingNanos = TIME_LIMIT.toNanos() - (System.nanoTime() - startNanos);
-        cluster.submitJob(job, null).get(remainingNanos, TimeUnit.NANOSECONDS);
+      for (int start = 0; start < jobs.size(); start += CONCURRENT_JOB_COUNT) {
+        List<Future<?>> results = new ArrayList<>();
+        for (JobSpec job :
+            jobs.subList(start, Math.min(jobs.size(), start + CONCURRENT_JOB_COUNT))) {
+          results.add(cluster.submitJob(job, null));
+        }
+        for (Future<?> result : results) {
+          result.get(TIME_LIMIT.toNanos() - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
+          // A node's certificate need not name the loopback address.
+          if (!tlsEnabled) {
+            cluster.downloadResult(jobId++);
+          }
+        }
       }
       LOG.info(
           "Warm-up pass {} ended after {} ms",

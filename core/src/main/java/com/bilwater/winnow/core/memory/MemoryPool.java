@@ -24,6 +24,11 @@ public final class MemoryPool implements AutoCloseable {
     NativeMemory.requestHugePages(arena);
   }
 
+  /** Makes up to {@code maxBytes} resident. Call it before the first reservation. */
+  public void populatePages(long maxBytes) {
+    arena.asSlice(0, Math.min(maxBytes, arena.byteSize())).fill((byte) 0);
+  }
+
   public long getCapacityBytes() {
     return arena.byteSize();
   }

@@ -22,6 +22,11 @@ import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,10 +56,12 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final CountDownLatch workersStarted = new CountDownLatch(1);
   private final RpcClient<Message> client;
   private final AlgorithmRegistry algorithms;
+  private final String clientToken;
 
   private EmbeddedCluster(
       ClusterCredentials credentials, TransportOptions options, AlgorithmRegistry algorithms) {
     this.algorithms = algorithms;
+    clientToken = credentials.getClientToken();
     client = resources.add(RpcClient.create(Message.class, credentials, options));
   }
 
@@ -122,6 +129,22 @@ public final class EmbeddedCluster implements AutoCloseable {
     CoordinatorClient.requireReply(
         client.call(host.address(), request, TIMEOUT), Message.Ack.class);
     return result;
+  }
+
+  /** Downloads and discards the result of a finished job. It requires a cluster without TLS. */
+  public void downloadResult(long jobId) throws IOException {
+    String path = DownloadHandler.PATH.replace("{job}", Long.toString(jobId));
+    URLConnection connection =
+        URI.create(getWorkers().getFirst().httpUrl())
+            .resolve(path)
+            .toURL()
+            .openConnection(Proxy.NO_PROXY);
+    connection.setRequestProperty("Authorization", "Bearer " + clientToken);
+    connection.setConnectTimeout((int) TIMEOUT.toMillis());
+    connection.setReadTimeout((int) TIMEOUT.toMillis());
+    try (InputStream body = connection.getInputStream()) {
+      body.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The division of a worker's memory budget. What the components leave is the reserve for the JVM's
@@ -50,6 +51,11 @@ public record MemoryBudget(
 
   /** Returns the options without which a worker's JVM would not stay within the budget. */
   public List<String> getJvmOptions() {
+    return Stream.concat(listBudgetOptions().stream(), CompilerOptions.listTierOptions().stream())
+        .toList();
+  }
+
+  private List<String> listBudgetOptions() {
     return List.of(
         "-Xms" + Math.min(heapBytes / MEBIBYTE, 256) + "m",
         "-Xmx" + heapBytes / MEBIBYTE + "m",

@@ -107,6 +107,9 @@ public final class WorkerNode implements AutoCloseable {
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
     WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
+    if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
+      tasks.populateMemory();
+    }
     DriverSettings settings =
         new DriverSettings(
             configuration.waitTimeout().toMillis(),

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class TaskService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
   private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
+  private static final long MAX_POPULATED_BYTES = 1 << 30;
   private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
@@ -45,6 +46,7 @@ public final class TaskService implements AutoCloseable {
   private final AttemptExecutor executor;
   private final Consumer<JobLease> leaseChecker;
   private final RpcClient<Message> client;
+  private final MemoryPool pool;
   private final TaskScheduler scheduler;
   private final Map<JobLease, Map<Long, TrackedAttempt>> attemptsByLease = new HashMap<>();
   private final Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
@@ -59,9 +61,14 @@ public final class TaskService implements AutoCloseable {
     this.executor = executor;
     this.leaseChecker = leaseChecker;
     this.client = client;
-    MemoryPool pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
+    pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
     expiryThread = Thread.ofPlatform().daemon().name("task-expiry").start(this::runExpiryLoop);
+  }
+
+  /** Takes the page faults of task memory now. Call it before the first attempt. */
+  public void populateMemory() {
+    pool.populatePages(MAX_POPULATED_BYTES);
   }
 
   /** Applies {@code request} and returns the status of each attempt that it names. */

@@ -1,0 +1,67 @@
+package com.bilwater.winnow.server.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * JVM options that give per-message code plain C1 code and keep C2 for per-record code.
+ *
+ * <p>A worker handles a few thousand messages per night. By default their methods would run
+ * profiled C1 code for most of it, and then cost C2 more time than they can save. A node limit of 1
+ * makes C2 reject a method at once, after which the JVM compiles it without profiling; low
+ * thresholds make that happen during the warm-up. See journal/worker-overhead.md.
+ */
+final class CompilerOptions {
+  private static final List<String> PER_MESSAGE_CLASSES =
+      List.of(
+          "com.bilwater.winnow.server.*",
+          "com.bilwater.winnow.protocol.*",
+          "com.bilwater.winnow.core.codec.*",
+          "java.util.concurrent.*",
+          "java.util.stream.*",
+          "java.lang.invoke.MethodType*",
+          "sun.nio.ch.*",
+          "sun.nio.fs.*",
+          "jdk.internal.classfile.*",
+          "jdk.internal.constant.*");
+
+  /** Exceptions to {@link #PER_MESSAGE_CLASSES}. */
+  private static final List<String> PER_RECORD_CLASSES =
+      List.of("com.bilwater.winnow.server.storage.RecordDigest");
+
+  /**
+   * A kernel is called once per batch, so by default C2 compiles it twice: for on-stack
+   * replacement, then for calls. These put the second compilation first, and leave short loops to
+   * C1.
+   */
+  private static final List<String> C2_THRESHOLDS =
+      List.of(
+          "-XX:Tier4MinInvocationThreshold=2",
+          "-XX:Tier4InvocationThreshold=15000",
+          "-XX:Tier4CompileThreshold=100000",
+          "-XX:Tier4BackEdgeThreshold=4000000");
+
+  private static final int DEFAULT_NODE_LIMIT = 80_000;
+  private static final double PER_MESSAGE_THRESHOLD_SCALE = 0.04;
+
+  private CompilerOptions() {}
+
+  /** Returns the options; of those that match a method, the last one applies. */
+  static List<String> listTierOptions() {
+    List<String> options = new ArrayList<>(C2_THRESHOLDS);
+    addLimits(options, PER_MESSAGE_CLASSES, 1, PER_MESSAGE_THRESHOLD_SCALE);
+    addLimits(options, PER_RECORD_CLASSES, DEFAULT_NODE_LIMIT, 1);
+    // Otherwise C2 compiles the storage layer into every task's loop.
+    options.add("-XX:CompileCommand=dontinline,com.bilwater.winnow.server.*::*Batch");
+    return options;
+  }
+
+  private static void addLimits(
+      List<String> options, List<String> classPatterns, int nodeLimit, double thresholdScale) {
+    for (String pattern : classPatterns) {
+      options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + "::*," + nodeLimit);
+      options.add(
+          "-XX:CompileCommand=CompileThresholdScaling," + pattern + "::*," + thresholdScale);
+    }
+  }
+}
