@@ -82,8 +82,8 @@ final class ComputePhase implements Phase {
     replayed.finishMapStage(program);
     replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), engine.blocks);
     step = replayed.finishReduceStage(program);
-    replayed.discardRunTables();
-return replayed.getLiveBlocks();
+    replayed.retireOutputs();
+    return replayed.getLiveBlocks();
   }
 
   @Override

@@ -205,6 +205,11 @@ final class DriverContext {
     }
   }
 
+  /** Returns for how long the job has been waiting without progress. */
+  long getWaitMillis() {
+    return getWaitSubject() == null ? 0 : getTimeMillis() - waitStartMillis;
+  }
+
   /** Restarts the wait timeout. */
   void recordProgress() {
     waitStartMillis = getTimeMillis();

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver;
 
-import java.util.Set;
 
 /** The mechanisms that every phase of a job uses: workers, blocks, replication and scheduling. */
 final class Engine {
@@ -15,6 +14,7 @@ final class Engine {
   final AttemptDispatcher dispatcher;
   final Lineage lineage;
   final CommitQueue commits;
+  private final CapacityReclaimer reclaimer = new CapacityReclaimer(this);
 
   Engine(DriverContext context) {
     this.context = context;
@@ -26,31 +26,18 @@ final class Engine {
     scheduler = new TaskScheduler(context, workers, blocks, placement);
     allocator = new BlockAllocator(blocks, placement, scheduler);
     dispatcher = new AttemptDispatcher(context, workers, scheduler);
-    lineage = new Lineage(context, scheduler, replicator);
+    lineage = new Lineage(context, blocks, scheduler, replicator);
     commits = new CommitQueue(context, workers, blocks, placement, replicator);
-  }
-
-  /** Retires the output of all rounds' stages up to {@code lastStageIndex}, except live blocks. */
-  void retireOutputs(int lastStageIndex, Set<Block> liveBlocks) {
-    for (Stage stage : lineage.getStages().subList(1, lastStageIndex + 1)) {
-      for (Block block : stage.getBlocks(_ -> true)) {
-        if (!liveBlocks.contains(block)) {
-          blocks.retireBlock(block);
-        }
-      }
-    }
   }
 
   /** Sends every request that the present state calls for. */
   void sendRequests() {
     inventory.sendRequests();
-    scheduler.launchAttempts();
+    scheduler.launchAttempts(reclaimer.getMaxLaunchStageIndex());
     dispatcher.sendUpdates();
     replicator.sendRequests();
     if (allocator.pollDeferral() || replicator.isShortOfCapacity()) {
-      scheduler.releaseUnplannedCapacity();
-      replicator.deleteSurplusReplicas();
-      placement.reportShortage();
+      reclaimer.reclaimCapacity();
     }
     blocks.sendDeletions();
   }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Maps runs to the blocks that hold them now, and recomputes the ones that are lost.
@@ -21,24 +22,57 @@ import java.util.Set;
  */
 final class Lineage {
   private final DriverContext context;
+  private final BlockTable blocks;
   private final TaskScheduler scheduler;
   private final Replicator replicator;
   private final List<Stage> stages = new ArrayList<>();
 
-  Lineage(DriverContext context, TaskScheduler scheduler, Replicator replicator) {
+  private int lastRetiredStageIndex;
+  private Supplier<Set<Block>> liveBlocks = Set::of;
+
+  Lineage(
+      DriverContext context, BlockTable blocks, TaskScheduler scheduler, Replicator replicator) {
     this.context = context;
+    this.blocks = blocks;
     this.scheduler = scheduler;
     this.replicator = replicator;
   }
 
   /** Appends a finished stage, the load first, and returns its output. */
   StageOutput addStage(Stage stage) {
+    stage.index = stages.size();
     stages.add(stage);
-    return stage.createOutput(stages.size() - 1);
+    return stage.createOutput();
   }
 
   List<Stage> getStages() {
     return stages;
+  }
+
+  /** Retires the output of the rounds' stages up to {@code lastStageIndex}, except live blocks. */
+  void retireOutputs(int lastStageIndex, Supplier<Set<Block>> newLiveBlocks) {
+    lastRetiredStageIndex = lastStageIndex;
+    liveBlocks = newLiveBlocks;
+    retireRecomputedOutputs();
+  }
+
+  /** Retires the output of retired stages that is neither live nor read by an unfinished task. */
+  void retireRecomputedOutputs() {
+    Set<Block> unusedBlocks = new LinkedHashSet<>();
+    for (int index = 1; index <= lastRetiredStageIndex; index++) {
+      stages.get(index).getBlocks(_ -> true).stream()
+          .filter(block -> !block.retired)
+          .forEach(unusedBlocks::add);
+    }
+    unusedBlocks.removeAll(liveBlocks.get());
+    for (Task task : scheduler.getActiveTasks()) {
+      if (task.stage.index <= lastRetiredStageIndex
+          && !unusedBlocks.isEmpty()
+          && task instanceof RunTask reader) {
+        unusedBlocks.removeAll(reader.getInputBlocks());
+      }
+    }
+    unusedBlocks.forEach(blocks::retireBlock);
   }
 
   private Task getProducer(Run run) {
@@ -68,9 +102,9 @@ final class Lineage {
   }
 
   Set<Block> getBlocks(List<Run> runs) {
-    Set<Block> blocks = new LinkedHashSet<>();
-    runs.forEach(run -> getRanges(run).forEach(range -> blocks.add(range.block())));
-    return blocks;
+    Set<Block> runBlocks = new LinkedHashSet<>();
+    runs.forEach(run -> getRanges(run).forEach(range -> runBlocks.add(range.block())));
+    return runBlocks;
   }
 
   long estimateBytes(List<Run> runs) {

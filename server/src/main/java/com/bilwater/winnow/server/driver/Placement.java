@@ -16,6 +16,9 @@ final class Placement {
   /** The number of successors among which the least loaded is chosen. */
   private static final int SCATTER_WIDTH = 3;
 
+  /** How long a successor driver avoids a machine because one of its workers is down. */
+  private static final long UNLISTED_TIMEOUT_MILLIS = 30_000;
+
   private static final int SUSPECT_PENALTY = 1;
   private static final int SAME_RACK_PENALTY = 2;
 
@@ -43,7 +46,34 @@ final class Placement {
   boolean canStore(WorkerState worker, long cappedRecords) {
     return worker.isUsable()
         && context.getTimeMillis() >= worker.unwritableUntilMillis
-        && (cappedRecords == 0 || getFreeRecords(worker) >= cappedRecords);
+        && (cappedRecords == 0
+            || (getFreeRecords(worker) >= cappedRecords && isAccounted(worker.machine)));
+  }
+
+  boolean canBuffer(WorkerState worker, long recordCount) {
+    return worker.machine.bufferedRecords + recordCount <= cap.bufferedRecords()
+        && isAccounted(worker.machine);
+  }
+
+  /** Returns whether the ledger of {@code machine} includes what earlier drivers left there. */
+  private boolean isAccounted(MachineLedger machine) {
+    return machine.unlistedWorkers.isEmpty()
+        || context.assignment.maxInputFraction() >= 1
+        || (context.getTimeMillis() > UNLISTED_TIMEOUT_MILLIS
+            && machine.unlistedWorkers.stream().allMatch(WorkerState::isDown));
+  }
+
+  boolean isFull(WorkerState worker) {
+    return getFreeRecords(worker) < cap.blockRecords();
+  }
+
+  /** Returns whether the cap excludes a worker that could otherwise store a block. */
+  boolean isAtCap() {
+    return workers.getRing().stream().anyMatch(worker -> canStore(worker, 0) && isFull(worker));
+  }
+
+  @Nullable WorkerState findEmptiestWorker() {
+    return chooseWorker(workers.getRing().getFirst(), List.of(), 1, Integer.MAX_VALUE);
   }
 
   /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */

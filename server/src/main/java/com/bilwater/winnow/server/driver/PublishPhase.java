@@ -49,7 +49,8 @@ final class PublishPhase implements Phase {
     }
     if (!otherOutputsRetired) {
       otherOutputsRetired = true;
-      engine.retireOutputs(engine.lineage.getStages().size() - 1, resultBlocks);
+      engine.lineage.retireOutputs(
+          engine.lineage.getStages().size() - 1, () -> engine.lineage.getBlocks(resultRuns));
     }
     if (engine.lineage.ensureAvailable(resultRuns)
         && digestStage.checkFinished()

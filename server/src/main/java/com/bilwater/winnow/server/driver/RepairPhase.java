@@ -20,7 +20,8 @@ final class RepairPhase implements Phase {
     result
         .blocks()
         .forEach(replicas -> resultBlocks.add(engine.blocks.registerBlock(replicas.block())));
-    engine.placement.setCap(new RecordCap(0, result.maxStoredRecords(), 0, 0));
+    long blockRecords = resultBlocks.stream().mapToLong(Block::getCappedRecords).max().orElse(0);
+    engine.placement.setCap(new RecordCap(0, result.maxStoredRecords(), blockRecords, 0));
     engine.inventory.retainOnly(resultBlocks);
     engine.context.logEvent("repairs its result");
   }

@@ -27,7 +27,7 @@ final class Replicator {
   private final Placement placement;
   private final BitSet retainingWorkers = new BitSet();
   private int pendingRequestCount;
-private int reachableReplicaCount;
+  private int reachableReplicaCount;
   private boolean shortOfCapacity;
 
   Replicator(DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
@@ -52,6 +52,10 @@ private int reachableReplicaCount;
     return shortOfCapacity;
   }
 
+  boolean isIdle() {
+    return pendingRequestCount == 0;
+  }
+
   int countUnderReplicatedBlocks() {
     return blocks.getChangedBlocks().size();
   }
@@ -64,8 +68,8 @@ private int reachableReplicaCount;
       retainingWorkers.set(worker.index, worker.isRetainingReplicas());
     }
     int previousReplicaCount = reachableReplicaCount;
-reachableReplicaCount = Math.min(FULL_REPLICAS, workers.getUpMachineCount());
-if (workerLost || reachableReplicaCount > previousReplicaCount) {
+    reachableReplicaCount = Math.min(FULL_REPLICAS, workers.getUpMachineCount());
+    if (workerLost || reachableReplicaCount > previousReplicaCount) {
       changedBlocks.addAll(blocks.getBlocks());
     }
     changedBlocks.removeIf(
@@ -123,8 +127,12 @@ if (workerLost || reachableReplicaCount > previousReplicaCount) {
           || worker.pendingCopyCount >= MAX_COPIES_PER_WORKER) {
         return;
       }
-      sendRequest(block, blocks.addReplica(block, worker, Replica.State.WRITING));
+      copyBlock(block, worker);
     }
+  }
+
+  void copyBlock(Block block, WorkerState target) {
+    sendRequest(block, blocks.addReplica(block, target, Replica.State.WRITING));
   }
 
   private void sendRequest(Block block, Replica replica) {
@@ -175,21 +183,6 @@ if (workerLost || reachableReplicaCount > previousReplicaCount) {
             || (reply instanceof Message.Failure && block.countConfirmedMachines() > 0);
     if (replica.state == Replica.State.WRITING || replaceable) {
       blocks.deleteReplica(block, replica);
-    }
-  }
-
-  /** Deletes the replicas that hedged copies and returning workers have made surplus. */
-  void deleteSurplusReplicas() {
-    for (Block block : blocks.getBlocks()) {
-      if (block.info.capped()
-          && block.countConfirmedMachines() > block.targetReplicaCount
-          && block.replicas.stream()
-              .allMatch(replica -> !block.isConfirmed(replica) || replica.worker.isUsable())) {
-        block.replicas.reversed().stream()
-            .filter(block::isConfirmed)
-            .findFirst()
-            .ifPresent(replica -> blocks.deleteReplica(block, replica));
-      }
     }
   }
 }

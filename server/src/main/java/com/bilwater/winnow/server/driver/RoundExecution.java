@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
-import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
 import com.bilwater.winnow.protocol.api.RoundReport;
@@ -13,7 +12,6 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +21,14 @@ final class RoundExecution implements CommitQueue.Commit {
   private final Engine engine;
   private final int roundIndex;
   private final String name;
-private final List<Run> broadcast;
-private final List<Run> retained;
-private final long inputRecords;
+  private final List<Run> broadcast;
+  private final List<Run> retained;
+  private final long inputRecords;
   private final Stage mapStage;
   private final Stage reduceStage;
   private final long broadcastBytes;
   private final BroadcastTree broadcastTree;
   private final long startMillis;
-  private int mapStageIndex = -1;
 
   private long endMillis;
   private long maxTaskRecords;
@@ -41,12 +38,13 @@ private final long inputRecords;
     this.engine = engine;
     this.roundIndex = roundIndex;
     name = plan.name();
-broadcast = plan.broadcast();
-retained = plan.retained();
-inputRecords = plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum();
-String label = "round " + (roundIndex + 1) + ": " + name;
-mapStage = new Stage(label + " (map)", false);
-reduceStage = new Stage(label + " (reduce)", false);
+    broadcast = plan.broadcast();
+    retained = plan.retained();
+    inputRecords =
+        plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum();
+    String label = "round " + (roundIndex + 1) + ": " + name;
+    mapStage = new Stage(label + " (map)", false);
+    reduceStage = new Stage(label + " (reduce)", false);
     broadcastBytes = engine.lineage.estimateBytes(plan.broadcast());
     broadcastTree = new BroadcastTree(broadcastBytes);
     startMillis = engine.context.getTimeMillis();
@@ -58,20 +56,20 @@ reduceStage = new Stage(label + " (reduce)", false);
   }
 
   boolean isMapping() {
-    return mapStageIndex < 0;
+    return mapStage.index == Stage.UNFINISHED_INDEX;
   }
 
   /** Plans the reduce stage from the finished map stage. */
   void finishMapStage(JobProgram program) {
-    mapStageIndex = engine.lineage.getStages().size();
-addTasks(reduceStage, program.planReduceTasks(engine.lineage.addStage(mapStage)));
+
+    addTasks(reduceStage, program.planReduceTasks(engine.lineage.addStage(mapStage)));
   }
 
   /** Returns the step that follows the finished reduce stage. */
   Step finishReduceStage(JobProgram program) {
     endMillis = engine.context.getTimeMillis();
     // The map output takes megabytes, so it is rebuilt instead of kept during the reduce stage.
-return program.planNextStep(mapStage.createOutput(mapStageIndex), engine.lineage.addStage(reduceStage));
+    return program.planNextStep(mapStage.createOutput(), engine.lineage.addStage(reduceStage));
   }
 
   private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
@@ -91,22 +89,27 @@ return program.planNextStep(mapStage.createOutput(mapStageIndex), engine.lineage
       Task.Resources resources =
           new Task.Resources(task.memoryBytes(), task.bufferedRecords(), task.maxThreadCount());
       byte[] arguments = task.arguments();
-stage.tasks.add(
+      stage.tasks.add(
           new RunTask(
               stage,
               engine.lineage,
-              task.inputs(), broadcast,
+              task.inputs(),
+              broadcast,
               resources,
               (worker, inputs) -> createWork(arguments, worker, inputs)));
     }
   }
 
-  private TaskWork createWork(byte[] arguments, WorkerState worker, List<TaskWork.LocatedRun> inputs) {
+  private TaskWork createWork(
+      byte[] arguments, WorkerState worker, List<TaskWork.LocatedRun> inputs) {
     JobAssignment job = engine.context.assignment;
     return new TaskWork.Compute(
         job.spec().type(),
         job.algorithmVersion(),
-        arguments, inputs, engine.lineage.locateRuns(broadcast), broadcast.isEmpty() ? List.of() : broadcastTree.getRelays(worker));
+        arguments,
+        inputs,
+        engine.lineage.locateRuns(broadcast),
+        broadcast.isEmpty() ? List.of() : broadcastTree.getRelays(worker));
   }
 
   private List<Block> getBlocks(Predicate<OutputKind> kinds) {
@@ -134,7 +137,8 @@ stage.tasks.add(
   public CatalogMessage createEntry(ManifestPointer manifest) {
     RoundReport report =
         new RoundReport(
-            name, inputRecords,
+            name,
+            inputRecords,
             Block.countRecords(getBlocks(kind -> !kind.isShuffle())),
             maxTaskRecords,
             getBlocks(OutputKind::isShuffle).stream()
@@ -149,16 +153,16 @@ stage.tasks.add(
         engine.context.lease, roundIndex, manifest, report, engine.context.getCounters());
   }
 
-  /** Frees the run tables of the tasks' outputs, which the committed manifest now holds. */
-void discardRunTables() {
-mapStage.discardRunTables();
-reduceStage.discardRunTables();
-}
+  /** Frees the memory and the blocks that the round's commit has made unnecessary. */
+  void retireOutputs() {
+    mapStage.discardRunTables();
+    reduceStage.discardRunTables();
+    engine.lineage.retireOutputs(reduceStage.index, this::getLiveBlocks);
+  }
 
-@Override
+  @Override
   public void finishCommit() {
-discardRunTables();
     engine.context.logEvent("committed round " + (roundIndex + 1));
-    engine.retireOutputs(engine.lineage.getStages().indexOf(reduceStage), getLiveBlocks());
+    retireOutputs();
   }
 }

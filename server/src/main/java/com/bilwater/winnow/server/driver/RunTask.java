@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Set;
 
 /** A task that reads runs. Its output is deterministic, which each rerun's digest confirms. */
 final class RunTask extends Task {
@@ -18,7 +18,7 @@ final class RunTask extends Task {
     TaskWork createWork(WorkerState worker, List<TaskWork.LocatedRun> inputs);
   }
 
-private final Lineage lineage;
+  private final Lineage lineage;
   private final PackedRuns inputs;
   private final List<Run> broadcast;
   private final Resources resources;
@@ -55,6 +55,12 @@ private final Lineage lineage;
   boolean prepareInputs() {
     boolean broadcastAvailable = lineage.ensureAvailable(broadcast);
     return lineage.ensureAvailable(inputs.unpackRuns()) && broadcastAvailable;
+  }
+
+  Set<Block> getInputBlocks() {
+    Set<Block> blocks = lineage.getBlocks(inputs.unpackRuns());
+    blocks.addAll(lineage.getBlocks(broadcast));
+    return blocks;
   }
 
   @Override

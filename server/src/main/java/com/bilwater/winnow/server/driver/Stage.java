@@ -12,11 +12,16 @@ import java.util.function.Predicate;
 
 /** Tasks that run side by side: the load, or the map or reduce side of a round. */
 final class Stage {
+  static final int UNFINISHED_INDEX = Integer.MAX_VALUE;
+
   final String name;
   final List<Task> tasks = new ArrayList<>();
 
   /** Whether the round output of the tasks must be fsynced. */
   final boolean durable;
+
+  /** The stage's position in the lineage, once it has finished. */
+  int index = UNFINISHED_INDEX;
 
   private int timedTaskCount;
   private long maxRunMillis;
@@ -84,8 +89,8 @@ final class Stage {
     return blocks;
   }
 
-  /** Returns the output of the finished stage, which has the number {@code stageIndex}. */
-  StageOutput createOutput(int stageIndex) {
+  /** Returns the output of the finished stage. */
+  StageOutput createOutput() {
     List<Run> runs = new ArrayList<>();
     List<byte[]> summaries = new ArrayList<>();
     for (Task task : tasks) {
@@ -96,7 +101,7 @@ final class Stage {
           long recordCount = stream.runRecordCounts()[run];
           runs.add(
               new Run(
-                  stageIndex,
+                  index,
                   task.index,
                   stream.kind(),
                   offset,
@@ -111,13 +116,14 @@ final class Stage {
   }
 
   /** Keeps only what a rerun is compared with: each output's summary and digest. */
-void discardRunTables() {
-for (Task task : tasks) {
-task.output = new TaskOutput(List.of(), task.getOutput().summary(), task.getOutput().digest());
-}
-}
+  void discardRunTables() {
+    for (Task task : tasks) {
+      task.output =
+          new TaskOutput(List.of(), task.getOutput().summary(), task.getOutput().digest());
+    }
+  }
 
-List<Manifest.TaskRecord> createRecords() {
+  List<Manifest.TaskRecord> createRecords() {
     return tasks.stream()
         .map(task -> new Manifest.TaskRecord(task.getOutput(), task.localityGroup))
         .toList();

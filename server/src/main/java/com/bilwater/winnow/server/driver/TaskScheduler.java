@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class TaskScheduler {
   private static final int MAX_MOVES = 4;
   private static final long MIN_STRAGGLER_MILLIS = 300;
   private static final double STRAGGLER_FACTOR = 2.5;
+  private static final long SPECULATION_BACKOFF_MILLIS = 5000;
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
   private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
   private static final long NETWORK_BYTES_PER_MILLI = 80_000;
@@ -38,7 +40,7 @@ final class TaskScheduler {
   /** Outputs that a rerun has replaced, which running attempts may still be reading. */
   private final List<Block> supersededBlocks = new ArrayList<>();
 
-  private boolean speculationEnabled = true;
+  private long nextSpeculationMillis;
 
   TaskScheduler(
       DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
@@ -78,7 +80,12 @@ final class TaskScheduler {
     return attempts.get(attemptId);
   }
 
-  void launchAttempts() {
+  Set<Task> getActiveTasks() {
+    return activeTasks;
+  }
+
+  /** Starts what can run in the stages up to {@code maxStageIndex}. */
+  void launchAttempts(int maxStageIndex) {
     long now = context.getTimeMillis();
     // Once no worker is free for one task, none is for later tasks that buffer as many records.
     long blockedRecords = Long.MAX_VALUE;
@@ -90,6 +97,12 @@ final class TaskScheduler {
       }
       TaskAttempt current = findResponsiveAttempt(task);
       if (now < task.nextLaunchMillis) {
+        continue;
+      }
+      if (task.stage.index > maxStageIndex) {
+        // Requests the lost inputs, so that earlier stages are recomputed only once.
+        task.prepareInputs();
+        task.nextLaunchMillis = now + JobDriver.TICK_MILLIS;
         continue;
       }
       boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
@@ -151,7 +164,7 @@ final class TaskScheduler {
           cancelAttempt(attempt);
         }
       }
-    } else if (speculationEnabled
+    } else if (now >= nextSpeculationMillis
         && task.attempts.size() < (suspect ? MAX_CONCURRENT_ATTEMPTS : 2)
         && (suspect
             || attempt.runMillis
@@ -317,9 +330,19 @@ final class TaskScheduler {
     }
   }
 
+  /** Cancels the attempts and retires the output of the active stages after {@code stageIndex}. */
+  void discardTasksAfter(int stageIndex) {
+    for (Stage stage : activeTasks.stream().map(task -> task.stage).distinct().toList()) {
+      if (stage.index > stageIndex) {
+        stage.tasks.forEach(task -> List.copyOf(task.attempts).forEach(this::cancelAttempt));
+        stage.getBlocks(OutputKind::isCapped).forEach(blocks::retireBlock);
+      }
+    }
+  }
+
   /** Frees the capacity that the plan does not count: duplicate attempts and damaged outputs. */
   void releaseUnplannedCapacity() {
-    speculationEnabled = false;
+    nextSpeculationMillis = context.getTimeMillis() + SPECULATION_BACKOFF_MILLIS;
     supersededBlocks.forEach(blocks::retireBlock);
     supersededBlocks.clear();
     for (Task task : activeTasks) {

@@ -46,8 +46,7 @@ final class WorkerSelector {
   private boolean canLaunch(Task task, long bufferedRecords, WorkerState worker) {
     if (worker.attempts.size() >= MAX_ATTEMPTS_PER_SLOT * worker.info.slotCount()
         || !isEligible(task, worker)
-        || worker.machine.bufferedRecords + bufferedRecords
-            > placement.getCap().bufferedRecords()) {
+        || !placement.canBuffer(worker, bufferedRecords)) {
       return false;
     }
     for (TaskAttempt attempt : task.attempts) {

@@ -61,6 +61,9 @@ final class WorkerTable {
             machines.computeIfAbsent(info.machineId(), _ -> new MachineLedger());
         worker = new WorkerState(ring.size(), info, machine, context.lease.epoch() == 1);
         workersById.put(info.id(), worker);
+        if (!worker.inventoried) {
+          machine.unlistedWorkers.add(worker);
+        }
         ring.add(worker);
       } else if (worker.info.incarnation() != info.incarnation() || worker.isDown()) {
         worker.inventoried = false;
