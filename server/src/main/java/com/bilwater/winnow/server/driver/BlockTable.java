@@ -42,8 +42,17 @@ final class BlockTable {
 
   /** Creates a block of at most {@code cappedRecords} that is about to be written on a worker. */
   Block allocateBlock(WorkerState worker, long cappedRecords) {
-    Block block =
-        new Block(new BlockInfo(context.createId(), cappedRecords, 0, cappedRecords > 0), false);
+    return addIncompleteBlock(
+        worker, new BlockInfo(context.createId(), cappedRecords, 0, cappedRecords > 0));
+  }
+
+  /** Creates a raw block that is about to be written on a worker. */
+  Block allocateRawBlock(WorkerState worker, long byteCount) {
+    return addIncompleteBlock(worker, new BlockInfo(context.createId(), 0, byteCount, false));
+  }
+
+  private Block addIncompleteBlock(WorkerState worker, BlockInfo info) {
+    Block block = new Block(info, false);
     blocks.put(block.getId(), block);
     addReplica(block, worker, Replica.State.WRITING);
     return block;
@@ -87,6 +96,7 @@ final class BlockTable {
 
   private void chargeMachine(Block block, Replica replica, int sign) {
     MachineLedger machine = replica.worker.machine;
+    machine.rawBytes += block.info.recordCount() == 0 ? sign * block.info.byteCount() : 0;
     if (block.complete) {
       machine.storedRecords += sign * block.getCappedRecords();
       context.recordHeldRecords(machine);

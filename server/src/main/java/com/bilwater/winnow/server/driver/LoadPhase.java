@@ -145,16 +145,7 @@ final class LoadPhase implements Phase {
     RecordCap cap =
         RecordCap.create(
             engine.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
-    if (mainLoader.getUpload() != null) {
-      // The chunks are one copy of the input, spread evenly, beside the two in blocks.
-      cap =
-          new RecordCap(
-              cap.bufferedRecords(),
-              cap.storedRecords() * 3 / 5,
-              cap.blockRecords() / 2,
-              cap.clusterStoredRecords());
-    }
-    engine.placement.setCap(cap);
+    engine.placement.setCap(mainLoader.getUpload() == null ? cap : Upload.getRemainingCap(cap));
   }
 
   @Override

@@ -14,6 +14,9 @@ final class MachineLedger {
   /** Records that queued and running attempts may hold. */
   long bufferedRecords;
 
+  /** The bytes of raw blocks, which during loading are the uploaded chunks. */
+  long rawBytes;
+
   /**
    * The workers of the machine that may hold records of an earlier driver, and have not said so.
    */

@@ -56,7 +56,7 @@ final class Placement {
   }
 
   /** Returns whether the ledger of {@code machine} includes what earlier drivers left there. */
-  private boolean isAccounted(MachineLedger machine) {
+  boolean isAccounted(MachineLedger machine) {
     return machine.unlistedWorkers.isEmpty()
         || context.assignment.maxInputFraction() >= 1
         || (context.getTimeMillis() > UNLISTED_TIMEOUT_MILLIS

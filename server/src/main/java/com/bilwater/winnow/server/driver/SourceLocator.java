@@ -83,7 +83,8 @@ final class SourceLocator {
   }
 
   SourceSet startUpload() {
-    return new SourceSet(clientFiles, Map.of(), new Upload(engine, clientFiles));
+    boolean mainInput = location.equals(engine.context.assignment.spec().input());
+    return new SourceSet(clientFiles, Map.of(), new Upload(engine, clientFiles, mainInput));
   }
 
   private static List<InputFile> getFiles(Task task) {

@@ -2,8 +2,8 @@ package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.api.UploadChunk;
-import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.net.URLEncoder;
@@ -22,9 +22,13 @@ import org.jspecify.annotations.Nullable;
  * accepted; a lost chunk is requested again.
  */
 final class Upload {
-  private static final long MIN_CHUNK_BYTES = 4 << 10;
+  private static final long MIN_CHUNK_BYTES = 2 << 10;
   private static final long MAX_CHUNK_BYTES = 8 << 20;
-  private static final int CHUNKS_PER_CAP = 8;
+  private static final int CHUNKS_PER_CAP = 16;
+
+  /** The chunks are one copy of the input beside the two in blocks, and are spread less evenly. */
+  private static final int CAP_PERCENT = 38;
+
   private static final int MAX_LISTED_CHUNKS = 256;
   private static final int MAX_FAILED_LISTINGS = 2;
 
@@ -49,14 +53,27 @@ final class Upload {
   private final List<Chunk> chunks = new ArrayList<>();
   private final Map<String, List<Chunk>> chunksByLocation = new HashMap<>();
   private final Map<Long, Chunk> chunksByBlockId = new HashMap<>();
-  private final Map<MachineLedger, Long> machineBytes = new HashMap<>();
+  private final boolean capped;
+  private final long maxMachineBytes;
   private boolean complete;
 
-  Upload(Engine engine, List<InputFile> files) {
+  /** Divides {@code files} into chunks; {@code capped} is false for a side input. */
+  Upload(Engine engine, List<InputFile> files, boolean capped) {
     this.engine = engine;
-    double capBytes = engine.context.assignment.maxInputFraction() * SourceSet.countBytes(files);
+    this.capped = capped;
+    double fraction = capped ? engine.context.assignment.maxInputFraction() : 1;
+    long byteCount = SourceSet.countBytes(files);
+    double capBytes = fraction * byteCount;
     long chunkBytes =
         Math.clamp((long) (capBytes / CHUNKS_PER_CAP), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    int machineCount = engine.workers.getClusterLimits().machineCount();
+    long shareBytes =
+        RecordCap.create(fraction, byteCount, machineCount).storedRecords() * CAP_PERCENT / 100;
+    long evenBytes = byteCount / machineCount + chunkBytes;
+    // An even spread exceeds the share only if the job relies on the cap's floor, which is in
+    // records.
+    maxMachineBytes =
+        shareBytes >= evenBytes ? shareBytes : evenBytes + byteCount / machineCount / 2;
     for (InputFile file : files) {
       List<Chunk> fileChunks = new ArrayList<>();
       for (long offset = 0; offset < file.sizeBytes(); offset += chunkBytes) {
@@ -66,6 +83,15 @@ final class Upload {
       chunks.addAll(fileChunks);
       chunksByLocation.put(file.location(), fileChunks);
     }
+  }
+
+  /** Returns what the chunks of an upload leave of {@code cap}. */
+  static RecordCap getRemainingCap(RecordCap cap) {
+    return new RecordCap(
+        cap.bufferedRecords(),
+        cap.storedRecords() * (100 - CAP_PERCENT) / 100,
+        cap.blockRecords() / 2,
+        cap.clusterStoredRecords());
   }
 
   /** Returns whether every chunk was readable at the last {@link #refreshChunks}. */
@@ -154,12 +180,13 @@ final class Upload {
     candidates.removeAll(avoidedWorkers);
     candidates.stream()
         .filter(worker -> engine.placement.canStore(worker, 0))
-        .min(Comparator.comparingLong(worker -> machineBytes.getOrDefault(worker.machine, 0L)))
+        .filter(worker -> engine.placement.isAccounted(worker.machine))
+        .min(Comparator.comparingLong(worker -> worker.machine.rawBytes))
+        .filter(worker -> worker.machine.rawBytes + chunk.length <= maxMachineBytes)
         .ifPresent(
             worker -> {
-              chunk.block = engine.blocks.allocateBlock(worker, 0);
+              chunk.block = engine.blocks.allocateRawBlock(worker, capped ? chunk.length : 0);
               chunksByBlockId.put(chunk.block.getId(), chunk);
-              machineBytes.merge(worker.machine, chunk.length, Long::sum);
             });
   }
 
@@ -169,7 +196,7 @@ final class Upload {
     if (chunk == null || chunk.block == null || chunk.length != byteCount) {
       return false;
     }
-    engine.blocks.completeBlock(chunk.block, new BlockInfo(blockId, 0, byteCount, false));
+    engine.blocks.completeBlock(chunk.block, chunk.block.info);
     engine.context.recordProgress();
     listedWorkers.clear();
     return true;
