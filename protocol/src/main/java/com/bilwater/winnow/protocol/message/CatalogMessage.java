@@ -46,4 +46,15 @@ public sealed interface CatalogMessage extends Message {
 
   /** The reply to {@link GetResult}. */
   record PublishedResult(ResultManifest manifest) implements CatalogMessage {}
+
+  /**
+   * Sets the disk space that a LOADING job may use on all workers together. The reply is {@code
+   * INSUFFICIENT_DISK} if {@code requiredBytes} would not fit even after all other jobs have ended.
+   *
+   * @param diskBytes the job gets this much, or else all the space there is
+   */
+  record ReserveDisk(JobLease lease, long requiredBytes, long diskBytes) implements DriverRequest {}
+
+  /** The job must delete what it stores and ask again, because other jobs have the space. */
+  record DiskQueued() implements CatalogMessage {}
 }

@@ -22,6 +22,11 @@ public record WorkerInfo(
     long taskMemoryBytes,
     long diskBytes,
     State state) {
+  /** Returns the space that jobs can reserve. The rest is for small jobs and for reruns. */
+  public long getReservableDiskBytes() {
+    return diskBytes - diskBytes / 10;
+  }
+
   /** Returns this worker in another state. */
   public WorkerInfo withState(State newState) {
     return new WorkerInfo(

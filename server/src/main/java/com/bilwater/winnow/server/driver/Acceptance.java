@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
 final class Acceptance implements CommitQueue.Commit {
   private final Engine engine;
-  private final Phase computePhase;
+  private final Algorithm algorithm;
   private final Stage loadStage;
   private final int fileCount;
+  private final long uploadBytes;
   private final List<String> columns;
   private final InputStatistics statistics;
   private final ClusterLimits limits;
@@ -40,11 +41,13 @@ final class Acceptance implements CommitQueue.Commit {
       InputStatisticsCollector collector,
       int machineCount) {
     this.engine = engine;
+    this.algorithm = algorithm;
 
     this.loadStage = loadStage;
     List<InputFile> files = loader.getSources().files();
     columns = loader.getSourceColumns();
     fileCount = files.size();
+    uploadBytes = loader.getUploadBytes();
     statistics = collector.getStatistics(SourceSet.countBytes(files));
     JobSpec spec = engine.context.assignment.spec();
     if (statistics.recordCount() < spec.minRecords()) {
@@ -64,11 +67,17 @@ final class Acceptance implements CommitQueue.Commit {
             current.maxInputFraction());
     engine.context.logEvent("loaded " + statistics.recordCount() + " records");
     plan = Admission.admitJob(algorithm, spec, statistics, limits);
-    computePhase = new ComputePhase(engine, algorithm, loadStage, statistics, limits, plan);
   }
 
-  Phase getComputePhase() {
-    return computePhase;
+  /** Returns the job's peak disk use, either in its rounds or while its upload is still stored. */
+  long getPlannedDiskBytes() {
+    long loadedBytes =
+        loadStage.getBlocks(_ -> true).stream().mapToLong(block -> block.info.byteCount()).sum();
+    return Math.max(plan.diskBytes(), uploadBytes + Replicator.MIN_DURABLE_REPLICAS * loadedBytes);
+  }
+
+  Phase createComputePhase() {
+    return new ComputePhase(engine, algorithm, loadStage, statistics, limits, plan);
   }
 
   @Override
@@ -99,7 +108,7 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public void finishCommit() {
-loadStage.discardRunTables();
+    loadStage.discardRunTables();
     engine.context.logEvent("accepted with " + statistics.recordCount() + " records");
   }
 }

@@ -37,6 +37,11 @@ final class Block {
     return info.blockId();
   }
 
+  /** Returns whether the block is an uploaded chunk or a manifest. */
+  boolean isRaw() {
+    return info.recordCount() == 0 && info.byteCount() > 0;
+  }
+
   long getCappedRecords() {
     return info.capped() ? info.recordCount() : 0;
   }

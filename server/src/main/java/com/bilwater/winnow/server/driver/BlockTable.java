@@ -96,7 +96,7 @@ final class BlockTable {
 
   private void chargeMachine(Block block, Replica replica, int sign) {
     MachineLedger machine = replica.worker.machine;
-    machine.rawBytes += block.info.recordCount() == 0 ? sign * block.info.byteCount() : 0;
+    machine.rawBytes += block.isRaw() ? sign * block.info.byteCount() : 0;
     if (block.complete) {
       machine.storedRecords += sign * block.getCappedRecords();
       context.recordHeldRecords(machine);
@@ -120,6 +120,10 @@ final class BlockTable {
   void deleteReplica(Block block, Replica replica) {
     if (replica.state != Replica.State.DELETING) {
       replica.state = Replica.State.DELETING;
+      if (block.isRaw()) {
+        replica.worker.machine.unaccountedWorkers.add(replica.worker);
+        replica.worker.machine.unaccountedMillis = context.getTimeMillis();
+      }
       deletions.computeIfAbsent(replica.worker, _ -> new ArrayList<>()).add(block);
       changedBlocks.add(block);
     }
@@ -191,6 +195,9 @@ final class BlockTable {
     Replica replica = Objects.requireNonNull(block.findReplica(worker));
     block.replicas.remove(replica);
     worker.replicaCount--;
+    if (block.isRaw()) {
+      worker.machine.unaccountedWorkers.remove(worker);
+    }
     chargeMachine(block, replica, -1);
     if (block.retired && block.replicas.isEmpty()) {
       blocks.remove(block.getId(), block);

@@ -84,7 +84,7 @@ final class Inventory {
           worker.nextInventoryMillis = context.getTimeMillis() + RETRY_MILLIS;
           if (reply instanceof BlockMessage.BlockList list) {
             worker.inventoried = true;
-            worker.machine.unlistedWorkers.remove(worker);
+            worker.machine.unaccountedWorkers.remove(worker);
             for (BlockInfo info : list.blocks()) {
               if (knownReplicas.containsKey(info.blockId())) {
                 expectedBlocks.remove(blocks.findBlock(info.blockId()));

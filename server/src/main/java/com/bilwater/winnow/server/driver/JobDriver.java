@@ -104,7 +104,7 @@ public final class JobDriver {
                   algorithm.getVersion()));
     }
     return job.manifests().isEmpty()
-        ? new LoadPhase(engine, algorithm)
+        ? new LoadPhase(engine, algorithm, 0)
         : new RecoveryPhase(engine, algorithm);
   }
 

@@ -15,19 +15,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the input, plans the job, and commits its acceptance. */
 final class LoadPhase implements Phase {
+  /** The disk space that a job reserves until it has a plan, per byte of its source files. */
+  private static final int ESTIMATED_DISK_FACTOR = 3;
+
   private final Engine engine;
   private final Algorithm algorithm;
   private final JobSpec spec;
   private final UploadOffer offer;
   private final int machineCount;
+  private final long minDiskBytes;
   private final SourceLoader mainLoader;
   private @Nullable SourceLoader sideLoader;
   private @Nullable Stage loadStage;
   private @Nullable InputStatisticsCollector collector;
   private @Nullable Acceptance acceptance;
+  private @Nullable DiskReservation reservation;
+  private @Nullable Phase computePhase;
+  private boolean loadAdmitted;
   private long provenRecordCount;
 
-  LoadPhase(Engine engine, Algorithm algorithm) {
+  /** Starts loading, once at least {@code minDiskBytes} of disk space are reserved. */
+  LoadPhase(Engine engine, Algorithm algorithm, long minDiskBytes) {
+    this.minDiskBytes = minDiskBytes;
     this.engine = engine;
     this.algorithm = algorithm;
     spec = engine.context.assignment.spec();
@@ -47,7 +56,8 @@ final class LoadPhase implements Phase {
 
   /** Returns the uploads that the job still reads from. */
   List<Upload> getActiveUploads() {
-    return acceptance != null && engine.commits.isEmpty() ? List.of() : getUploads();
+    boolean accepted = computePhase != null && engine.commits.isEmpty();
+    return loadAdmitted && !accepted ? getUploads() : List.of();
   }
 
   private List<Upload> getUploads() {
@@ -73,6 +83,19 @@ final class LoadPhase implements Phase {
               mainLoader,
               Objects.requireNonNull(collector),
               machineCount);
+      long plannedBytes = acceptance.getPlannedDiskBytes();
+      reservation = new DiskReservation(engine, plannedBytes, plannedBytes);
+    }
+    if (computePhase == null) {
+      DiskReservation planned = Objects.requireNonNull(reservation);
+      if (planned.isQueued()) {
+        engine.context.logEvent("discards its input until its planned disk space is free");
+        return new LoadPhase(engine, algorithm, acceptance.getPlannedDiskBytes());
+      }
+      if (!planned.ensureGranted()) {
+        return this;
+      }
+      computePhase = acceptance.createComputePhase();
       engine.commits.addCommit(acceptance);
     }
     // Uploaded chunks use part of the cap, so the rounds wait until they are gone.
@@ -81,13 +104,14 @@ final class LoadPhase implements Phase {
         && !(engine.commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
       return this;
     }
-    return acceptance.getComputePhase();
+    return computePhase;
   }
 
   /** Returns the load stage once it has finished. */
   private @Nullable Stage advanceLoad() {
     try {
-      if (loadStage == null && mainLoader.prepareLoad() && prepareSideInput()) {
+      boolean prepared = loadStage == null && mainLoader.prepareLoad();
+      if (admitLoad() && prepared && prepareSideInput()) {
         startLoad();
       }
       return loadStage != null && loadStage.checkFinished() ? loadStage : null;
@@ -103,6 +127,21 @@ final class LoadPhase implements Phase {
       }
       return null;
     }
+  }
+
+  /** Returns whether disk space is reserved for loading, and asks for it once the size is known. */
+  private boolean admitLoad() {
+    if (reservation == null && mainLoader.hasSources()) {
+      long estimatedBytes =
+          ESTIMATED_DISK_FACTOR * SourceSet.countBytes(mainLoader.getSources().files());
+      reservation =
+          new DiskReservation(
+              engine,
+              Math.max(minDiskBytes, mainLoader.getUploadBytes()),
+              Math.max(minDiskBytes, estimatedBytes));
+    }
+    loadAdmitted = loadAdmitted || (reservation != null && reservation.ensureGranted());
+    return loadAdmitted;
   }
 
   private boolean prepareSideInput() {

@@ -18,9 +18,13 @@ final class MachineLedger {
   long rawBytes;
 
   /**
-   * The workers of the machine that may hold records of an earlier driver, and have not said so.
+   * The workers that may hold records beyond the counts above: one entry per missing first
+   * inventory, and per uploaded chunk whose deletion is unconfirmed.
    */
-  final List<WorkerState> unlistedWorkers = new ArrayList<>();
+  final List<WorkerState> unaccountedWorkers = new ArrayList<>();
+
+  /** When the last entry was added to {@link #unaccountedWorkers}. */
+  long unaccountedMillis;
 
   long getChargedRecords() {
     return storedRecords + reservedRecords;

@@ -16,8 +16,8 @@ final class Placement {
   /** The number of successors among which the least loaded is chosen. */
   private static final int SCATTER_WIDTH = 3;
 
-  /** How long a successor driver avoids a machine because one of its workers is down. */
-  private static final long UNLISTED_TIMEOUT_MILLIS = 30_000;
+  /** How long a machine is avoided because an unaccounted worker of it is down. */
+  private static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
 
   private static final int SUSPECT_PENALTY = 1;
   private static final int SAME_RACK_PENALTY = 2;
@@ -55,12 +55,12 @@ final class Placement {
         && isAccounted(worker.machine);
   }
 
-  /** Returns whether the ledger of {@code machine} includes what earlier drivers left there. */
+  /** Returns whether the ledger of {@code machine} includes all of its records. */
   boolean isAccounted(MachineLedger machine) {
-    return machine.unlistedWorkers.isEmpty()
+    return machine.unaccountedWorkers.isEmpty()
         || context.assignment.maxInputFraction() >= 1
-        || (context.getTimeMillis() > UNLISTED_TIMEOUT_MILLIS
-            && machine.unlistedWorkers.stream().allMatch(WorkerState::isDown));
+        || (context.getTimeMillis() - machine.unaccountedMillis > UNACCOUNTED_TIMEOUT_MILLIS
+            && machine.unaccountedWorkers.stream().allMatch(WorkerState::isDown));
   }
 
   boolean isFull(WorkerState worker) {

@@ -53,6 +53,10 @@ final class SourceLoader {
     return stage;
   }
 
+  boolean hasSources() {
+    return sources != null;
+  }
+
   SourceSet getSources() {
     return Objects.requireNonNull(sources);
   }
@@ -67,6 +71,10 @@ final class SourceLoader {
 
   @Nullable Upload getUpload() {
     return sources == null ? null : sources.upload();
+  }
+
+  long getUploadBytes() {
+    return getUpload() == null ? 0 : SourceSet.countBytes(getSources().files());
   }
 
   /** Returns a lower bound on the input's record count. */

@@ -57,6 +57,9 @@ final class Upload {
   private final long maxMachineBytes;
   private boolean complete;
 
+  /** Whether the last listing found no worker for any missing chunk. */
+  private boolean unplaceable;
+
   /** Divides {@code files} into chunks; {@code capped} is false for a side input. */
   Upload(Engine engine, List<InputFile> files, boolean capped) {
     this.engine = engine;
@@ -115,7 +118,9 @@ final class Upload {
       missingCount += chunk.block != null && chunk.block.complete ? 0 : 1;
     }
     complete = missingCount == 0;
-    if (!complete) {
+    if (!complete && unplaceable) {
+      engine.placement.reportShortage();
+    } else if (!complete) {
       engine.context.reportWait(
           ErrorCode.UPLOAD_TIMEOUT,
           "the client to upload " + missingCount + " of " + chunks.size() + " chunks");
@@ -151,6 +156,10 @@ final class Upload {
         missing.add(new UploadChunk(chunk.location, chunk.offset, chunk.length, url));
       }
     }
+    unplaceable =
+        missing.isEmpty()
+            && avoidedWorkers.isEmpty()
+            && chunks.stream().anyMatch(chunk -> chunk.block == null);
     if (missing.isEmpty()) {
       // The other workers may have no capacity.
       avoidedWorkers.clear();

@@ -62,7 +62,7 @@ final class WorkerTable {
         worker = new WorkerState(ring.size(), info, machine, context.lease.epoch() == 1);
         workersById.put(info.id(), worker);
         if (!worker.inventoried) {
-          machine.unlistedWorkers.add(worker);
+          machine.unaccountedWorkers.add(worker);
         }
         ring.add(worker);
       } else if (worker.info.incarnation() != info.incarnation() || worker.isDown()) {

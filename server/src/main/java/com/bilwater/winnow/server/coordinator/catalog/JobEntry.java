@@ -56,9 +56,14 @@ public record JobEntry(
    * @param host null if the lease has ended, or none was granted yet
    * @param attemptCount the leases granted since a driver last committed anything
    * @param repairRequested whether the result's replicas must be checked once there is a result
+   * @param diskBytes the disk space that is reserved for the job until it finishes
    */
   public record DriverSlot(
-      int epoch, @Nullable WorkerProcess host, int attemptCount, boolean repairRequested) {}
+      int epoch,
+      @Nullable WorkerProcess host,
+      int attemptCount,
+      boolean repairRequested,
+      long diskBytes) {}
 
   /** How the job finished. A SUCCEEDED job has a reason while its latest repair has failed. */
   public record Outcome(
@@ -113,7 +118,7 @@ public record JobEntry(
         id,
         submission,
         execution,
-        new DriverSlot(epoch, host, attemptCount, driver.repairRequested()),
+        new DriverSlot(epoch, host, attemptCount, driver.repairRequested(), driver.diskBytes()),
         outcome,
         events);
   }
@@ -123,9 +128,21 @@ public record JobEntry(
         id,
         submission,
         execution,
-        new DriverSlot(driver.epoch(), driver.host(), driver.attemptCount(), requested),
+        new DriverSlot(
+            driver.epoch(), driver.host(), driver.attemptCount(), requested, driver.diskBytes()),
         outcome,
         events);
+  }
+
+  JobEntry withDiskBytes(long diskBytes) {
+    DriverSlot slot =
+        new DriverSlot(
+            driver.epoch(),
+            driver.host(),
+            driver.attemptCount(),
+            driver.repairRequested(),
+            diskBytes);
+    return new JobEntry(id, submission, execution, slot, outcome, events);
   }
 
   JobEntry withOutcome(Outcome newOutcome) {

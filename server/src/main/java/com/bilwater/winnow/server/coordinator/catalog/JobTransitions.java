@@ -32,7 +32,7 @@ final class JobTransitions {
                     request.requestId(), spec, submit.algorithmVersion(), fraction, time),
                 new Execution(
                     request.upload(), null, false, List.of(), List.of(), JobCounters.ZERO),
-                new JobEntry.DriverSlot(0, null, 0, false),
+                new JobEntry.DriverSlot(0, null, 0, false, 0),
                 null,
                 List.of())
             .withEvent(time, "SUBMITTED", spec.type() + " job with input " + spec.input());
@@ -72,6 +72,8 @@ final class JobTransitions {
     boolean currentEpoch = request.lease().equals(job.getLease());
     if (currentEpoch && job.driver().host() != null) {
       return switch (request) {
+        case CatalogMessage.ReserveDisk reserve ->
+            job.getState() == JobState.LOADING ? job.withDiskBytes(reserve.diskBytes()) : job;
         case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
         case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
@@ -99,6 +101,7 @@ final class JobTransitions {
         new JobEntry.Acceptance(
             accept.input(), accept.plan().rounds().size(), accept.taskMemoryBytes(), time);
     return resetAttempts(job)
+        .withDiskBytes(accept.plan().diskBytes())
         .withExecution(
             new Execution(
                 null, acceptance, false, List.of(accept.manifest()), List.of(), accept.counters()))

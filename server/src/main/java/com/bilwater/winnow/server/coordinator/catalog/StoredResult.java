@@ -11,13 +11,15 @@ import java.util.List;
  *
  * @param holderIds the workers that hold a replica of any block, in ascending order
  * @param minReplicaCount the fewest replicas that any block has
+ * @param diskBytes the size of all replicas
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record StoredResult(
     JobStatus.Result summary,
     byte[] compressedManifest,
     List<String> holderIds,
-    int minReplicaCount) {
+    int minReplicaCount,
+    long diskBytes) {
   public static final int TARGET_REPLICA_COUNT = 3;
 
   public StoredResult {
@@ -47,7 +49,10 @@ public record StoredResult(
         manifest.blocks().stream()
             .mapToInt(block -> block.workerIds().size())
             .min()
-            .orElse(TARGET_REPLICA_COUNT));
+            .orElse(TARGET_REPLICA_COUNT),
+        manifest.blocks().stream()
+            .mapToLong(block -> block.block().byteCount() * block.workerIds().size())
+            .sum());
   }
 
   public ResultManifest decodeManifest() {

@@ -40,7 +40,7 @@ final class DriverSupervisor {
   private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
   private static final int MIN_CONCURRENT_REPAIRS = 4;
   private static final int WORKERS_PER_REPAIR = 32;
-  private static final Comparator<JobEntry> QUEUE_ORDER =
+  static final Comparator<JobEntry> QUEUE_ORDER =
       Comparator.comparing(JobEntry::isFinished)
           .thenComparingInt(job -> job.submission().spec().priority())
           .reversed()

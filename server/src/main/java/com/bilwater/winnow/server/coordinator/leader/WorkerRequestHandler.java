@@ -33,6 +33,7 @@ final class WorkerRequestHandler {
   private final FailureDetector detector;
   private final DriverSupervisor supervisor;
   private final RegistrationQueue registrations;
+  private final DiskQueue diskQueue;
   private int sentViewEntryCount;
   private long deferredViewCount;
 
@@ -47,6 +48,7 @@ final class WorkerRequestHandler {
     this.appender = appender;
     this.detector = detector;
     this.supervisor = supervisor;
+    diskQueue = new DiskQueue(catalog, appender);
     registrations = new RegistrationQueue(catalog.getWorkers(), appender);
   }
 
@@ -79,6 +81,7 @@ final class WorkerRequestHandler {
                       .map(catalog::findRetirement)
                       .filter(Objects::nonNull)
                       .toList()));
+      case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
       case CatalogMessage.DriverRequest driverRequest ->
           appender.appendRecord(
               new CatalogRecord.ApplyDriverRequest(driverRequest),
@@ -93,7 +96,7 @@ final class WorkerRequestHandler {
     }
   }
 
-  private static Message createReply(@Nullable Reason rejection) {
+  static Message createReply(@Nullable Reason rejection) {
     if (rejection == null) {
       return new Message.Ack();
     }

@@ -1,0 +1,75 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One request for disk space, repeated until the leading coordinator grants it. */
+final class DiskReservation {
+  private static final long RETRY_MILLIS = 200;
+
+  /** Jobs under this share of one worker's disk skip the queue: 16 per worker fit the headroom. */
+  private static final int SMALL_JOB_DIVISOR = 256;
+
+  private final DriverContext context;
+  private final CatalogMessage.ReserveDisk request;
+  private @Nullable Message lastReply;
+  private long nextRequestMillis;
+
+  /**
+   * Prepares the request.
+   *
+   * @throws WinnowException if {@code requiredBytes} exceeds the cluster's disks
+   */
+  DiskReservation(Engine engine, long requiredBytes, long diskBytes) {
+    context = engine.context;
+    request = new CatalogMessage.ReserveDisk(context.lease, requiredBytes, diskBytes);
+    List<WorkerState> workers = engine.workers.getRing();
+    long capacityBytes =
+        workers.stream().mapToLong(worker -> worker.info.getReservableDiskBytes()).sum();
+    if (requiredBytes > capacityBytes) {
+      throw new WinnowException(
+          ErrorCode.INSUFFICIENT_DISK,
+          "Job stores up to %d bytes with replicas, but %d workers have %d bytes for jobs; add workers or disk space"
+              .formatted(requiredBytes, workers.size(), capacityBytes));
+    }
+    if (diskBytes <= capacityBytes / workers.size() / SMALL_JOB_DIVISOR) {
+      lastReply = new Message.Ack();
+    }
+  }
+
+  /** Returns whether the space is reserved, and otherwise asks for it. */
+  boolean ensureGranted() {
+    if (lastReply instanceof Message.Ack) {
+      return true;
+    }
+    String subject = request.diskBytes() + " bytes of disk space";
+    if (isQueued()) {
+      // The jobs ahead have their own timeouts.
+      context.recordProgress();
+      context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject + " that other jobs have reserved");
+    } else if (lastReply instanceof Message.Failure(Reason reason)) {
+      context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject + ": " + reason.message());
+    }
+    if (context.getTimeMillis() >= nextRequestMillis) {
+      nextRequestMillis = Long.MAX_VALUE;
+      context.environment.callCoordinator(
+          request,
+          reply -> {
+            lastReply = reply;
+            nextRequestMillis = context.getTimeMillis() + RETRY_MILLIS;
+            context.requestAdvance();
+          });
+    }
+    return false;
+  }
+
+  /** Returns whether the job has to wait for other jobs, and so may store nothing. */
+  boolean isQueued() {
+    return lastReply instanceof CatalogMessage.DiskQueued;
+  }
+}
