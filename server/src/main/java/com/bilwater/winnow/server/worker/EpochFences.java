@@ -17,12 +17,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * <p>Fences are soft state. A stale driver that gets past a forgotten fence cannot commit, and what
  * it stores makes the job active again, so it is deleted again.
  */
-final class EpochFences {
+public final class EpochFences {
   private static final int MAX_RETIRED_JOBS = 16_384;
 
   /** Stops the work of stale epochs. */
   @FunctionalInterface
-  interface Listener {
+  public interface Listener {
     void onFenceRaised(long jobId, int minEpoch);
   }
 
@@ -35,12 +35,12 @@ final class EpochFences {
   private final SequencedMap<Long, Fence> retiredFences = new LinkedHashMap<>();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
-  void addListener(Listener listener) {
+  public void addListener(Listener listener) {
     listeners.add(listener);
   }
 
   /** Raises the job's fence to the epoch of {@code lease}, or throws {@code STALE_EPOCH}. */
-  void checkLease(JobLease lease) {
+  public void checkLease(JobLease lease) {
     int previousEpoch = acceptLease(lease);
     if (previousEpoch != 0 && previousEpoch < lease.epoch()) {
       notifyListeners(lease.jobId(), lease.epoch());
@@ -48,7 +48,7 @@ final class EpochFences {
   }
 
   /** Returns true the first time that it is called for a current lease. */
-  synchronized boolean claimDriverEpoch(JobLease lease) {
+  public synchronized boolean claimDriverEpoch(JobLease lease) {
     Fence fence = activeFences.get(lease.jobId());
     if (fence == null || lease.epoch() < fence.minEpoch || lease.epoch() <= fence.lastDriverEpoch) {
       return false;
@@ -58,7 +58,7 @@ final class EpochFences {
   }
 
   /** Rejects the job's epochs up to {@code lastEpoch} from now on. */
-  void retireJob(long jobId, int lastEpoch) {
+  public void retireJob(long jobId, int lastEpoch) {
     // The last epoch of a deleted job is Integer.MAX_VALUE.
     int minEpoch = Math.clamp(lastEpoch + 1L, 0, Integer.MAX_VALUE);
     synchronized (this) {
@@ -76,7 +76,7 @@ final class EpochFences {
     notifyListeners(jobId, minEpoch);
   }
 
-  synchronized List<Long> getActiveJobIds() {
+  public synchronized List<Long> getActiveJobIds() {
     return List.copyOf(activeFences.keySet());
   }
 

@@ -1,0 +1,149 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Measures the real driver and leader on one six-round job in a large simulated fleet. The driver
+ * is stopped in the last reduce stage, which gives its retained heap and exercises recovery.
+ *
+ * <p>It runs only when named with {@code -Dtest}; the {@code simulation.*} properties set its size.
+ */
+class ControlPlaneBenchmark {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final int ROUND_COUNT = 6;
+
+  /** The CPU time of one component's events, including the encoding of the messages they send. */
+  private static final class CpuTimer {
+    long eventCount;
+    long totalNanos;
+    long maxNanos;
+
+    void runEvent(Runnable event) {
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      event.run();
+      long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+      eventCount++;
+      totalNanos += nanos;
+      maxNanos = Math.max(maxNanos, nanos);
+    }
+
+    @Override
+    public String toString() {
+      return "%.2f s CPU, %d events, mean %.1f us, max %.0f ms"
+          .formatted(totalNanos / 1e9, eventCount, totalNanos / 1e3 / eventCount, maxNanos / 1e6);
+    }
+  }
+
+  private final Map<String, Long> messageCounts = new HashMap<>();
+  private final Map<String, Long> byteCounts = new HashMap<>();
+  private final Map<String, Integer> maxBytesByType = new TreeMap<>();
+  private final Map<String, Integer> countsByType = new TreeMap<>();
+  private long driverHeapBytes = -1;
+
+  @Test
+  void measureLargeJob() {
+    int workerCount = Integer.getInteger("simulation.workerCount", 1000);
+    int workersPerMachine = Integer.getInteger("simulation.workersPerMachine", 1);
+    int slotCount = Integer.getInteger("simulation.slotCount", 1);
+    int taskCount = workerCount * slotCount;
+    long rowCount = Long.getLong("simulation.rowCount", 1_000_000_000);
+    JobShape shape =
+        new JobShape(
+            ROUND_COUNT,
+            taskCount,
+            Integer.getInteger("simulation.runCount", 100_000) / taskCount,
+            2,
+            true,
+            64);
+    EventLoop loop = new EventLoop(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            loop,
+            new SimulatedCluster.Topology(
+                workerCount / workersPerMachine,
+                workersPerMachine,
+                Integer.getInteger("simulation.rackCount", 32),
+                slotCount,
+                1L << 40));
+    CpuTimer driverTimer = new CpuTimer();
+    CpuTimer leaderTimer = new CpuTimer();
+    cluster.driverExecutor = driverTimer::runEvent;
+    cluster.leaderExecutor = leaderTimer::runEvent;
+    cluster.network.interceptor = this::measureMessage;
+    cluster.launchListener =
+        (lease, attempt) -> {
+          SyntheticTask task = SyntheticTask.findTask(attempt);
+          if (driverHeapBytes < 0
+              && task != null
+              && task.isReduceTask()
+              && task.roundIndex() == ROUND_COUNT - 1) {
+            driverHeapBytes = 0;
+            loop.scheduleAction(20, () -> measureDriverHeap(cluster, lease));
+          }
+        };
+    long startMillis = loop.getTimeMillis();
+    cluster.submitJob(
+        shape,
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, workerCount),
+        0.02 * workersPerMachine,
+        0);
+    cluster.checker.checkTermination();
+
+    System.out.printf("%s, %d rows, %s%n", cluster.topology, rowCount, shape);
+    System.out.printf(
+        "Simulated time: %.1f s; %s%n",
+        (loop.getTimeMillis() - startMillis) / 1e3,
+        cluster.catalog.getJob(1).execution().counters());
+    System.out.printf(
+        "Driver: %s; retained heap %.1f MiB%nLeader: %s%n",
+        driverTimer, driverHeapBytes / 1048576.0, leaderTimer);
+    messageCounts.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(3)
+        .forEach(
+            entry ->
+                System.out.printf(
+                    "%s: %d messages, %.1f MB%n",
+                    entry.getKey(), entry.getValue(), byteCounts.get(entry.getKey()) / 1e6));
+    countsByType.forEach(
+        (type, count) ->
+            System.out.printf(
+                "  %s: %d messages, max %d bytes%n", type, count, maxBytesByType.get(type)));
+  }
+
+  /** Returns a copy of {@code message}, so that its receiver shares no memory with its sender. */
+  private Message measureMessage(String source, String target, Message message) {
+    byte[] bytes = RecordCodec.encode(Message.class, message);
+    for (String address : List.of(source, target)) {
+      messageCounts.merge(address, 1L, Long::sum);
+      byteCounts.merge(address, (long) bytes.length, Long::sum);
+    }
+    countsByType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
+    maxBytesByType.merge(message.getClass().getSimpleName(), bytes.length, Math::max);
+    return RecordCodec.decode(Message.class, bytes);
+  }
+
+  private void measureDriverHeap(SimulatedCluster cluster, JobLease lease) {
+    long usedBytes = measureUsedHeap();
+    cluster
+        .getWorker(cluster.catalog.getJob(lease.jobId()).driver().host().workerId())
+        .drivers
+        .get(lease)
+        .stopDriver();
+    driverHeapBytes = Math.max(0, usedBytes - measureUsedHeap());
+  }
+
+  private static long measureUsedHeap() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}

@@ -1,0 +1,123 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.driver.ClusterView;
+import com.bilwater.winnow.server.driver.DriverEnvironment;
+import com.bilwater.winnow.server.driver.DriverSettings;
+import com.bilwater.winnow.server.driver.JobDriver;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The real {@link JobDriver} on a simulated worker. Once stopped, the driver is unreachable. */
+final class HostedDriver implements DriverEnvironment {
+  static final DriverSettings SETTINGS = new DriverSettings(120_000, 1500);
+
+  private final SimulatedWorker host;
+  private final JobAssignment assignment;
+  private final Map<Long, Consumer<Message>> callbacks = new HashMap<>();
+  private long lastCallbackId;
+  private DriverProgress progress;
+  private @Nullable JobDriver driver;
+  private boolean stopped;
+
+  HostedDriver(SimulatedWorker host, JobAssignment assignment) {
+    this.host = host;
+    this.assignment = assignment;
+    progress =
+        new DriverProgress(
+            assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters());
+  }
+
+  boolean isStarted() {
+    return driver != null;
+  }
+
+  DriverProgress getProgress() {
+    return progress;
+  }
+
+  void startDriver() {
+    if (driver == null && !stopped) {
+      driver = new JobDriver(assignment, SyntheticAlgorithm.REGISTRY, this, SETTINGS);
+      host.cluster.driverExecutor.accept(driver::start);
+    }
+  }
+
+  void handleRequest(DriverMessage.Request request, Consumer<Message> onReply) {
+    Message[] reply = new Message[1];
+    host.cluster.driverExecutor.accept(() -> reply[0] = driver.handleRequest(request));
+    onReply.accept(reply[0]);
+  }
+
+  private Consumer<Message> registerCallback(Consumer<Message> callback) {
+    long callbackId = ++lastCallbackId;
+    callbacks.put(callbackId, callback);
+    return message -> {
+      if (!stopped) {
+        host.cluster.driverExecutor.accept(() -> callbacks.remove(callbackId).accept(message));
+      }
+    };
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return host.loop.getTimeMillis();
+  }
+
+  @Override
+  public void scheduleAction(long delayMillis, Runnable action) {
+    Consumer<Message> callback = registerCallback(_ -> action.run());
+    host.scheduleAction(delayMillis, () -> callback.accept(new Message.Ack()));
+  }
+
+  @Override
+  public WorkerInfo getHost() {
+    return host.info;
+  }
+
+  @Override
+  public ClusterView getClusterView() {
+    return host.view;
+  }
+
+  @Override
+  public void callWorker(
+      WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    if (request instanceof TaskMessage.UpdateAttempts update) {
+      update
+          .started()
+          .forEach(attempt -> host.cluster.launchListener.accept(update.lease(), attempt));
+    }
+    host.callNode(worker.address(), request, timeoutMillis, registerCallback(onReply));
+  }
+
+  @Override
+  public void callCoordinator(Message request, Consumer<Message> onReply) {
+    host.callCoordinator(request, registerCallback(onReply));
+  }
+
+  @Override
+  public void reportProgress(DriverProgress newProgress) {
+    if (!newProgress.phase().equals(progress.phase())
+        || !Objects.equals(newProgress.waitingFor(), progress.waitingFor())) {
+      host.loop.logEvent(host.address, newProgress);
+    }
+    progress = newProgress;
+  }
+
+  @Override
+  public void stopDriver() {
+    stopped = true;
+    driver = null;
+    callbacks.clear();
+    host.drivers.remove(assignment.lease());
+  }
+}

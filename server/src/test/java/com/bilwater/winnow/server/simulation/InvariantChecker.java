@@ -1,0 +1,252 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.driver.ManifestInspector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the promises against the modelled disks at each write, deletion and log entry.
+ *
+ * <p>A driver cannot know of a fault that has just happened, so a replica that a fault destroyed
+ * counts as present where replicas are counted.
+ */
+final class InvariantChecker {
+  private static final long JOB_TIMEOUT_MILLIS = 600_000;
+
+  private final SimulatedCluster cluster;
+
+  /** A result may be published on 2 machines only if no third one was up at some time. */
+  private long minUpMachineCount = Long.MAX_VALUE;
+
+  InvariantChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  static void checkInvariant(boolean holds, String format, Object... arguments) {
+    if (!holds) {
+      throw new AssertionError(format.formatted(arguments));
+    }
+  }
+
+  /** Accounts for records that a machine starts or stops storing or buffering. */
+  void addHeldRecords(SimulatedJob job, String machineId, long recordCount) {
+    long heldCount = job.heldRecordsByMachine.merge(machineId, recordCount, Long::sum);
+    if (heldCount > job.capRecords) {
+      List<BlockInfo> blocks =
+          job.blocks.values().stream()
+              .filter(
+                  block ->
+                      block.replicas.keySet().stream()
+                          .anyMatch(disk -> disk.machineId.equals(machineId)))
+              .map(block -> block.info)
+              .toList();
+      throw new AssertionError(
+          "P4: %s holds %d records of %s job %d with %s input, above the cap of %d: %s"
+              .formatted(
+                  machineId,
+                  heldCount,
+                  cluster.catalog.getJob(job.id).getState(),
+                  job.id,
+                  job.input.location,
+                  job.capRecords,
+                  blocks));
+    }
+  }
+
+  /** Checks the deletion of an intact replica of {@code block}. */
+  void checkDeletion(SimulatedBlock block) {
+    if (block.job.essentialBlocks.contains(block)) {
+      int machineCount = block.countMachines(SimulatedBlock.Replica::isIntact);
+      checkInvariant(
+          machineCount + block.lostReplicaCount >= 2,
+          "Early deletion: committed %s is left on %d machines",
+          block,
+          machineCount);
+      block.lost |= machineCount == 0;
+    }
+  }
+
+  /** Applies a committed record to the catalog, and checks the transition. */
+  @Nullable Reason applyRecord(CatalogRecord record, LogTime time) {
+    if (!(record instanceof CatalogRecord.ApplyDriverRequest(var request))) {
+      cluster.loop.logEvent("commits", record);
+      Reason rejection = cluster.catalog.applyRecord(record, time);
+      if (record instanceof CatalogRecord.MarkWorkerDown
+          || record instanceof CatalogRecord.SetWorkerMode) {
+        minUpMachineCount = Math.min(minUpMachineCount, countUpMachines());
+      }
+      return rejection;
+    }
+    long jobId = request.lease().jobId();
+    JobEntry before = cluster.catalog.getJob(jobId);
+    Reason rejection = cluster.catalog.applyRecord(record, time);
+    if (!cluster.catalog.getJob(jobId).equals(before)) {
+      cluster.loop.logEvent("commits", request);
+      checkInvariant(
+          request.lease().equals(before.getLease()),
+          "Fencing: stale %s changed a job at %s",
+          request.lease(),
+          before.getLease());
+      checkTransition(cluster.getJob(jobId), before, request);
+    }
+    return rejection;
+  }
+
+  private void checkTransition(
+      SimulatedJob job, JobEntry before, CatalogMessage.DriverRequest request) {
+    switch (request) {
+      case CatalogMessage.ReserveDisk _ -> {}
+      case CatalogMessage.AcceptJob accept -> {
+        readManifest(job, accept.manifest()).forEach(block -> addEssentialBlock("P1", block, 2));
+        job.input.deleted = true;
+        checkPlannedDisk();
+      }
+      case CatalogMessage.CommitRound commit -> {
+        for (SimulatedBlock block : readManifest(job, commit.manifest())) {
+          int machineCount = block.countMachines(SimulatedBlock.Replica::isIntact);
+          // A rerun may replace the output while its commit is in flight.
+          checkInvariant(
+              machineCount + block.lostReplicaCount + block.deletedReplicaCount >= 2,
+              "S2: round output %s is committed on %d machines",
+              block,
+              machineCount);
+        }
+      }
+      case CatalogMessage.PublishResult publish -> checkPublication(job, publish.manifest());
+      case CatalogMessage.FailJob fail -> {
+        checkFailure(job, before.getState(), fail.reason());
+        if (!before.isFinished()) {
+          job.essentialBlocks.clear();
+        }
+      }
+    }
+  }
+
+  private void checkPlannedDisk() {
+    long plannedBytes =
+        cluster.catalog.getJobs().stream()
+            .filter(job -> !job.isFinished() && job.getState() != JobState.LOADING)
+            .mapToLong(job -> cluster.getJob(job.id()).getPlan().diskBytes())
+            .sum();
+    long capacityBytes = cluster.addresses.size() * cluster.topology.diskBytes();
+    checkInvariant(
+        plannedBytes <= capacityBytes,
+        "Admission: accepted jobs plan %d bytes on disks of %d",
+        plannedBytes,
+        capacityBytes);
+  }
+
+  private static List<SimulatedBlock> readManifest(SimulatedJob job, ManifestPointer pointer) {
+    byte[] bytes =
+        switch (pointer) {
+          case ManifestPointer.Inline inline -> inline.bytes();
+          case ManifestPointer.Stored stored -> {
+            SimulatedBlock block = job.blocks.get(stored.blockId());
+            addEssentialBlock("P1", block, 2);
+            yield block.manifestBytes;
+          }
+        };
+    return ManifestInspector.listCommittedBlockIds(bytes).stream().map(job.blocks::get).toList();
+  }
+
+  private static void addEssentialBlock(String promise, SimulatedBlock block, int expectedCount) {
+    int machineCount = block.countMachines(replica -> replica.isIntact() && replica.durable);
+    checkInvariant(
+        machineCount + block.lostDurableReplicaCount >= expectedCount,
+        "%s: %s is committed with %d fsynced machines; expected %d",
+        promise,
+        block,
+        machineCount,
+        expectedCount);
+    block.job.essentialBlocks.add(block);
+  }
+
+  private void checkPublication(SimulatedJob job, ResultManifest manifest) {
+    job.essentialBlocks.clear();
+    long checksum = 0;
+    ResultManifest.Table table = manifest.tables().getFirst();
+    for (BlockSlice slice : table.slices()) {
+      SimulatedBlock block = job.blocks.get(slice.blockId());
+      addEssentialBlock("P5", block, Math.clamp(minUpMachineCount, 2, getFullReplicaCount()));
+      checksum += block.records.sliceRange(slice.firstRecord(), slice.recordCount()).getChecksum();
+    }
+    long expected = SequentialExecution.computeResultChecksum(job.shape, job.input.rows);
+    checkInvariant(
+        checksum == expected && table.digest().equals(Long.toHexString(expected)),
+        "P2: job %d publishes checksum %x with digest %s; expected %x",
+        job.id,
+        checksum,
+        table.digest(),
+        expected);
+  }
+
+  private long countUpMachines() {
+    return cluster.catalog.getWorkers().getEntries().stream()
+        .filter(worker -> worker.getState() == WorkerInfo.State.UP)
+        .map(worker -> worker.getInfo().machineId())
+        .distinct()
+        .count();
+  }
+
+  private int getFullReplicaCount() {
+    return Math.min(3, cluster.topology.machineCount());
+  }
+
+  private static void checkFailure(SimulatedJob job, JobState state, Reason reason) {
+    boolean justified =
+        switch (reason.code()) {
+          case INPUT_LOST, RESULT_LOST ->
+              job.essentialBlocks.stream().anyMatch(block -> block.lost);
+          default -> state == JobState.LOADING && job.allowedRefusals.contains(reason.code());
+        };
+    checkInvariant(justified, "P1: %s job %d fails with %s", state, job.id, reason);
+  }
+
+  /** Runs the cluster until all jobs have ended, results are repaired and garbage is collected. */
+  void checkTermination() {
+    checkInvariant(
+        cluster.loop.runUntil(cluster::isQuiescent, JOB_TIMEOUT_MILLIS),
+        "P1: jobs do not end: %s",
+        cluster.catalog.getJobs().stream()
+            .map(job -> String.valueOf(cluster.coordinator.leader.getJobStatus(job).progress()))
+            .toList());
+    cluster.loop.runUntil(
+        () -> findMisplacedBlock() == null,
+        HostedDriver.SETTINGS.waitTimeoutMillis()
+            + SimulatedWorker.FULL_COLLECTION_INTERVAL_MILLIS);
+    String violation = findMisplacedBlock();
+    checkInvariant(violation == null, "%s", violation);
+  }
+
+  private @Nullable String findMisplacedBlock() {
+    for (SimulatedJob job : cluster.jobsByName.values()) {
+      boolean resultLost = job.essentialBlocks.stream().anyMatch(block -> block.lost);
+      for (SimulatedBlock block : job.essentialBlocks) {
+        int machineCount = block.countMachines(replica -> replica.durable);
+        if (!resultLost && machineCount < getFullReplicaCount()) {
+          return "Repair: result " + block + " stays on " + machineCount + " machines";
+        }
+      }
+    }
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      for (SimulatedBlock block : worker.disk.listBlocks(_ -> true)) {
+        if (!block.job.essentialBlocks.contains(block)) {
+          return "Garbage: " + block + " stays on " + worker.address;
+        }
+      }
+    }
+    return null;
+  }
+}

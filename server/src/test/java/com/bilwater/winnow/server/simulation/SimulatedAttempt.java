@@ -1,0 +1,246 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The model of an attempt. It reads its inputs before and after it writes its blocks, as a
+ * streaming task needs them throughout, and holds its whole record buffer while it runs.
+ */
+final class SimulatedAttempt {
+  static final int STORED_RECORD_BYTES = 8;
+  private static final long MAX_BLOCK_RECORDS = (8 << 20) / STORED_RECORD_BYTES;
+  private static final long WORK_BYTES_PER_MILLI = 100_000;
+  private static final long MAX_DRIVER_OUTAGE_MILLIS = 20_000;
+  private static final long MAX_ALLOCATION_RETRY_MILLIS = 32;
+
+  /** A queued attempt may start just before the request that moves it arrives. */
+  private static final long MAX_MOVE_RACE_MILLIS = 30;
+
+  private final SimulatedWorker worker;
+  private final JobLease lease;
+  private final String driverAddress;
+  private final long id;
+  private final SimulatedJob job;
+  private final WorkEvaluator evaluator;
+  private final List<TaskOutput.Stream> finishedStreams = new ArrayList<>();
+  private final List<BlockInfo> streamBlocks = new ArrayList<>();
+  private AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
+  private Attempt attempt;
+  private TaskResult result;
+  private AttemptStatus finalStatus;
+  private long startMillis;
+  private long progress;
+
+  SimulatedAttempt(SimulatedWorker worker, JobLease lease, String driverAddress, long id) {
+    this.worker = worker;
+    this.lease = lease;
+    this.driverAddress = driverAddress;
+    this.id = id;
+    job = worker.cluster.getJob(lease.jobId());
+    evaluator = new WorkEvaluator(worker, job);
+  }
+
+  AttemptStatus getStatus() {
+    return finalStatus != null
+        ? finalStatus
+        : new AttemptStatus(id, state, getRunMillis(), progress, null, null, List.of());
+  }
+
+  private long getRunMillis() {
+    return state == AttemptStatus.State.RUNNING ? worker.loop.getTimeMillis() - startMillis : -1;
+  }
+
+  /** Returns false if the attempt was already started or cancelled. */
+  boolean acceptWork(Attempt started) {
+    if (state != AttemptStatus.State.UNKNOWN) {
+      return false;
+    }
+    attempt = started;
+    state = AttemptStatus.State.QUEUED;
+    return true;
+  }
+
+  void cancelAttempt() {
+    if (finalStatus == null) {
+      finishAttempt(null, new Reason(ErrorCode.CANCELLED, "The attempt was cancelled"));
+    }
+  }
+
+  void runAttempt() {
+    state = AttemptStatus.State.RUNNING;
+    startMillis = worker.loop.getTimeMillis();
+
+    worker.cluster.checker.addHeldRecords(job, worker.disk.machineId, attempt.bufferedRecords());
+    long workMillis =
+        10 + worker.loop.random.nextInt(30) + attempt.workBytes() / WORK_BYTES_PER_MILLI;
+    readInputs(() -> worker.scheduleWork(workMillis, () -> runStep(this::writeNextBlock)));
+  }
+
+  private void runStep(Runnable step) {
+    if (finalStatus == null) {
+      progress++;
+      try {
+        step.run();
+      } catch (WinnowException failure) {
+        finishAttempt(null, failure.getReason());
+      }
+    }
+  }
+
+  private void readInputs(Runnable nextStep) {
+    Runnable read =
+        () -> {
+          result = evaluator.evaluateWork(attempt.work());
+          nextStep.run();
+        };
+    try {
+      read.run();
+    } catch (WinnowException failure) {
+      worker.scheduleAction(
+          worker.storage.getReadDelayMillis(evaluator.failures), () -> runStep(read));
+    }
+  }
+
+  private void writeNextBlock() {
+    if (finishedStreams.size() == result.streams().size()) {
+      readInputs(
+          () ->
+              finishAttempt(
+                  new TaskOutput(finishedStreams, result.summary(), result.getDigest()), null));
+      return;
+    }
+    TaskResult.OutputStream stream = result.streams().get(finishedStreams.size());
+    long writtenCount = streamBlocks.stream().mapToLong(BlockInfo::recordCount).sum();
+    long remainingCount = stream.records().recordCount() - writtenCount;
+    if (remainingCount > 0) {
+      allocateBlock(
+          stream.kind(),
+          stream.records().sliceRange(writtenCount, remainingCount),
+          worker.loop.getTimeMillis(),
+          1);
+      return;
+    }
+    long[] runRecordCounts = stream.getRunRecordCounts();
+    finishedStreams.add(
+        new TaskOutput.Stream(
+            stream.kind(),
+            List.copyOf(streamBlocks),
+            IntStream.range(0, runRecordCounts.length).toArray(),
+            runRecordCounts));
+    streamBlocks.clear();
+    writeNextBlock();
+  }
+
+  private void allocateBlock(
+      OutputKind kind, RecordRange remaining, long lastReplyMillis, long retryMillis) {
+    BlockInfo previous = streamBlocks.isEmpty() ? null : streamBlocks.getLast();
+    worker.callNode(
+        driverAddress,
+        new DriverMessage.AllocateBlock(lease, id, kind, streamBlocks.size(), previous),
+        1000,
+        createReplyStep(
+            reply -> {
+              if (reply instanceof DriverMessage.BlockAllocation allocation) {
+                writeBlock(kind, remaining, allocation);
+                return;
+              }
+              long nowMillis = worker.loop.getTimeMillis();
+              long replyMillis = reply instanceof Message.Unreachable ? lastReplyMillis : nowMillis;
+              if (nowMillis - replyMillis > MAX_DRIVER_OUTAGE_MILLIS) {
+                throw new WinnowException(
+                    ErrorCode.CLUSTER_UNAVAILABLE, "The driver is unreachable");
+              }
+              long nextRetryMillis = Math.min(2 * retryMillis, MAX_ALLOCATION_RETRY_MILLIS);
+              worker.scheduleAction(
+                  retryMillis,
+                  () ->
+                      runStep(() -> allocateBlock(kind, remaining, replyMillis, nextRetryMillis)));
+            }));
+  }
+
+  private void writeBlock(
+      OutputKind kind, RecordRange remaining, DriverMessage.BlockAllocation allocation) {
+    long recordCount =
+        Math.min(
+            remaining.recordCount(), Math.clamp(allocation.maxRecords(), 1, MAX_BLOCK_RECORDS));
+    BlockInfo info =
+        new BlockInfo(
+            allocation.blockId(), recordCount, recordCount * STORED_RECORD_BYTES, kind.isCapped());
+    job.defineBlock(info, remaining.sliceRange(0, recordCount), kind.isCapped() ? recordCount : 0);
+    Consumer<Message> onReply =
+        createReplyStep(
+            reply -> {
+              if (reply instanceof Message.Unreachable) {
+                evaluator.failures.add(
+                    new ReplicaFailure(info.blockId(), allocation.address(), false));
+                throw new WinnowException(
+                    ErrorCode.BLOCK_UNAVAILABLE, allocation.address() + " is unreachable");
+              }
+              streamBlocks.add(info);
+              writeNextBlock();
+            });
+    if (allocation.address().equals(worker.address)) {
+      worker.storage.writeBlock(lease, info.blockId(), onReply);
+    } else {
+      worker.callNode(
+          allocation.address(),
+          new BlockMessage.WritePages(lease, info.blockId(), 0, null),
+          SimulatedStorage.READ_TIMEOUT_MILLIS,
+          onReply);
+    }
+  }
+
+  /**
+   * Returns a callback that fails the attempt on a failure reply, and otherwise runs {@code step}.
+   */
+  private Consumer<Message> createReplyStep(Consumer<Message> step) {
+    return reply ->
+        runStep(
+            () -> {
+              if (reply instanceof Message.Failure(Reason reason)) {
+                throw new WinnowException(reason);
+              }
+              step.accept(reply);
+            });
+  }
+
+  private void finishAttempt(@Nullable TaskOutput output, @Nullable Reason failure) {
+    boolean wasRunning = state == AttemptStatus.State.RUNNING;
+    long runMillis = getRunMillis();
+    state = failure == null ? AttemptStatus.State.SUCCEEDED : AttemptStatus.State.FAILED;
+    finalStatus =
+        new AttemptStatus(
+            id, state, runMillis, progress, output, failure, List.copyOf(evaluator.failures));
+    if (wasRunning) {
+      job.executedAttemptCount += failure == null || runMillis > MAX_MOVE_RACE_MILLIS ? 1 : 0;
+      worker.cluster.checker.addHeldRecords(job, worker.disk.machineId, -attempt.bufferedRecords());
+      worker.scheduleAction(
+          0,
+          () ->
+              worker.callNode(
+                  driverAddress,
+                  new DriverMessage.AttemptFinished(lease, finalStatus),
+                  1000,
+                  _ -> {}));
+    }
+    attempt = null;
+    worker.executor.releaseSlot(this);
+  }
+}

@@ -1,0 +1,112 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The nodes and jobs of one simulation. A worker's id is also its address. */
+final class SimulatedCluster {
+  /** The size of a cluster; {@code diskBytes} is per worker. */
+  record Topology(
+      int machineCount, int workersPerMachine, int rackCount, int slotCount, long diskBytes) {}
+
+  final EventLoop loop;
+  final Topology topology;
+  final SimulatedNetwork network;
+  final Catalog catalog = new Catalog();
+  final InvariantChecker checker = new InvariantChecker(this);
+  final List<String> addresses = new ArrayList<>();
+  final Map<String, SimulatedJob> jobsByName = new LinkedHashMap<>();
+  SimulatedLeader coordinator;
+
+  /** Sees each attempt when a driver sends its start request. */
+  BiConsumer<JobLease, Attempt> launchListener = (_, _) -> {};
+
+  /** Runs each event of a driver; a benchmark times them. */
+  Consumer<Runnable> driverExecutor = Runnable::run;
+
+  Consumer<Runnable> leaderExecutor = Runnable::run;
+  private final Map<String, SimulatedWorker> workers = new LinkedHashMap<>();
+  private long lastIncarnation;
+
+  /** Starts a cluster, and runs it until all workers have registered. */
+  SimulatedCluster(EventLoop loop, Topology topology) {
+    this.loop = loop;
+    this.topology = topology;
+    network = new SimulatedNetwork(loop);
+    coordinator = new SimulatedLeader(this);
+    for (int index = 0; index < topology.machineCount() * topology.workersPerMachine(); index++) {
+      int machineIndex = index / topology.workersPerMachine();
+      addresses.add("worker-" + index);
+      startWorker(
+          addresses.getLast(),
+          topology.rackCount() == 0 ? "" : "rack-" + machineIndex % topology.rackCount(),
+          new SimulatedDisk(checker, "machine-" + machineIndex, topology.diskBytes()));
+    }
+    loop.runUntil(() -> catalog.getWorkers().getEntries().size() == addresses.size(), 60_000);
+    loop.advanceTime(200);
+  }
+
+  private void startWorker(String address, String rack, SimulatedDisk disk) {
+    WorkerInfo info =
+        new WorkerInfo(
+            address,
+            ++lastIncarnation,
+            address,
+            "http://" + address,
+            disk.machineId,
+            rack,
+            topology.slotCount(),
+            100 << 20,
+            disk.capacityBytes,
+            WorkerInfo.State.UP);
+    workers.put(address, new SimulatedWorker(this, info, disk));
+  }
+
+  /** Starts a new process on the disk of the killed {@code worker}. */
+  void restartWorker(SimulatedWorker worker) {
+    startWorker(worker.address, worker.info.rack(), worker.disk);
+  }
+
+  /** Returns the latest process at {@code address}. */
+  SimulatedWorker getWorker(String address) {
+    return workers.get(address);
+  }
+
+  Collection<SimulatedWorker> getWorkers() {
+    return workers.values();
+  }
+
+  SimulatedJob submitJob(JobShape shape, SimulatedInput input, double fraction, long delayMillis) {
+    SimulatedJob job = new SimulatedJob("job-" + jobsByName.size(), shape, input, fraction);
+    jobsByName.put(job.spec.name(), job);
+    loop.logEvent("submits", List.of(job.spec.name(), shape, input.location, input.rows, fraction));
+    loop.scheduleAction(delayMillis, new SimulatedClient(this, job)::pollJob);
+    return job;
+  }
+
+  SimulatedJob getJob(long jobId) {
+    SimulatedJob job = jobsByName.get(catalog.getJob(jobId).submission().requestId());
+    job.id = jobId;
+    return job;
+  }
+
+  /** Returns whether every job has finished, and no repair is requested or running. */
+  boolean isQuiescent() {
+    return catalog.getJobs().size() == jobsByName.size()
+        && catalog.getJobs().stream()
+            .allMatch(
+                job ->
+                    job.isFinished()
+                        && job.driver().host() == null
+                        && (job.getResult() == null || !job.driver().repairRequested()));
+  }
+}

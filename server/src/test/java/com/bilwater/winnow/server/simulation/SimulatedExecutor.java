@@ -1,0 +1,86 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+
+/** The model of a worker's task service: one attempt per slot, and a FIFO queue. */
+final class SimulatedExecutor {
+  private final SimulatedWorker worker;
+  private final Map<JobLease, Map<Long, SimulatedAttempt>> attemptsByLease = new LinkedHashMap<>();
+  private final Deque<SimulatedAttempt> queue = new ArrayDeque<>();
+  private final Set<SimulatedAttempt> runningAttempts = new HashSet<>();
+
+  SimulatedExecutor(SimulatedWorker worker) {
+    this.worker = worker;
+  }
+
+  boolean hasFreeSlot() {
+    return runningAttempts.size() + queue.size() < worker.info.slotCount();
+  }
+
+  Message updateAttempts(TaskMessage.UpdateAttempts request) {
+    worker.fences.checkLease(request.lease());
+    Map<Long, SimulatedAttempt> attempts =
+        attemptsByLease.computeIfAbsent(request.lease(), _ -> new LinkedHashMap<>());
+    List<SimulatedAttempt> namedAttempts = new ArrayList<>();
+    LongFunction<SimulatedAttempt> lookup =
+        attemptId -> {
+          namedAttempts.add(
+              attempts.computeIfAbsent(
+                  attemptId,
+                  _ ->
+                      new SimulatedAttempt(
+                          worker, request.lease(), request.driverAddress(), attemptId)));
+          return namedAttempts.getLast();
+        };
+    request.cancelledIds().forEach(attemptId -> lookup.apply(attemptId).cancelAttempt());
+    for (Attempt started : request.started()) {
+      SimulatedAttempt attempt = lookup.apply(started.attemptId());
+      if (attempt.acceptWork(started)) {
+        queue.add(attempt);
+        worker.scheduleAction(0, this::startAttempts);
+      }
+    }
+    request
+        .queriedIds()
+        .forEach(
+            attemptId -> {
+              var _ = lookup.apply(attemptId);
+            });
+    return new TaskMessage.AttemptStatuses(
+        namedAttempts.stream().map(SimulatedAttempt::getStatus).toList());
+  }
+
+  void releaseSlot(SimulatedAttempt attempt) {
+    queue.remove(attempt);
+    runningAttempts.remove(attempt);
+    worker.scheduleAction(0, this::startAttempts);
+  }
+
+  private void startAttempts() {
+    while (runningAttempts.size() < worker.info.slotCount() && !queue.isEmpty()) {
+      SimulatedAttempt attempt = queue.remove();
+      runningAttempts.add(attempt);
+      attempt.runAttempt();
+    }
+  }
+
+  /** Cancels and forgets the attempts whose lease matches {@code filter}. */
+  void discardAttempts(Predicate<JobLease> filter) {
+    for (JobLease lease : attemptsByLease.keySet().stream().filter(filter).toList()) {
+      attemptsByLease.remove(lease).values().forEach(SimulatedAttempt::cancelAttempt);
+    }
+  }
+}

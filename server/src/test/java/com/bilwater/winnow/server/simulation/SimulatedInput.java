@@ -1,0 +1,87 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A job's source files, which have rows of a fixed length. */
+final class SimulatedInput {
+
+  /** Who can read the files. */
+  enum Location {
+    SHARED,
+    WORKERS,
+    CLIENT
+  }
+
+  private record Part(InputFile file, long byteOffset, List<String> holderAddresses) {}
+
+  final Location location;
+  final RecordRange rows;
+  boolean deleted;
+  private final int rowBytes;
+  private final Map<String, Part> parts = new LinkedHashMap<>();
+
+  SimulatedInput(SimulatedCluster cluster, Location location, long rowCount, int fileCount) {
+    this.location = location;
+    rowBytes = cluster.loop.drawLogUniform(6, 32);
+    rows = new RecordRange(cluster.loop.random.nextLong(), 0, rowCount);
+    for (int index = 0; index < fileCount; index++) {
+      long start = rowCount * index / fileCount * rowBytes;
+      long end = rowCount * (index + 1) / fileCount * rowBytes;
+      InputFile file = new InputFile("/input/part-%05d".formatted(index), end - start, "1");
+      List<String> holders =
+          List.of(
+              cluster.loop.drawElement(cluster.addresses),
+              cluster.loop.drawElement(cluster.addresses));
+      parts.put(file.location(), new Part(file, start, holders));
+    }
+  }
+
+  long getUploadBytes() {
+    return location == Location.CLIENT ? rows.recordCount() * rowBytes : 0;
+  }
+
+  String getUri() {
+    return location == Location.WORKERS ? "worker:///input" : "/input";
+  }
+
+  @Nullable UploadOffer createUploadOffer() {
+    return location == Location.CLIENT
+        ? new UploadOffer(parts.values().stream().map(Part::file).toList(), List.of(), false)
+        : null;
+  }
+
+  List<InputFile> listVisibleFiles(String address) {
+    List<InputFile> files =
+        parts.values().stream().filter(part -> isVisible(part, address)).map(Part::file).toList();
+    if (files.isEmpty()) {
+      throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " sees no input file");
+    }
+    return files;
+  }
+
+  void requireVisible(InputFile file, String address) {
+    if (!isVisible(parts.get(file.location()), address)) {
+      throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " does not see " + file);
+    }
+  }
+
+  private boolean isVisible(Part part, String address) {
+    return !deleted
+        && (location == Location.SHARED
+            || (location == Location.WORKERS && part.holderAddresses().contains(address)));
+  }
+
+  /** Returns the rows that start in a byte range, which may extend into the following files. */
+  RecordRange getRows(String fileLocation, long offset, long byteCount) {
+    long start = parts.get(fileLocation).byteOffset() + offset;
+    long firstRow = Math.ceilDiv(start, rowBytes);
+    return rows.sliceRange(firstRow, Math.ceilDiv(start + byteCount, rowBytes) - firstRow);
+  }
+}

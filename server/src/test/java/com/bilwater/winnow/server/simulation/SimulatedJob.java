@@ -1,0 +1,70 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** A job's definition, and the ground truth about its blocks. */
+final class SimulatedJob {
+  final JobShape shape;
+  final SimulatedInput input;
+  final JobSpec spec;
+  final long capRecords;
+  final Map<Long, SimulatedBlock> blocks = new LinkedHashMap<>();
+  final Map<String, Long> heldRecordsByMachine = new HashMap<>();
+
+  /** The committed blocks that cannot be recomputed: input and manifests, and then the result. */
+  final Set<SimulatedBlock> essentialBlocks = new LinkedHashSet<>();
+
+  /** The reasons with which the scenario allows the job to be refused. */
+  final Set<ErrorCode> allowedRefusals = new HashSet<>();
+
+  long id;
+  long executedAttemptCount;
+
+  SimulatedJob(String name, JobShape shape, SimulatedInput input, double fraction) {
+    this.shape = shape;
+    this.input = input;
+    spec =
+        new JobSpec(
+            name,
+            SyntheticAlgorithm.TYPE,
+            input.getUri(),
+            InputOptions.DEFAULTS,
+            null,
+            0,
+            shape.roundCount(),
+            null,
+            fraction,
+            0,
+            0,
+            null,
+            shape.toParameters());
+    capRecords =
+        fraction >= 1
+            ? Long.MAX_VALUE
+            : Math.max(4096, (long) (fraction * input.rows.recordCount()));
+  }
+
+  JobPlan getPlan() {
+    return SyntheticAlgorithm.planJob(shape, input.rows.recordCount());
+  }
+
+  /** Returns the block with the id in {@code info}, which must always have the same content. */
+  SimulatedBlock defineBlock(BlockInfo info, RecordRange records, long cappedRecords) {
+    SimulatedBlock block =
+        blocks.computeIfAbsent(
+            info.blockId(), _ -> new SimulatedBlock(this, info, records, cappedRecords));
+    InvariantChecker.checkInvariant(
+        block.records.equals(records), "P2: %s has two contents", block);
+    return block;
+  }
+}

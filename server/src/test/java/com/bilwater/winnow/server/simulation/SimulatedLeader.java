@@ -1,0 +1,74 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.coordinator.leader.Leader;
+import com.bilwater.winnow.server.coordinator.leader.LeaderEnvironment;
+import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One term of the real {@link Leader}. The log is a model: records commit in order after a delay,
+ * and a failover commits an arbitrary prefix of those in flight without acknowledging them.
+ */
+final class SimulatedLeader extends SimulatedProcess implements LeaderEnvironment {
+  static final String ADDRESS = "coordinator";
+  static final LeaderSettings SETTINGS = new LeaderSettings("1.0", 1, Long.MAX_VALUE, 1000, 10_000);
+
+  final Leader leader;
+  private final Deque<Supplier<Reason>> uncommittedRecords = new ArrayDeque<>();
+
+  SimulatedLeader(SimulatedCluster cluster) {
+    super(cluster, ADDRESS);
+    leader = new Leader(cluster.catalog, SETTINGS, SyntheticAlgorithm.REGISTRY, this);
+    cluster.network.bindProcess(this);
+    runChecks();
+  }
+
+  private void runChecks() {
+    scheduleAction(Leader.CHECK_INTERVAL_MILLIS, this::runChecks);
+    cluster.leaderExecutor.accept(leader::runChecks);
+  }
+
+  @Override
+  void handleRequest(Message request, Consumer<Message> onReply) {
+    cluster.leaderExecutor.accept(() -> leader.handleRequest(request, onReply));
+  }
+
+  @Override
+  void killProcess() {
+    super.killProcess();
+    while (!uncommittedRecords.isEmpty() && loop.drawBoolean(0.6)) {
+      var _ = uncommittedRecords.remove().get();
+    }
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return loop.getTimeMillis();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return loop.getTimeMillis();
+  }
+
+  @Override
+  public void appendRecord(CatalogRecord record, LogTime time, Consumer<Reason> onApplied) {
+    uncommittedRecords.add(() -> cluster.checker.applyRecord(record, time));
+    scheduleAction(
+        loop.drawLogUniform(2, 30), () -> onApplied.accept(uncommittedRecords.remove().get()));
+  }
+
+  @Override
+  public void callWorker(
+      WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    callNode(worker.address(), request, timeoutMillis, onReply);
+  }
+}

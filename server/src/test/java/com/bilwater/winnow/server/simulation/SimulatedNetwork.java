@@ -1,0 +1,150 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Requests and replies with delay, loss, duplication and one-way partitions. */
+final class SimulatedNetwork {
+  /** Drops what the {@code sources} send to the {@code targets}. */
+  record Partition(Set<String> sources, Set<String> targets) {}
+
+  /** Gives each message this probability of loss, of duplication, and of an extra delay. */
+  record Degradation(double probability, int maxDelayMillis) {
+    static final Degradation NONE = new Degradation(0, 1);
+  }
+
+  /** Sees each message that is sent, and returns the one to deliver. */
+  interface Interceptor {
+    Message interceptMessage(String source, String target, Message message);
+  }
+
+  final List<Partition> partitions = new ArrayList<>();
+  Degradation degradation = Degradation.NONE;
+  Interceptor interceptor = (_, _, message) -> message;
+  private final EventLoop loop;
+  private final Map<String, SimulatedProcess> processes = new HashMap<>();
+
+  SimulatedNetwork(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void bindProcess(SimulatedProcess process) {
+    processes.put(process.address, process);
+  }
+
+  /** Returns whether a bulk transfer between two addresses would succeed now. */
+  boolean canTransfer(String source, String target) {
+    SimulatedProcess process = processes.get(target);
+    return process.isAlive()
+        && !process.isPaused()
+        && !isPartitioned(source, target)
+        && !isPartitioned(target, source);
+  }
+
+  private boolean isPartitioned(String source, String target) {
+    for (Partition partition : partitions) {
+      if (partition.sources().contains(source) && partition.targets().contains(target)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void sendRequest(
+      SimulatedProcess source,
+      String target,
+      Message request,
+      long timeoutMillis,
+      Consumer<Message> onReply) {
+    Call call = new Call(source, target, onReply);
+    source.scheduleAction(timeoutMillis, () -> call.completeCall(new Message.Unreachable(true)));
+    call.transmitMessage(source.address, target, request, call::deliverRequest);
+    if (loop.drawBoolean(degradation.probability())) {
+      call.transmitMessage(source.address, target, request, call::deliverRequest);
+    }
+  }
+
+  private final class Call {
+    private final SimulatedProcess caller;
+    private final String calleeAddress;
+    private @Nullable Consumer<Message> onReply;
+
+    Call(SimulatedProcess caller, String calleeAddress, Consumer<Message> onReply) {
+      this.caller = caller;
+      this.calleeAddress = calleeAddress;
+      this.onReply = onReply;
+    }
+
+    void transmitMessage(
+        String source, String target, Message message, Consumer<Message> receiver) {
+      double probability = source.equals(target) ? 0 : degradation.probability();
+      if (isPartitioned(source, target)) {
+        return;
+      }
+      if (!loop.drawBoolean(probability)) {
+        Message delivered = interceptor.interceptMessage(source, target, message);
+        int delayMillis =
+            loop.drawBoolean(probability)
+                ? loop.drawLogUniform(1, degradation.maxDelayMillis())
+                : 1 + loop.random.nextInt(2);
+        loop.scheduleAction(delayMillis, () -> receiver.accept(delivered));
+      } else if (loop.drawBoolean(0.8)) {
+        resetConnection();
+      }
+    }
+
+    void deliverRequest(Message request) {
+      SimulatedProcess callee = processes.get(calleeAddress);
+      boolean[] answered = {false};
+      Consumer<Message> replySender =
+          reply -> {
+            answered[0] = true;
+            transmitMessage(
+                calleeAddress,
+                caller.address,
+                reply,
+                delivered -> caller.runAction(() -> completeCall(delivered)));
+          };
+      callee.runAction(
+          () -> {
+            try {
+              callee.handleRequest(request, replySender);
+            } catch (WinnowException rejection) {
+              replySender.accept(new Message.Failure(rejection.getReason()));
+            }
+          });
+      if (!answered[0]) {
+        watchConnection(callee);
+      }
+    }
+
+    private void watchConnection(SimulatedProcess callee) {
+      if (!callee.isAlive()) {
+        resetConnection();
+      } else if (onReply != null) {
+        caller.scheduleAction(50, () -> watchConnection(callee));
+      }
+    }
+
+    private void resetConnection() {
+      if (!isPartitioned(calleeAddress, caller.address)) {
+        caller.scheduleAction(1, () -> completeCall(new Message.Unreachable(false)));
+      }
+    }
+
+    void completeCall(Message reply) {
+      Consumer<Message> callback = onReply;
+      onReply = null;
+      if (callback != null) {
+        callback.accept(reply);
+      }
+    }
+  }
+}

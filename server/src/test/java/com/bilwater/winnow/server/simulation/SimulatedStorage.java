@@ -1,0 +1,164 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The model of a worker's block service. Reads check reachability instead of sending messages. */
+final class SimulatedStorage {
+  static final long READ_TIMEOUT_MILLIS = 2000;
+  private static final long BYTES_PER_MILLI = 400_000;
+
+  final Set<Long> damagedJobIds = new TreeSet<>();
+  private final SimulatedWorker worker;
+  private final SimulatedCluster cluster;
+  private final SimulatedDisk disk;
+
+  SimulatedStorage(SimulatedWorker worker) {
+    this.worker = worker;
+    cluster = worker.cluster;
+    disk = worker.disk;
+  }
+
+  void handleRequest(BlockMessage request, Consumer<Message> onReply) {
+    switch (request) {
+      case BlockMessage.ListBlocks list -> onReply.accept(listBlocks(list.lease()));
+      case BlockMessage.StoreBlock store -> storeBlock(store, onReply);
+      case BlockMessage.DeleteBlocks delete -> {
+        SimulatedJob job = checkLease(delete.lease());
+        delete.blockIds().stream()
+            .map(job.blocks::get)
+            .filter(Objects::nonNull)
+            .forEach(disk::deleteReplica);
+        onReply.accept(new Message.Ack());
+      }
+      case BlockMessage.WritePages write -> writeBlock(write.lease(), write.blockId(), onReply);
+      case BlockMessage.PutRawBlock put -> {
+        checkLease(put.lease())
+                .defineBlock(
+                    new BlockInfo(put.blockId(), 0, put.bytes().length, false),
+                    new RecordRange(0, 0, 0),
+                    0)
+                .manifestBytes =
+            put.bytes();
+        writeBlock(put.lease(), put.blockId(), onReply);
+      }
+      case BlockMessage.GetRawBlock get -> {
+        SimulatedBlock block = cluster.getJob(get.jobId()).blocks.get(get.blockId());
+        onReply.accept(
+            verifyReplica(block)
+                ? new BlockMessage.RawBlock(block.manifestBytes)
+                : createUnavailableFailure(block));
+      }
+      default -> throw new AssertionError("The model does not handle " + request);
+    }
+  }
+
+  private SimulatedJob checkLease(JobLease lease) {
+    worker.fences.checkLease(lease);
+    return cluster.getJob(lease.jobId());
+  }
+
+  private static Message createUnavailableFailure(SimulatedBlock block) {
+    return new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, block + " is absent"));
+  }
+
+  private Message listBlocks(JobLease lease) {
+    SimulatedJob job = checkLease(lease);
+    disk.listBlocks(replica -> !replica.complete && replica.writerEpoch < lease.epoch()).stream()
+        .filter(block -> block.job.equals(job))
+        .forEach(disk::removeReplica);
+    return new BlockMessage.BlockList(
+        disk.listBlocks(replica -> replica.complete).stream()
+            .filter(block -> block.job.equals(job))
+            .map(block -> block.info)
+            .toList());
+  }
+
+  /** Writes a replica without fsync. The write fails if the replica is deleted before its end. */
+  void writeBlock(JobLease lease, long blockId, Consumer<Message> onReply) {
+    SimulatedBlock block = checkLease(lease).blocks.get(blockId);
+    SimulatedBlock.Replica replica = disk.openReplica(block, lease.epoch());
+    worker.scheduleWork(
+        1 + block.info.byteCount() / BYTES_PER_MILLI,
+        () -> {
+          replica.complete = true;
+          onReply.accept(
+              replica.equals(block.replicas.get(disk))
+                  ? new Message.Ack()
+                  : createUnavailableFailure(block));
+        });
+  }
+
+  private void storeBlock(BlockMessage.StoreBlock request, Consumer<Message> onReply) {
+    SimulatedJob job = checkLease(request.lease());
+    SimulatedBlock block = job.blocks.get(request.blockId());
+    Set<ReplicaFailure> failures = new LinkedHashSet<>();
+    Runnable replySender =
+        () -> {
+          boolean stored = verifyReplica(block);
+          if (stored && request.durable()) {
+            disk.syncReplica(block.replicas.get(disk));
+          }
+          onReply.accept(new BlockMessage.StoreOutcome(stored, List.copyOf(failures)));
+        };
+    long syncMillis = request.durable() ? cluster.loop.drawLogUniform(2, 60) : 0;
+    if (verifyReplica(block)) {
+      worker.scheduleWork(syncMillis, replySender);
+    } else if (readBlock(job, request.blockId(), request.sourceAddresses(), failures)) {
+      failures.removeIf(failure -> failure.address().equals(worker.address));
+      writeBlock(
+          request.lease(), request.blockId(), _ -> worker.scheduleWork(syncMillis, replySender));
+    } else {
+      worker.scheduleAction(getReadDelayMillis(failures), replySender);
+    }
+  }
+
+  /**
+   * Returns whether one of {@code addresses} serves a block, and adds the others to {@code
+   * failures}.
+   */
+  boolean readBlock(
+      SimulatedJob job, long blockId, List<String> addresses, Set<ReplicaFailure> failures) {
+    for (String address : addresses) {
+      boolean reachable = cluster.network.canTransfer(worker.address, address);
+      if (reachable && cluster.getWorker(address).storage.verifyReplica(job.blocks.get(blockId))) {
+        return true;
+      }
+      failures.add(new ReplicaFailure(blockId, address, reachable));
+    }
+    return false;
+  }
+
+  /**
+   * Returns the time that {@code failures} took: none for a refused connection or an absent block.
+   */
+  long getReadDelayMillis(Set<ReplicaFailure> failures) {
+    return failures.stream()
+            .anyMatch(
+                failure -> !failure.missing() && cluster.getWorker(failure.address()).isAlive())
+        ? READ_TIMEOUT_MILLIS
+        : 0;
+  }
+
+  /** Returns whether this worker has an intact replica, and discards a corrupt one. */
+  private boolean verifyReplica(@Nullable SimulatedBlock block) {
+    SimulatedBlock.Replica replica = block == null ? null : block.replicas.get(disk);
+    if (replica != null && replica.corrupt) {
+      disk.removeReplica(block);
+      damagedJobIds.add(block.job.id);
+    }
+    return replica != null && replica.isIntact();
+  }
+}

@@ -1,0 +1,221 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.driver.ClusterView;
+import com.bilwater.winnow.server.worker.EpochFences;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** The model of a worker process: membership, garbage collection, and the real epoch fences. */
+final class SimulatedWorker extends SimulatedProcess {
+  static final long FULL_COLLECTION_INTERVAL_MILLIS = 60_000;
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 1000;
+  private static final long RETRY_MILLIS = 50;
+
+  final WorkerInfo info;
+  final SimulatedDisk disk;
+  final EpochFences fences = new EpochFences();
+  final SimulatedStorage storage;
+  final SimulatedExecutor executor;
+  final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
+  ClusterView view = new ClusterView(Map.of(), Set.of(), List.of());
+  int slowdownFactor = 1;
+  private long membershipVersion = -1;
+  private long collectedRetirementVersion = -1;
+  private long collectionMillis;
+  private long heartbeatSequence;
+  private boolean awaitingHeartbeat;
+
+  SimulatedWorker(SimulatedCluster cluster, WorkerInfo info, SimulatedDisk disk) {
+    super(cluster, info.address());
+    this.info = info;
+    this.disk = disk;
+    storage = new SimulatedStorage(this);
+    executor = new SimulatedExecutor(this);
+    fences.addListener(this::stopStaleDrivers);
+    fences.addListener(
+        (jobId, minEpoch) ->
+            executor.discardAttempts(lease -> lease.jobId() == jobId && lease.epoch() < minEpoch));
+    cluster.network.bindProcess(this);
+    scheduleAction(loop.random.nextInt(100), this::registerWorker);
+  }
+
+  @Override
+  void killProcess() {
+    super.killProcess();
+    executor.discardAttempts(_ -> true);
+    List.copyOf(drivers.values()).forEach(HostedDriver::stopDriver);
+    disk.listBlocks(replica -> !replica.complete).forEach(disk::removeReplica);
+  }
+
+  /** Runs {@code action} after work that takes {@code durationMillis} on a healthy worker. */
+  void scheduleWork(long durationMillis, Runnable action) {
+    scheduleAction(durationMillis * slowdownFactor, action);
+  }
+
+  void callCoordinator(Message request, Consumer<Message> onReply) {
+    callNode(SimulatedLeader.ADDRESS, request, COORDINATOR_TIMEOUT_MILLIS, onReply);
+  }
+
+  @Override
+  void handleRequest(Message request, Consumer<Message> onReply) {
+    switch (request) {
+      case BlockMessage message -> storage.handleRequest(message, onReply);
+      case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
+      case DriverMessage.StartDriver start -> onReply.accept(startDriver(start));
+      case DriverMessage.Request message -> {
+        HostedDriver driver = drivers.get(message.lease());
+        if (driver == null || !driver.isStarted()) {
+          throw new WinnowException(ErrorCode.STALE_EPOCH, "No driver has " + message.lease());
+        }
+        driver.handleRequest(message, onReply);
+      }
+      default -> onReply.accept(new Message.Ack());
+    }
+  }
+
+  private Message startDriver(DriverMessage.StartDriver request) {
+    JobLease lease = request.assignment().lease();
+    if (request.workerIncarnation() != info.incarnation()) {
+      throw new WinnowException(ErrorCode.STALE_EPOCH, lease + " is for another incarnation");
+    }
+    fences.checkLease(lease);
+    if (fences.claimDriverEpoch(lease)) {
+      drivers.put(lease, new HostedDriver(this, request.assignment()));
+      if (awaitingHeartbeat) {
+        scheduleHeartbeat(0);
+      }
+    }
+    return new Message.Ack();
+  }
+
+  private void stopStaleDrivers(long jobId, int minEpoch) {
+    for (JobLease lease : List.copyOf(drivers.keySet())) {
+      if (lease.jobId() == jobId && lease.epoch() < minEpoch) {
+        drivers.get(lease).stopDriver();
+      }
+    }
+  }
+
+  private void registerWorker() {
+    callCoordinator(
+        new MembershipMessage.RegisterWorker(
+            info, SimulatedLeader.SETTINGS.version(), 1 << 28, 1, "/data"),
+        reply -> {
+          if (reply instanceof Message.Ack) {
+            membershipVersion = -1;
+            sendHeartbeat();
+          } else {
+            scheduleAction(RETRY_MILLIS, this::registerWorker);
+          }
+        });
+  }
+
+  private void scheduleHeartbeat(long delayMillis) {
+    long sequence = ++heartbeatSequence;
+    awaitingHeartbeat = true;
+    scheduleAction(
+        delayMillis,
+        () -> {
+          if (sequence == heartbeatSequence) {
+            awaitingHeartbeat = false;
+            sendHeartbeat();
+          }
+        });
+  }
+
+  private void sendHeartbeat() {
+    List<HostedDriver> reportedDrivers = List.copyOf(drivers.values());
+    List<Long> damagedJobIds = List.copyOf(storage.damagedJobIds);
+    // Only hosts of drivers keep a view, so a fleet of n workers does not take n x n memory.
+    boolean needsView = !reportedDrivers.isEmpty();
+    callCoordinator(
+        new MembershipMessage.Heartbeat(
+            info.id(),
+            info.incarnation(),
+            needsView ? membershipVersion : cluster.catalog.getWorkers().getVersion(),
+            executor.hasFreeSlot(),
+            slowdownFactor >= 10,
+            new MembershipMessage.WorkerUsage(0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes()),
+            needsView
+                ? reportedDrivers.stream().map(HostedDriver::getProgress).toList()
+                : List.of(),
+            damagedJobIds),
+        message -> {
+          if (message instanceof MembershipMessage.HeartbeatReply reply) {
+            if (needsView) {
+              updateView(reply);
+            }
+            damagedJobIds.forEach(storage.damagedJobIds::remove);
+            reply
+                .revokedLeases()
+                .forEach(lease -> stopStaleDrivers(lease.jobId(), lease.epoch() + 1));
+            collectGarbage(reply.retirementVersion());
+            reportedDrivers.forEach(HostedDriver::startDriver);
+            scheduleHeartbeat(
+                reportedDrivers.containsAll(drivers.values()) ? reply.intervalMillis() : 0);
+          } else if (message instanceof Message.Failure) {
+            scheduleAction(RETRY_MILLIS, this::registerWorker);
+          } else {
+            scheduleHeartbeat(RETRY_MILLIS);
+          }
+        });
+  }
+
+  private void updateView(MembershipMessage.HeartbeatReply reply) {
+    Map<String, WorkerInfo> workers = view.workers();
+    if (!reply.changedWorkers().isEmpty()) {
+      workers = new TreeMap<>(workers);
+      for (WorkerInfo changed : reply.changedWorkers()) {
+        workers.put(changed.id(), changed);
+      }
+    }
+    view = new ClusterView(workers, Set.copyOf(reply.suspectWorkerIds()), reply.idleWorkerIds());
+    membershipVersion = reply.membershipVersion();
+  }
+
+  private void collectGarbage(long retirementVersion) {
+    if (retirementVersion == collectedRetirementVersion
+        && loop.getTimeMillis() - collectionMillis < FULL_COLLECTION_INTERVAL_MILLIS) {
+      return;
+    }
+    collectedRetirementVersion = retirementVersion;
+    collectionMillis = loop.getTimeMillis();
+    Set<Long> jobIds = new TreeSet<>(fences.getActiveJobIds());
+    disk.listBlocks(_ -> true).forEach(block -> jobIds.add(block.job.id));
+    if (jobIds.isEmpty()) {
+      return;
+    }
+    callCoordinator(
+        new MembershipMessage.ResolveJobs(List.copyOf(jobIds)),
+        reply -> {
+          if (reply instanceof MembershipMessage.RetiredJobs retired) {
+            retired.jobs().forEach(this::retireJob);
+          } else {
+            collectedRetirementVersion = -1;
+          }
+        });
+  }
+
+  private void retireJob(MembershipMessage.RetiredJob job) {
+    fences.retireJob(job.jobId(), job.lastEpoch());
+    for (SimulatedBlock block : disk.listBlocks(_ -> true)) {
+      if (block.job.id == job.jobId() && !job.retainedBlockIds().contains(block.info.blockId())) {
+        disk.deleteReplica(block);
+      }
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.List;
+
+/** One seeded run. The seed selects the scenario, the cluster, the jobs and the faults. */
+final class Simulation {
+  /** The kinds of run. */
+  enum Scenario {
+    /** Concurrent jobs and no fault: no attempt may be wasted. */
+    FAULT_FREE,
+    /** A worker or the driver's host is destroyed, or the host is paused, in round 4 of 6. */
+    ROUND_FOUR_FAILURE,
+    /** A job whose result is as large as its input, on 64 machines at input fraction 0.1. */
+    PATH_GRAPH,
+    /** Jobs that each fit the disks but together do not, and one that can never fit. */
+    SMALL_DISKS,
+    /** Concurrent jobs under up to 16 overlapping faults. */
+    RANDOM_FAULTS;
+
+    static Scenario selectScenario(long seed) {
+      return switch (Math.floorMod(seed, 20)) {
+        case 0, 1 -> FAULT_FREE;
+        case 2, 3, 4 -> ROUND_FOUR_FAILURE;
+        case 5 -> PATH_GRAPH;
+        case 6 -> SMALL_DISKS;
+        default -> RANDOM_FAULTS;
+      };
+    }
+  }
+
+  /** How a run ended: the state or reason code of each job, and a hash of all events. */
+  record Outcome(List<String> jobOutcomes, long traceHash) {}
+
+  private static final long LARGE_DISK_BYTES = 1L << 40;
+  private static final long SMALL_DISK_BYTES = 64 << 20;
+
+  private final EventLoop loop;
+  private final SimulatedCluster cluster;
+  private final FaultInjector faults;
+
+  private Simulation(long seed, Scenario scenario) {
+    loop = new EventLoop(seed);
+    int machineCount =
+        switch (scenario) {
+          case PATH_GRAPH -> 64;
+          case ROUND_FOUR_FAILURE, SMALL_DISKS -> loop.drawLogUniform(4, 16);
+          default -> loop.drawLogUniform(2, 20);
+        };
+    SimulatedCluster.Topology topology =
+        new SimulatedCluster.Topology(
+            machineCount,
+            machineCount <= 10 && loop.drawBoolean(0.25) ? 2 : 1,
+            loop.random.nextInt(5),
+            loop.drawLogUniform(1, 3),
+            scenario == Scenario.SMALL_DISKS ? SMALL_DISK_BYTES : LARGE_DISK_BYTES);
+    loop.logEvent(scenario.name(), topology);
+    cluster = new SimulatedCluster(loop, topology);
+    faults = new FaultInjector(cluster);
+  }
+
+  /** Runs {@code seed}, and throws an {@link AssertionError} if it violates an invariant. */
+  static Outcome runSeed(long seed) {
+    Scenario scenario = Scenario.selectScenario(seed);
+    Simulation simulation = new Simulation(seed, scenario);
+    switch (scenario) {
+      case FAULT_FREE -> simulation.runFaultFree();
+      case ROUND_FOUR_FAILURE -> simulation.runRoundFourFailure();
+      case PATH_GRAPH -> simulation.runPathGraph();
+      case SMALL_DISKS -> simulation.runSmallDisks();
+      case RANDOM_FAULTS -> simulation.runRandomFaults();
+    }
+    return new Outcome(
+        simulation.cluster.catalog.getJobs().stream()
+            .map(
+                job ->
+                    job.getReason() == null ? job.getState().name() : job.getReason().code().name())
+            .toList(),
+        simulation.loop.getTraceHash());
+  }
+
+  private void runFaultFree() {
+    submitRandomJobs(0);
+    awaitTermination();
+    for (JobEntry entry : cluster.catalog.getJobs()) {
+      JobCounters counters = entry.execution().counters();
+      long attemptCount = cluster.getJob(entry.id()).executedAttemptCount;
+      InvariantChecker.checkInvariant(
+          entry.driver().epoch() == 1
+              && counters.rerunTaskCount() == 0
+              && attemptCount <= counters.taskCount(),
+          "Waste: job %d ran %d attempts under %d drivers without a fault: %s",
+          entry.id(),
+          attemptCount,
+          entry.driver().epoch(),
+          counters);
+    }
+  }
+
+  private void runRoundFourFailure() {
+    submitJob(drawShape(6), 1, 0);
+    RerunChecker reruns = new RerunChecker(cluster);
+    boolean[] scheduled = {false};
+    cluster.launchListener =
+        (lease, attempt) -> {
+          SyntheticTask task = SyntheticTask.findTask(attempt);
+          if (task != null) {
+            reruns.checkLaunch(lease, attempt.attemptId(), task);
+            if (task.roundIndex() == 3 && !scheduled[0]) {
+              scheduled[0] = true;
+              SimulatedWorker host =
+                  cluster.getWorker(
+                      cluster.catalog.getJob(lease.jobId()).driver().host().workerId());
+              faults.scheduleAction(loop.random.nextInt(150), () -> failOneWorker(host));
+            }
+          }
+        };
+    cluster.checker.checkTermination();
+    awaitTermination();
+  }
+
+  private void failOneWorker(SimulatedWorker driverHost) {
+    if (loop.drawBoolean(0.3)) {
+      faults.injectFault(FaultInjector.Fault.PAUSE, driverHost, loop.drawLogUniform(1800, 4000));
+    } else {
+      faults.destroyWorker(faults.drawWorker());
+    }
+  }
+
+  private void runPathGraph() {
+    JobShape shape =
+        new JobShape(1, loop.drawLogUniform(8, 128), loop.drawLogUniform(1, 16), 100, false, 0);
+    cluster.submitJob(shape, drawInput(loop.drawLogUniform(1000, 20_000_000)), 0.1, 0);
+    faults.scheduleRandomFaults(loop.random.nextInt(3), 3000);
+    awaitTermination();
+  }
+
+  private void runSmallDisks() {
+    for (int count = 0; count < 4; count++) {
+      submitDiskBoundJob(loop.drawLogUniform(20, 70));
+    }
+    submitDiskBoundJob(loop.drawLogUniform(95, 200));
+    faults.scheduleRandomFaults(loop.random.nextInt(3), 8000);
+    awaitTermination();
+  }
+
+  /** Submits a job with a small result, whose plan needs {@code diskPercent} of all disks. */
+  private void submitDiskBoundJob(int diskPercent) {
+    JobShape shape =
+        new JobShape(
+            6,
+            loop.drawLogUniform(4, 24),
+            loop.drawLogUniform(2, 8),
+            20 + loop.random.nextInt(36),
+            false,
+            8);
+    long capacityBytes = cluster.addresses.size() * SMALL_DISK_BYTES;
+    long plannedBytes = capacityBytes * diskPercent / 100;
+    long rowCount = 1000 * plannedBytes / SyntheticAlgorithm.planJob(shape, 1000).diskBytes();
+    SimulatedJob job = cluster.submitJob(shape, drawInput(rowCount), 1, loop.random.nextInt(500));
+    long loadingBytes =
+        job.input.getUploadBytes() + 2 * rowCount * SimulatedAttempt.STORED_RECORD_BYTES;
+    if (Math.max(plannedBytes, loadingBytes) > 0.8 * capacityBytes) {
+      job.allowedRefusals.add(ErrorCode.INSUFFICIENT_DISK);
+    }
+  }
+
+  private void runRandomFaults() {
+    boolean destroying = cluster.topology.machineCount() > 3 && loop.drawBoolean(0.2);
+    submitRandomJobs(destroying ? 1 : 0);
+    int windowMillis = loop.drawLogUniform(500, 8000);
+    faults.scheduleRandomFaults(loop.drawLogUniform(1, 16), windowMillis);
+    if (destroying) {
+      faults.scheduleAction(
+          loop.random.nextInt(windowMillis), () -> faults.destroyWorker(faults.drawWorker()));
+      for (SimulatedJob job : cluster.jobsByName.values()) {
+        if (job.input.location == SimulatedInput.Location.WORKERS) {
+          job.allowedRefusals.addAll(
+              List.of(ErrorCode.INPUT_INCOMPLETE, ErrorCode.INSUFFICIENT_WORKERS));
+        }
+      }
+    }
+    awaitTermination();
+  }
+
+  private void awaitTermination() {
+    loop.runUntil(faults::isFinished, Integer.MAX_VALUE);
+    cluster.checker.checkTermination();
+  }
+
+  private void submitRandomJobs(int spareMachineCount) {
+    for (int count = loop.drawLogUniform(1, 3); count > 0; count--) {
+      submitJob(drawShape(1 + loop.random.nextInt(6)), spareMachineCount, loop.random.nextInt(500));
+    }
+  }
+
+  /** Submits a job, often at the smallest input fraction that fits without the spare machines. */
+  private void submitJob(JobShape shape, int spareMachineCount, long delayMillis) {
+    long rowCount = loop.drawLogUniform(loop.drawBoolean(0.3) ? 10 : 100_000, 10_000_000);
+    long storedRecords = SyntheticAlgorithm.planJob(shape, rowCount).storedRecords();
+    int machineCount = cluster.topology.machineCount() - spareMachineCount;
+    int percent = loop.drawElement(List.of(1, 1, 50, 100));
+    while (RecordCap.create(percent / 100.0, rowCount, machineCount).clusterStoredRecords()
+        < Math.max(storedRecords, 4 * rowCount) * (1 + 0.3 * spareMachineCount)) {
+      percent++;
+    }
+    cluster.submitJob(shape, drawInput(rowCount), percent / 100.0, delayMillis);
+  }
+
+  private JobShape drawShape(int roundCount) {
+    boolean accumulating = loop.drawBoolean(0.4);
+    return new JobShape(
+        roundCount,
+        loop.drawLogUniform(1, 24),
+        loop.drawLogUniform(1, 8),
+        accumulating ? loop.drawLogUniform(1, 20) : 30 + loop.random.nextInt(71),
+        accumulating,
+        loop.drawBoolean(0.3) ? 4096 : 8);
+  }
+
+  private SimulatedInput drawInput(long rowCount) {
+    return new SimulatedInput(
+        cluster,
+        loop.drawElement(List.of(SimulatedInput.Location.values())),
+        rowCount,
+        loop.drawLogUniform(1, 10));
+  }
+}

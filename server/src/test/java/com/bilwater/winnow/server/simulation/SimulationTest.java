@@ -1,0 +1,65 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs the seeded simulation. The system properties {@code simulation.firstSeed}, {@code
+ * simulation.seedCount} and {@code simulation.threadCount} select other seeds.
+ */
+class SimulationTest {
+  @Test
+  void keepsInvariantsForEverySeed() throws InterruptedException {
+    long firstSeed = Long.getLong("simulation.firstSeed", 0);
+    int seedCount = Integer.getInteger("simulation.seedCount", 500);
+    Map<String, Integer> outcomeCounts = new TreeMap<>();
+    List<Long> failedSeeds = new ArrayList<>();
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(Integer.getInteger("simulation.threadCount", 2))) {
+      List<Future<Simulation.Outcome>> runs =
+          LongStream.range(firstSeed, firstSeed + seedCount)
+              .mapToObj(seed -> executor.submit(() -> Simulation.runSeed(seed)))
+              .toList();
+      for (int index = 0; index < seedCount; index++) {
+        long seed = firstSeed + index;
+        try {
+          runs.get(index)
+              .get()
+              .jobOutcomes()
+              .forEach(outcome -> outcomeCounts.merge(outcome, 1, Integer::sum));
+        } catch (ExecutionException failure) {
+          failedSeeds.add(seed);
+          System.out.printf(
+              "Seed %d (%s): %s%n",
+              seed, Simulation.Scenario.selectScenario(seed), failure.getCause());
+          if (seedCount == 1) {
+            throw new AssertionError("Seed " + seed + " fails", failure.getCause());
+          }
+        }
+      }
+    }
+    System.out.printf(
+        "%d seeds, %d failed; job outcomes: %s%n", seedCount, failedSeeds.size(), outcomeCounts);
+    assertEquals(
+        List.of(),
+        failedSeeds,
+        "Replay a seed with -Dsimulation.firstSeed=SEED -Dsimulation.seedCount=1");
+  }
+
+  @Test
+  void replaysTheSameEventsFromASeed() {
+    for (long seed = 0; seed < 20; seed++) {
+      assertEquals(Simulation.runSeed(seed), Simulation.runSeed(seed), "Seed " + seed);
+    }
+  }
+}

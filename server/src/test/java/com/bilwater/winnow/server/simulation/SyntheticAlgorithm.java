@@ -1,0 +1,81 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A multi-round algorithm with shuffles, broadcasts and retained output, and exact plan bounds. */
+final class SyntheticAlgorithm implements Algorithm {
+  static final String TYPE = "synthetic";
+  static final AlgorithmRegistry REGISTRY =
+      new AlgorithmRegistry(List.of(new SyntheticAlgorithm()));
+
+  @Override
+  public String getType() {
+    return TYPE;
+  }
+
+  @Override
+  public int getVersion() {
+    return 1;
+  }
+
+  @Override
+  public InputShape getInputShape() {
+    return InputShape.POINTS;
+  }
+
+  @Override
+  public void validateSpec(JobSpec spec) {}
+
+  @Override
+  public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    return planJob(JobShape.parseShape(spec), statistics.recordCount());
+  }
+
+  static JobPlan planJob(JobShape shape, long inputCount) {
+    List<RoundBound> rounds = new ArrayList<>();
+    long liveCount = 0;
+    long peakCount = 0;
+    for (int index = 0; index < shape.roundCount(); index++) {
+      long outputCount =
+          (shape.accumulating() || index == 0 ? inputCount : liveCount)
+              * shape.samplePercent()
+              / 100;
+      rounds.add(new RoundBound("sample", 1, outputCount, outputCount, outputCount));
+      peakCount = Math.max(peakCount, 2 * liveCount + 3 * outputCount);
+      liveCount = outputCount + (shape.accumulating() ? liveCount : 0);
+    }
+    long storedRecords = 2 * inputCount + Math.max(peakCount, 3 * liveCount);
+    return new JobPlan(rounds, storedRecords, storedRecords * SimulatedAttempt.STORED_RECORD_BYTES);
+  }
+
+  @Override
+  public JobProgram createProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput) {
+    long bufferedRecords =
+        Math.min(
+            statistics.recordCount(),
+            limits.getRecordCap(statistics.recordCount()).bufferedRecords());
+    return new SyntheticProgram(JobShape.parseShape(spec), input, bufferedRecords);
+  }
+
+  @Override
+  public byte[] runTask(byte[] arguments, TaskContext context) {
+    throw new UnsupportedOperationException("Simulated workers call SyntheticTask.computeResult");
+  }
+}

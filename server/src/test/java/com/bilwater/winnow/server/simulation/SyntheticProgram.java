@@ -1,0 +1,89 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultMetrics;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Plans the rounds of a {@link JobShape}. The tasks depend on row numbers, never on placement. */
+final class SyntheticProgram implements JobProgram {
+  private final JobShape shape;
+  private final List<Run> input;
+  private final long maxBufferedRecords;
+  private List<Run> output = List.of();
+  private int roundIndex;
+
+  SyntheticProgram(JobShape shape, List<Run> input, long maxBufferedRecords) {
+    this.shape = shape;
+    this.input = input;
+    this.maxBufferedRecords = maxBufferedRecords;
+  }
+
+  @Override
+  public Step planFirstStep() {
+    return planRound(input, List.of());
+  }
+
+  private Step planRound(List<Run> runs, List<Run> broadcast) {
+    List<Run> orderedRuns =
+        runs.stream()
+            .map(
+                run ->
+                    new Run(
+                        run.stage(), run.task(), run.kind(), run.offset(), run.recordCount(), 0, 0))
+            .toList();
+    List<TaskPlan> tasks =
+        planTasks(
+            Runs.splitEvenly(orderedRuns, shape.mapTaskCount()),
+            shape.partitionCount(),
+            shape.samplePercent());
+    return new Step.Round("sample", tasks, broadcast, shape.accumulating() ? output : List.of());
+  }
+
+  private List<TaskPlan> planTasks(
+      Collection<List<Run>> groups, int partitionCount, int samplePercent) {
+    List<TaskPlan> tasks = new ArrayList<>();
+    for (List<Run> group : groups) {
+      SyntheticTask task =
+          new SyntheticTask(
+              roundIndex, tasks.size(), partitionCount, samplePercent, shape.summaryBytes());
+      tasks.add(
+          new TaskPlan(
+              RecordCodec.encode(SyntheticTask.class, task),
+              group,
+              1,
+              Math.min(maxBufferedRecords, Runs.countRecords(group)),
+              1));
+    }
+    return tasks;
+  }
+
+  @Override
+  public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    return planTasks(Runs.groupByPartition(mapOutput.runs()).values(), 0, 100);
+  }
+
+  @Override
+  public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    List<Run> runs = reduceOutput.getRuns(OutputKind.ROUND_RECORDS);
+    output = shape.accumulating() ? Stream.concat(output.stream(), runs.stream()).toList() : runs;
+    if (++roundIndex < shape.roundCount()) {
+      return planRound(
+          shape.accumulating() ? input : output, reduceOutput.getRuns(OutputKind.ROUND_STATE));
+    }
+    return new Step.Finish(
+        List.of(new ResultTable(ResultTable.PRIMARY_NAME, WorkEvaluator.SCHEMA.columns(), output)),
+        new ResultMetrics(Map.of(), Map.of(), Map.of()));
+  }
+}

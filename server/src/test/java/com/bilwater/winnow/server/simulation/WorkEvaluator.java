@@ -1,0 +1,107 @@
+package com.bilwater.winnow.server.simulation;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Computes an attempt's result from the replicas and source files that its worker can read now. */
+final class WorkEvaluator {
+  static final InputSchema SCHEMA =
+      new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
+  private static final byte[] EMPTY_STATISTICS = new InputStatisticsCollector(SCHEMA).encodeState();
+  private static final int STATISTICS_RECORD_COUNT_OFFSET = 1;
+
+  final Set<ReplicaFailure> failures = new LinkedHashSet<>();
+  private final SimulatedWorker worker;
+  private final SimulatedJob job;
+
+  WorkEvaluator(SimulatedWorker worker, SimulatedJob job) {
+    this.worker = worker;
+    this.job = job;
+  }
+
+  /** Returns the result of {@code work}, or throws the {@link WinnowException} that fails it. */
+  TaskResult evaluateWork(TaskWork work) {
+    failures.clear();
+    return switch (work) {
+      case TaskWork.ListInput _ ->
+          TaskResult.createSummary(
+              TaskWork.Listing.class,
+              new TaskWork.Listing(job.input.listVisibleFiles(worker.address)));
+      case TaskWork.InspectInput _ ->
+          TaskResult.createSummary(
+              TaskWork.Inspection.class,
+              new TaskWork.Inspection(SCHEMA, List.of("x"), new byte[0]));
+      case TaskWork.CountRecords count ->
+          TaskResult.createSummary(
+              TaskWork.RecordCount.class,
+              new TaskWork.RecordCount(
+                  Math.min(count.maxRecords(), readSplits(count.splits()).recordCount())));
+      case TaskWork.LoadInput load -> {
+        RecordRange rows = readSplits(load.splits());
+        byte[] statistics = EMPTY_STATISTICS.clone();
+        ByteBuffer.wrap(statistics).putLong(STATISTICS_RECORD_COUNT_OFFSET, rows.recordCount());
+        yield new TaskResult(
+            statistics, List.of(new TaskResult.OutputStream(load.kind(), rows, 1)));
+      }
+      case TaskWork.Compute compute ->
+          SyntheticTask.decodeTask(compute.arguments())
+              .computeResult(
+                  readRuns(compute.inputs()) + readRuns(compute.broadcast()),
+                  compute.inputs().stream().mapToLong(input -> input.run().recordCount()).sum());
+      case TaskWork.DigestTable table ->
+          TaskResult.createSummary(
+              TaskWork.TableDigest.class,
+              new TaskWork.TableDigest(Long.toHexString(readRuns(table.runs())), 0));
+    };
+  }
+
+  private RecordRange readSplits(List<TaskWork.SourceSplit> splits) {
+    for (TaskWork.SourceSplit split : splits) {
+      if (split.source().chunks() == null) {
+        job.input.requireVisible(split.source().file(), worker.address);
+        continue;
+      }
+      for (TaskWork.StoredChunk chunk : split.source().chunks()) {
+        if (chunk.offset() < split.end() && chunk.offset() + chunk.length() > split.start()) {
+          readBlock(chunk.blockId(), List.of(chunk.address()));
+        }
+      }
+    }
+    return job.input.getRows(
+        splits.getFirst().source().file().location(),
+        splits.getFirst().start(),
+        splits.stream().mapToLong(split -> split.end() - split.start()).sum());
+  }
+
+  private long readRuns(List<TaskWork.LocatedRun> runs) {
+    long checksum = 0;
+    for (TaskWork.LocatedRun run : runs) {
+      for (BlockSlice slice : run.slices()) {
+        checksum +=
+            readBlock(slice.blockId(), slice.addresses())
+                .sliceRange(slice.firstRecord(), slice.recordCount())
+                .getChecksum();
+      }
+    }
+    return checksum;
+  }
+
+  private RecordRange readBlock(long blockId, List<String> addresses) {
+    if (!worker.storage.readBlock(job, blockId, addresses, failures)) {
+      throw new WinnowException(
+          ErrorCode.BLOCK_UNAVAILABLE, "Block " + blockId + " is unavailable at " + addresses);
+    }
+    return job.blocks.get(blockId).records;
+  }
+}
