@@ -167,7 +167,7 @@ public final class BlockStoreBenchmark {
     void replicateBlocks(JobLease lease, Node target) {
       List<CompletableFuture<Message>> replies = new ArrayList<>();
       for (BlockInfo block : blocks) {
-        StoreBlock request = new StoreBlock(lease, block.blockId(), List.of(getAddress()), true);
+        StoreBlock request = new StoreBlock(lease, block.blockId(), List.of(getAddress()), true, 0);
         for (Node node : List.of(this, target)) {
           replies.add(client.callAsync(node.getAddress(), request, Duration.ofMinutes(1)));
         }

@@ -17,16 +17,19 @@ public sealed interface BlockMessage extends Message {
    * sourceAddresses} that works, and verifies its checksums.
    *
    * @param durable whether the replica and its directory entry are fsynced before the reply
+   * @param sequence grows with each store or deletion that a driver of the job sends; for each
+   *     block, the request with the highest one prevails
    */
-  record StoreBlock(JobLease lease, long blockId, List<String> sourceAddresses, boolean durable)
+  record StoreBlock(
+      JobLease lease, long blockId, List<String> sourceAddresses, boolean durable, long sequence)
       implements BlockMessage {}
 
   /** The reply to {@link StoreBlock}, unless the worker's own disk failed or is full. */
   record StoreOutcome(boolean stored, List<ReplicaFailure> replicaFailures)
       implements BlockMessage {}
 
-  /** Deletes blocks, and aborts writes and copies of them that are in progress. */
-  record DeleteBlocks(JobLease lease, List<Long> blockIds) implements BlockMessage {}
+  /** Deletes blocks, and aborts writes and copies of them that are in progress or arrive late. */
+  record DeleteBlocks(JobLease lease, List<Long> blockIds, long sequence) implements BlockMessage {}
 
   /** Stores a raw block of at most 8 MiB, without fsync. */
   record PutRawBlock(JobLease lease, long blockId, byte[] bytes) implements BlockMessage {}

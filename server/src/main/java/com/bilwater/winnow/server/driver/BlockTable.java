@@ -175,7 +175,8 @@ final class BlockTable {
     }
     worker.deletionPending = true;
     Message request =
-        new BlockMessage.DeleteBlocks(context.lease, batch.stream().map(Block::getId).toList());
+        new BlockMessage.DeleteBlocks(
+            context.lease, batch.stream().map(Block::getId).toList(), context.createId());
     context.callWorker(
         worker,
         request,

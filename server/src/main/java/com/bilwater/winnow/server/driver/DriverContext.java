@@ -65,7 +65,7 @@ final class DriverContext {
     return environment.getTimeMillis() - originMillis;
   }
 
-  /** Returns a block or attempt id that no other driver of the job can create. */
+  /** Returns an id or sequence number above all that this or an earlier driver has created. */
   long createId() {
     return ((long) lease.epoch() << Integer.SIZE) | ++lastSequence;
   }

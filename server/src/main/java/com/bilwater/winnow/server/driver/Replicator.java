@@ -142,7 +142,8 @@ final class Replicator {
     replica.worker.pendingCopyCount += copyCount;
     pendingRequestCount++;
     Message request =
-        new BlockMessage.StoreBlock(context.lease, block.getId(), block.getAddresses(), durable);
+        new BlockMessage.StoreBlock(
+            context.lease, block.getId(), block.getAddresses(), durable, context.createId());
     context.callWorker(
         replica.worker,
         request,

@@ -88,9 +88,9 @@ final class BlockRequestHandler {
         verifier.awaitRecovery(RECOVERY_TIMEOUT);
         yield new BlockList(store.listBlocks(lease));
       }
-      case DeleteBlocks(JobLease lease, List<Long> blockIds) -> {
+      case DeleteBlocks(JobLease lease, List<Long> blockIds, long sequence) -> {
         environment.checkLease(lease);
-        store.deleteBlocks(lease, new HashSet<>(blockIds));
+        store.deleteBlocks(lease, new HashSet<>(blockIds), sequence);
         yield new Ack();
       }
       case VerifyBlock(long jobId, long blockId) -> {
@@ -132,6 +132,7 @@ final class BlockRequestHandler {
   private StoreOutcome storeBlock(StoreBlock request) throws IOException {
     environment.checkLease(request.lease());
     BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
+    store.recordStoreRequest(key, request.sequence());
     if (adoptReplica(key, request.durable()) != null) {
       return new StoreOutcome(true, List.of());
     }

@@ -38,6 +38,7 @@ final class BlockStore {
   private static final class JobBlocks {
     final Map<Long, StoredBlock> blocks = new TreeMap<>();
     final Map<Long, BlockWriter> writers = new HashMap<>();
+    final BlockRequestOrder requestOrder = new BlockRequestOrder();
 
     /**
      * Not replicas any more. The error may pass, so the files stay for the next start to verify.
@@ -148,6 +149,7 @@ final class BlockStore {
     BlockWriter writer = new BlockWriter(this, lease, blockId, false);
     BlockWriter previous;
     synchronized (this) {
+      getJob(lease.jobId()).requestOrder.requireWritable(blockId);
       previous = getJob(lease.jobId()).writers.put(blockId, writer);
     }
     if (previous != null) {
@@ -167,6 +169,9 @@ final class BlockStore {
       writer = job.writers.get(blockId);
       if (writer != null) {
         return writer;
+      }
+      if (!cacheOnly) {
+        job.requestOrder.requireWritable(blockId);
       }
       writer = new BlockWriter(this, lease, blockId, cacheOnly);
       job.writers.put(blockId, writer);
@@ -212,8 +217,17 @@ final class BlockStore {
     return replicas;
   }
 
-  void deleteBlocks(JobLease lease, Set<Long> blockIds) {
-    deleteMatching(lease, blockIds::contains, false);
+  synchronized void recordStoreRequest(BlockKey key, long sequence) {
+    getJob(key.jobId()).requestOrder.recordStore(key.blockId(), sequence);
+  }
+
+  void deleteBlocks(JobLease lease, Set<Long> blockIds, long sequence) {
+    BlockRequestOrder order;
+    synchronized (this) {
+      order = getJob(lease.jobId()).requestOrder;
+      order.recordDeletions(blockIds, sequence);
+    }
+    deleteMatching(lease, blockId -> blockIds.contains(blockId) && order.isDeleted(blockId), false);
   }
 
   /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */

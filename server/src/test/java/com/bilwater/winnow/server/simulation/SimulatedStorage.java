@@ -7,8 +7,11 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.server.storage.BlockRequestOrder;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,6 +27,7 @@ final class SimulatedStorage {
   private final SimulatedWorker worker;
   private final SimulatedCluster cluster;
   private final SimulatedDisk disk;
+  private final Map<Long, BlockRequestOrder> requestOrders = new HashMap<>();
 
   SimulatedStorage(SimulatedWorker worker) {
     this.worker = worker;
@@ -37,7 +41,10 @@ final class SimulatedStorage {
       case BlockMessage.StoreBlock store -> storeBlock(store, onReply);
       case BlockMessage.DeleteBlocks delete -> {
         SimulatedJob job = checkLease(delete.lease());
+        BlockRequestOrder order = getRequestOrder(job);
+        order.recordDeletions(delete.blockIds(), delete.sequence());
         delete.blockIds().stream()
+            .filter(order::isDeleted)
             .map(job.blocks::get)
             .filter(Objects::nonNull)
             .forEach(disk::deleteReplica);
@@ -65,6 +72,10 @@ final class SimulatedStorage {
     }
   }
 
+  private BlockRequestOrder getRequestOrder(SimulatedJob job) {
+    return requestOrders.computeIfAbsent(job.id, _ -> new BlockRequestOrder());
+  }
+
   private SimulatedJob checkLease(JobLease lease) {
     worker.fences.checkLease(lease);
     return cluster.getJob(lease.jobId());
@@ -89,6 +100,7 @@ final class SimulatedStorage {
   /** Writes a replica without fsync. The write fails if the replica is deleted before its end. */
   void writeBlock(JobLease lease, long blockId, Consumer<Message> onReply) {
     SimulatedBlock block = checkLease(lease).blocks.get(blockId);
+    getRequestOrder(block.job).requireWritable(blockId);
     SimulatedBlock.Replica replica = disk.openReplica(block, lease.epoch());
     worker.scheduleWork(
         1 + block.info.byteCount() / BYTES_PER_MILLI,
@@ -104,6 +116,7 @@ final class SimulatedStorage {
   private void storeBlock(BlockMessage.StoreBlock request, Consumer<Message> onReply) {
     SimulatedJob job = checkLease(request.lease());
     SimulatedBlock block = job.blocks.get(request.blockId());
+    getRequestOrder(job).recordStore(request.blockId(), request.sequence());
     Set<ReplicaFailure> failures = new LinkedHashSet<>();
     Runnable replySender =
         () -> {

@@ -63,7 +63,8 @@ class BlockRequestTest extends StorageFixture {
 
     assertThat(
             recordSyncedPaths(
-                startNode(), new StoreBlock(LEASE, block.blockId(), getAddresses(source), false)))
+                startNode(),
+                new StoreBlock(LEASE, block.blockId(), getAddresses(source), false, 0)))
         .isEmpty();
     for (TestNode node : List.of(source, target)) {
       assertThat(recordSyncedPaths(node, durableRequest))
@@ -83,7 +84,7 @@ class BlockRequestTest extends StorageFixture {
     CompletableFuture<Message> reply = target.sendAsync(createStoreRequest(block, source));
     source.awaitPausedRequest();
 
-    assertThat(target.sendRequest(new DeleteBlocks(LEASE, List.of(block.blockId()))))
+    assertThat(target.sendRequest(new DeleteBlocks(LEASE, List.of(block.blockId()), 0)))
         .isEqualTo(new Ack());
     source.resumeRequests();
 
@@ -115,7 +116,7 @@ class BlockRequestTest extends StorageFixture {
     for (Message request :
         List.of(
             new ListBlocks(LEASE),
-            new DeleteBlocks(LEASE, List.of(blocks.getFirst().blockId())),
+            new DeleteBlocks(LEASE, List.of(blocks.getFirst().blockId()), 0),
             createStoreRequest(blocks.getFirst()),
             new PutRawBlock(LEASE, 1, new byte[1]),
             new WritePages(LEASE, 2, 0, BlockKind.UNCAPPED),

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.server.storage.ReadSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,7 +39,8 @@ class ReadSessionTest extends StorageFixture {
       List<BlockInfo> blocks = writeBlocks(holder, recordCount);
       for (BlockInfo block : blocks) {
         if (random.nextInt(3) == 0) {
-          reader.sendRequest(new StoreBlock(LEASE, block.blockId(), getAddresses(holder), false));
+          reader.sendRequest(
+              new StoreBlock(LEASE, block.blockId(), getAddresses(holder), false, 0));
         }
       }
       List<LocatedRun> runs = new ArrayList<>();

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.server.storage.ReadSession;
+import com.bilwater.winnow.server.storage.TaskOutputWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -136,7 +138,7 @@ abstract class StorageFixture {
   }
 
   static StoreBlock createStoreRequest(BlockInfo block, TestNode... sources) {
-    return new StoreBlock(LEASE, block.blockId(), getAddresses(sources), true);
+    return new StoreBlock(LEASE, block.blockId(), getAddresses(sources), true, 0);
   }
 
   static List<String> getAddresses(TestNode... holders) {
