@@ -50,7 +50,7 @@ final class AttemptDispatcher {
       boolean relevant =
           !worker.attempts.isEmpty()
               || (worker.suspect && worker.replicaCount > 0)
-              || worker.pendingCopyCount > 0;
+              || worker.pendingStoreCount > 0;
       if (!relevant) {
         worker.lastPollMillis = now;
       } else if (!worker.isDown()

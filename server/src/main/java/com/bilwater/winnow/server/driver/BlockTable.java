@@ -95,6 +95,7 @@ final class BlockTable {
   }
 
   private void chargeMachine(Block block, Replica replica, int sign) {
+    replica.worker.storedBytes += sign * block.info.byteCount();
     MachineLedger machine = replica.worker.machine;
     machine.rawBytes += block.isRaw() ? sign * block.info.byteCount() : 0;
     if (block.complete) {

@@ -32,6 +32,9 @@ final class DriverContext {
   long rerunTaskCount;
   long speculativeTaskCount;
 
+  /** How long events accumulate before a pass. */
+  long advanceDelayMillis;
+
   private final Runnable advanceAction;
   private final long originMillis;
   private long peakHeldRecords;
@@ -87,7 +90,7 @@ final class DriverContext {
     if (!advanceScheduled) {
       advanceScheduled = true;
       scheduleAction(
-          0,
+          advanceDelayMillis,
           () -> {
             advanceScheduled = false;
             advanceAction.run();

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class JobDriver {
   static final long TICK_MILLIS = 50;
 
+  /** A pass scans the workers, blocks and active tasks, so larger jobs make fewer passes. */
+  private static final int SCANNED_ENTRIES_PER_MILLI = 2000;
+
   private final DriverContext context;
   private final AlgorithmRegistry algorithms;
   private final Engine engine;
@@ -50,7 +53,7 @@ public final class JobDriver {
 
   private void runTick() {
     context.scheduleAction(TICK_MILLIS, this::runTick);
-    advanceJob();
+    context.requestAdvance();
     Stage stage = phase == null ? new Stage("starting", false) : phase.getCurrentStage();
     context.environment.reportProgress(
         new DriverProgress(
@@ -66,6 +69,11 @@ public final class JobDriver {
 
   private void advanceJob() {
     engine.workers.refreshWorkers();
+    context.advanceDelayMillis =
+        (engine.workers.getRing().size()
+                + engine.blocks.getBlocks().size()
+                + engine.scheduler.getActiveTasks().size())
+            / SCANNED_ENTRIES_PER_MILLI;
     Phase next = phase == null ? createFirstPhase() : phase;
     if (next == null) {
       return;

@@ -21,6 +21,7 @@ final class Placement {
 
   private static final int SUSPECT_PENALTY = 1;
   private static final int SAME_RACK_PENALTY = 2;
+  private static final int FULL_DISK_PENALTY = 4;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -78,7 +79,7 @@ final class Placement {
 
   /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */
   @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
-    return canStore(writer, cappedRecords)
+    return canStore(writer, cappedRecords) && writer.storedBytes < writer.diskLimitBytes
         ? writer
         : chooseWorker(writer, List.of(), cappedRecords, Integer.MAX_VALUE);
   }
@@ -108,7 +109,8 @@ final class Placement {
       }
       int penalty =
           (worker.suspect ? SUSPECT_PENALTY : 0)
-              + (isOnlyRack(worker, replicas) ? SAME_RACK_PENALTY : 0);
+              + (workers.hasSeveralRacks() && isOnlyRack(worker, replicas) ? SAME_RACK_PENALTY : 0)
+              + (worker.storedBytes >= worker.diskLimitBytes ? FULL_DISK_PENALTY : 0);
       candidateCount += penalty == 0 ? 1 : 0;
       if (best == null
           || penalty < bestPenalty

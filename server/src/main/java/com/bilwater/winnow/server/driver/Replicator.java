@@ -18,7 +18,7 @@ final class Replicator {
 
   private static final long STORE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_COPIES_PER_WORKER = 16;
-  private static final int MAX_PENDING_REQUESTS = 512;
+  private static final int MIN_REQUEST_LIMIT = 512;
   private static final long COPY_RETRY_MILLIS = 100;
 
   private final DriverContext context;
@@ -63,7 +63,10 @@ final class Replicator {
   void sendRequests() {
     Set<Block> changedBlocks = blocks.getChangedBlocks();
     boolean workerLost = false;
+    pendingRequestCount = 0;
     for (WorkerState worker : workers.getRing()) {
+      // Requests to a silent rack would otherwise stop all replication until they time out.
+      pendingRequestCount += worker.isResponsive() ? worker.pendingStoreCount : 0;
       workerLost |= retainingWorkers.get(worker.index) && !worker.isRetainingReplicas();
       retainingWorkers.set(worker.index, worker.isRetainingReplicas());
     }
@@ -91,7 +94,7 @@ final class Replicator {
   }
 
   private void replicateBlock(Block block) {
-    if (pendingRequestCount >= MAX_PENDING_REQUESTS
+    if (pendingRequestCount >= Math.max(MIN_REQUEST_LIMIT, workers.getUpMachineCount() / 2)
         || !block.isAvailable()
         || context.getTimeMillis() < block.nextCopyMillis) {
       return;
@@ -140,6 +143,7 @@ final class Replicator {
     int copyCount = replica.state == Replica.State.WRITING ? 1 : 0;
     replica.requestPending = true;
     replica.worker.pendingCopyCount += copyCount;
+    replica.worker.pendingStoreCount++;
     pendingRequestCount++;
     Message request =
         new BlockMessage.StoreBlock(
@@ -151,7 +155,7 @@ final class Replicator {
         reply -> {
           replica.requestPending = false;
           replica.worker.pendingCopyCount -= copyCount;
-          pendingRequestCount--;
+          replica.worker.pendingStoreCount--;
           handleReply(block, replica, durable, reply);
         });
   }

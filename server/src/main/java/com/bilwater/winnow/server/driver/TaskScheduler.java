@@ -304,6 +304,9 @@ final class TaskScheduler {
         if (!stream.getLast().complete
             && (remote || reason.code() == ErrorCode.INSUFFICIENT_DISK)) {
           replica.worker.recordWriteFailure(now);
+          if (reason.code() == ErrorCode.INSUFFICIENT_DISK) {
+            replica.worker.diskLimitBytes = replica.worker.storedBytes;
+          }
         }
       }
     }

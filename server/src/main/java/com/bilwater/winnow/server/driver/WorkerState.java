@@ -18,6 +18,14 @@ final class WorkerState {
   int replicaCount;
   int pendingCopyCount;
 
+  /** The unanswered copy and fsync requests. */
+  int pendingStoreCount;
+
+  long storedBytes;
+
+  /** The job's {@link #storedBytes} at which the disk is expected to be full. */
+  long diskLimitBytes;
+
   /** False while the worker may hold other blocks of the job than the driver believes. */
   boolean inventoried;
 
@@ -55,6 +63,7 @@ final class WorkerState {
     this.index = index;
     this.info = info;
     this.machine = machine;
+    diskLimitBytes = info.getReservableDiskBytes();
     this.inventoried = inventoried;
   }
 
@@ -63,6 +72,7 @@ final class WorkerState {
     if (unreachable) {
       inventoried = false;
     } else if (DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK)) {
+      diskLimitBytes = storedBytes;
       recordWriteFailure(nowMillis);
     }
   }

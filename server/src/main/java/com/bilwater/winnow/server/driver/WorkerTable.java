@@ -25,6 +25,7 @@ final class WorkerTable {
   private final List<WorkerState> ring = new ArrayList<>();
   private Map<String, WorkerInfo> membership = Map.of();
   private int upMachineCount;
+  private boolean severalRacks;
   private double meanLatencyMillis;
 
   WorkerTable(DriverContext context) {
@@ -74,6 +75,7 @@ final class WorkerTable {
       }
     }
     upMachineCount = upMachineIds.size();
+    severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
     ring.sort(Comparator.comparingLong(worker -> Hashing.mixBits(worker.info.id().hashCode())));
     for (int index = 0; index < ring.size(); index++) {
       WorkerState worker = ring.get(index);
@@ -95,6 +97,10 @@ final class WorkerTable {
 
   int getUpMachineCount() {
     return upMachineCount;
+  }
+
+  boolean hasSeveralRacks() {
+    return severalRacks;
   }
 
   void recordLatency(long latencyMillis) {

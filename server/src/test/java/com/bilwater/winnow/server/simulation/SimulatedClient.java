@@ -58,7 +58,7 @@ final class SimulatedClient {
       Consumer<List<UploadChunk>> onChunks) {
     caller.callNode(
         driverAddress,
-        new DriverMessage.ListUploads(lease),
+        new DriverMessage.ListUploads(lease, caller instanceof SimulatedLeader),
         5000,
         reply -> {
           if (reply instanceof DriverMessage.PendingUploads pending) {

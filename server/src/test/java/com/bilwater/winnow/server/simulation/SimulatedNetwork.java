@@ -9,9 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Requests and replies with delay, loss, duplication and one-way partitions. */
 final class SimulatedNetwork {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedNetwork.class);
+
   /** Drops what the {@code sources} send to the {@code targets}. */
   record Partition(Set<String> sources, Set<String> targets) {}
 
@@ -89,6 +93,9 @@ final class SimulatedNetwork {
         return;
       }
       if (!loop.drawBoolean(probability)) {
+        if (LOG.isDebugEnabled()) {
+          LOG.debug("time={} {} to {}: {}", loop.getTimeMillis(), source, target, message);
+        }
         Message delivered = interceptor.interceptMessage(source, target, message);
         int delayMillis =
             loop.drawBoolean(probability)
