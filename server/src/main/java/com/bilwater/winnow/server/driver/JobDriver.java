@@ -23,7 +23,7 @@ public final class JobDriver {
   static final long TICK_MILLIS = 50;
 
   /** A pass scans the workers, blocks and active tasks, so larger jobs make fewer passes. */
-  private static final int SCANNED_ENTRIES_PER_MILLI = 2000;
+  private static final long SCANNED_ENTRIES_PER_MILLI = 2000;
 
   private final DriverContext context;
   private final AlgorithmRegistry algorithms;

@@ -184,7 +184,8 @@ final class LoadPhase implements Phase {
     RecordCap cap =
         RecordCap.create(
             engine.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
-    engine.placement.setCap(mainLoader.getUpload() == null ? cap : Upload.getRemainingCap(cap));
+    Upload upload = mainLoader.getUpload();
+    engine.placement.setCap(upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
   }
 
   @Override

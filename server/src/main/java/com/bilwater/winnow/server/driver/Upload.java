@@ -54,6 +54,7 @@ final class Upload {
   private final Map<String, List<Chunk>> chunksByLocation = new HashMap<>();
   private final Map<Long, Chunk> chunksByBlockId = new HashMap<>();
   private final boolean capped;
+  private final long totalBytes;
   private final long maxMachineBytes;
   private boolean complete;
 
@@ -65,18 +66,18 @@ final class Upload {
     this.engine = engine;
     this.capped = capped;
     double fraction = capped ? engine.context.assignment.maxInputFraction() : 1;
-    long byteCount = SourceSet.countBytes(files);
-    double capBytes = fraction * byteCount;
+    totalBytes = SourceSet.countBytes(files);
+    double capBytes = fraction * totalBytes;
     long chunkBytes =
         Math.clamp((long) (capBytes / CHUNKS_PER_CAP), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     int machineCount = engine.workers.getClusterLimits().machineCount();
     long shareBytes =
-        RecordCap.create(fraction, byteCount, machineCount).storedRecords() * CAP_PERCENT / 100;
-    long evenBytes = byteCount / machineCount + chunkBytes;
+        RecordCap.create(fraction, totalBytes, machineCount).storedRecords() * CAP_PERCENT / 100;
+    long evenBytes = totalBytes / machineCount + chunkBytes;
     // An even spread exceeds the share only if the job relies on the cap's floor, which is in
     // records.
     maxMachineBytes =
-        shareBytes >= evenBytes ? shareBytes : evenBytes + byteCount / machineCount / 2;
+        shareBytes >= evenBytes ? shareBytes : evenBytes + totalBytes / machineCount / 2;
     for (InputFile file : files) {
       List<Chunk> fileChunks = new ArrayList<>();
       for (long offset = 0; offset < file.sizeBytes(); offset += chunkBytes) {
@@ -88,11 +89,20 @@ final class Upload {
     }
   }
 
-  /** Returns what the chunks of an upload leave of {@code cap}. */
-  static RecordCap getRemainingCap(RecordCap cap) {
+  /** Returns what the chunks leave of {@code cap}, for an input of {@code recordCount} records. */
+  RecordCap getRemainingCap(RecordCap cap, long recordCount) {
+    long fullestBytes =
+        engine.workers.getRing().stream()
+            .mapToLong(worker -> worker.machine.rawBytes)
+            .max()
+            .orElse(0);
+    double fullestShare =
+        (double) Math.min(fullestBytes, maxMachineBytes) / Math.max(1, totalBytes);
+    long chunkRecords =
+        Math.max(cap.storedRecords() * CAP_PERCENT / 100, (long) (fullestShare * recordCount));
     return new RecordCap(
         cap.bufferedRecords(),
-        cap.storedRecords() * (100 - CAP_PERCENT) / 100,
+        cap.storedRecords() - chunkRecords,
         cap.blockRecords() / 2,
         cap.clusterStoredRecords());
   }
