@@ -56,7 +56,7 @@ final class CampaignCommand implements Callable<Integer> {
   Workload workload = Workload.NIGHT;
 
   @Option(names = "--select", description = "A regular expression that selects jobs by name.")
-  Pattern namePattern = Pattern.compile(".");
+  Pattern namePattern = Pattern.compile(".*");
 
   @Option(names = "--scale", description = "The factor on every input's size.")
   double scale = 0.004;

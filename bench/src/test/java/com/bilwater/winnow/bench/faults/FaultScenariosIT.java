@@ -188,6 +188,18 @@ class FaultScenariosIT {
   }
 
   @Test
+  void uploadAvoidsWorkerWithFullDisk() throws Exception {
+    NodeProcess worker = cluster.getWorkers().getFirst();
+    worker.setDiskFull(true);
+    try {
+      job.submitJob(true);
+      assertExpectedResult();
+    } finally {
+      worker.setDiskFull(false);
+    }
+  }
+
+  @Test
   void clusterRestartsAfterAcceptanceAndAfterPublication() throws Exception {
     runSchedule(
         createDirectory(),
