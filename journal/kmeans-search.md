@@ -61,16 +61,27 @@ a range is given.
 | 600,000 x 3, k = 300 | 0.07 | 0.04 | 0.04 | 0.13 | in weigh | 0.10 | 0.03 |
 | 2M x 1, k = 16 | 0.08 | 0.03 | 0.04 | 0.09 | in weigh | 0.20 | 0.10 |
 
-The 8M and 80M jobs shuffled 16.4 and 15.5 MB. A round of a 10,000-row job takes 0.03 s.
+The same with packed cells, the heap copy and more row sampling (commit 738f975). The two versions
+were not timed alternately, and the other 16 cores were busy during both.
+
+| Job | Load | Seed 1 | Seed 2 | Weigh | Recluster | Lloyd | Measure |
+|---|---|---|---|---|---|---|---|
+| 8M x 2 (3 runs) | 0.15-0.31 | 0.08-0.10 | 0.29-0.38 | 0.41-0.53 | 0.33-0.43 | 0.11-0.16 | 0.11-0.14 |
+| 80M x 2 (2 runs) | 0.59 | 0.17 | 0.41-0.45 | 0.48-0.59 | 0.53-0.61 | 0.18-0.26 | 0.37-0.40 |
+| 50M geographic (2 runs) | 0.37-0.40 | 0.15 | 0.46-0.52 | 0.68-0.81 | 0.70-0.78 | 0.30-0.46 | 0.43-0.49 |
+| 2M x 32 (2 runs) | 0.33 | 0.07-0.10 | 0.32-0.37 | 0.42-0.47 | in weigh | 0.52 | 0.24 |
+
+Sampling raised the cost of the last three by 0.2%. The 8M and 80M jobs shuffled 16.4 and 14.7 MB.
+A round of a 10,000-row job takes 0.03 s, and all its tasks together 23-51 ms of CPU when warm.
 
 | Pass | Roofline | One task alone, best | On the cluster |
 |---|---|---|---|
-| 2-D, k = 5,000 | about 10 ns per row (estimate: 150 instructions, all in L2) | 35 ns to search, 10 to sum | 160 ns |
-| 32-D, k = 500 | 163 ns per row (16,000 comparisons at 98 per ns) | 840 ns | 2,000 ns |
+| 2-D, k = 5,000 | about 10 ns per row (estimate: 150 instructions, all in L2) | 21 ns to search, 11 to sum | 77 ns |
+| 32-D, k = 500 | 163 ns per row (16,000 comparisons at 98 per ns) | 840 ns | 1,900 ns |
 
-The cluster figures include decoding, the slowest task and the commit. In a worker's profile, half
-of a 2-D job is `CenterGrid.scanGroups`. With `-XX:InlineSmallCode=2500` instead of the workers' 500,
-its passes were about 20% faster (4 runs each, before the heap copy).
+The cluster figures are for `measure`, and include decoding, the slowest task and the commit. At 8M
+rows most of the time does not depend on the row count: every task builds its own grid over the
+candidates, and reclustering is serial.
 
 Not tried: sorting buffered rows by region, which would keep the grid in L1 and allow
 triangle-inequality pruning in high dimensions; bounds kept between passes; reclustering in
