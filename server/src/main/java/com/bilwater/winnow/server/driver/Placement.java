@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.RecordCap;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,10 @@ final class Placement {
   }
 
   @Nullable WorkerState findEmptiestWorker() {
-    return chooseWorker(workers.getRing().getFirst(), List.of(), 1, Integer.MAX_VALUE);
+    return workers.getRing().stream()
+        .filter(worker -> canStore(worker, 1))
+        .max(Comparator.comparingLong(this::getFreeRecords))
+        .orElse(null);
   }
 
   /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */
