@@ -84,7 +84,10 @@ final class Inventory {
           worker.nextInventoryMillis = context.getTimeMillis() + RETRY_MILLIS;
           if (reply instanceof BlockMessage.BlockList list) {
             worker.inventoried = true;
-            worker.machine.unaccountedWorkers.remove(worker);
+            if (worker.firstInventoryMissing) {
+              worker.firstInventoryMissing = false;
+              worker.machine.unaccountedWorkers.remove(worker);
+            }
             for (BlockInfo info : list.blocks()) {
               if (knownReplicas.containsKey(info.blockId())) {
                 expectedBlocks.remove(blocks.findBlock(info.blockId()));

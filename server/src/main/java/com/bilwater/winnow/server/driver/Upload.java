@@ -57,6 +57,7 @@ final class Upload {
   private final long totalBytes;
   private final long maxMachineBytes;
   private boolean complete;
+  private boolean uploadsFailed;
 
   /** Whether the last listing found no worker for any missing chunk. */
   private boolean unplaceable;
@@ -133,7 +134,13 @@ final class Upload {
     } else if (!complete) {
       engine.context.reportWait(
           ErrorCode.UPLOAD_TIMEOUT,
-          "the client to upload " + missingCount + " of " + chunks.size() + " chunks");
+          "the client to upload %d of %d chunks%s"
+              .formatted(
+                  missingCount,
+                  chunks.size(),
+                  uploadsFailed
+                      ? "; check the workers' free disk space and that the client reaches them"
+                      : ""));
     }
   }
 
@@ -187,6 +194,7 @@ final class Upload {
       WorkerState worker = listedWorkers.removeFirst();
       if (listedWorkers.stream().allMatch(worker::equals) && !avoidedWorkers.contains(worker)) {
         avoidedWorkers.add(worker);
+        uploadsFailed = true;
         worker.recordWriteFailure(engine.context.getTimeMillis());
         refreshChunks();
       }

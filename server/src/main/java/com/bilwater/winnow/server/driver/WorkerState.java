@@ -29,6 +29,9 @@ final class WorkerState {
   /** False while the worker may hold other blocks of the job than the driver believes. */
   boolean inventoried;
 
+  /** Whether the driver has yet to learn what earlier drivers left on the worker. */
+  boolean firstInventoryMissing;
+
   boolean inventoryPending;
   boolean deletionPending;
 
@@ -65,6 +68,7 @@ final class WorkerState {
     this.machine = machine;
     diskLimitBytes = info.getReservableDiskBytes();
     this.inventoried = inventoried;
+    firstInventoryMissing = !inventoried;
   }
 
   void recordReply(Message reply, long nowMillis) {

@@ -164,7 +164,8 @@ final class Simulation {
     long loadingBytes =
         job.input.getUploadBytes() + 2 * rowCount * SimulatedAttempt.STORED_RECORD_BYTES;
     if (Math.max(plannedBytes, loadingBytes) > 0.8 * capacityBytes) {
-      job.allowedRefusals.add(ErrorCode.INSUFFICIENT_DISK);
+      // A driver does not learn why a worker rejects a chunk.
+      job.allowedRefusals.addAll(List.of(ErrorCode.INSUFFICIENT_DISK, ErrorCode.UPLOAD_TIMEOUT));
     }
   }
 
