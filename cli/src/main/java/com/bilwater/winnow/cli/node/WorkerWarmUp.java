@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WorkerWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
-  private static final int PASS_COUNT = 3;
+  private static final int PASS_COUNT = 2;
   private static final int CONCURRENT_JOB_COUNT = 2;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(40);
 

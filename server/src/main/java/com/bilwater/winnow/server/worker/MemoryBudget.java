@@ -83,7 +83,7 @@ public record MemoryBudget(
         "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1",
         // Bounds the compiler's native memory. A method that exceeds it keeps its C1 code, and its
         // callees are compiled separately.
-        "-XX:CompileCommand=MemLimit,*.*," + (11 + heapBytes / MEBIBYTE / 4) + "m~stop",
+        "-XX:CompileCommand=MemLimit,*.*," + (3 + heapBytes / MEBIBYTE / 4) + "m~stop",
         "-XX:MaxRecursiveInlineLevel=0",
         "-XX:TrimNativeHeapInterval=1000",
         "-XX:-UsePerfData",
