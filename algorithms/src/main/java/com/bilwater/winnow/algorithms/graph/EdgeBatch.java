@@ -52,6 +52,39 @@ public final class EdgeBatch {
     higherIds[index] = source.higherIds[sourceIndex];
   }
 
+  /** Keeps the edges that precede {@code limit}, in their order. */
+  public void keepEdgesBefore(Edge limit) {
+    keepEdges(limit, 0);
+  }
+
+  /** Keeps the edges that equal or follow {@code limit}, in their order. */
+  public void keepEdgesFrom(Edge limit) {
+    keepEdges(limit, 1);
+  }
+
+  private void keepEdges(Edge limit, int inversionBit) {
+    long limitKey = limit.key();
+    int keptCount = 0;
+    for (int index = 0; index < size; index++) {
+      int precedesBit = countLess(keys[index], limitKey);
+      if (keys[index] == limitKey) {
+        precedesBit =
+            lowerIds[index] == limit.lowerId()
+                ? countLess(higherIds[index], limit.higherId())
+                : countLess(lowerIds[index], limit.lowerId());
+      }
+      copyEdge(keptCount, this, index);
+      keptCount += precedesBit ^ inversionBit;
+    }
+    size = keptCount;
+  }
+
+  /** Returns 1 if {@code first} is less than {@code second}, or else 0, without a branch. */
+  private static int countLess(long first, long second) {
+    long difference = first - second;
+    return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >>> 63);
+  }
+
   /** Returns a copy of one edge; not for per-edge loops. */
   public Edge getEdge(int index) {
     return new Edge(keys[index], lowerIds[index], higherIds[index]);

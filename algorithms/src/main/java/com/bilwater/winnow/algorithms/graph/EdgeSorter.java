@@ -48,7 +48,8 @@ public final class EdgeSorter {
     drainSuffix(buffer.moveLargerEdgesToFront(limit), sink);
   }
 
-  private void drainSuffix(long start, SortedEdgeSink sink) {
+  /** Like {@link #drainEdges}, but leaves the first {@code start} edges in the buffer. */
+  public void drainSuffix(long start, SortedEdgeSink sink) {
     long end = buffer.getSize();
     buffer.truncate(start);
     if (end - start <= batch.getCapacity()) {

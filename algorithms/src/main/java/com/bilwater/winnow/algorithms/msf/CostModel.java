@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.ClusterLimits;
  */
 final class CostModel {
   private static final double SCAN_NANOS = 22;
+  private static final double SECOND_PASS_NANOS = 12;
   private static final double MERGE_NANOS = 15;
   private static final double FOREST_EDGE_NANOS = 70;
   private static final double DENSE_LOOKUP_NANOS = 6;
@@ -120,6 +121,11 @@ final class CostModel {
     double forestCount = scan.carriesForest(groups) ? 1 : chunkCount;
     double partitionedRecords =
         scan.partitioned() ? Math.min(taskRecords, forestCount * domain.maxVertexCount()) : 0;
+    if (scan.lightEdgeCount() > 0) {
+      return (taskRecords + partitionedRecords) * SCAN_NANOS
+          + taskRecords * SECOND_PASS_NANOS
+          + estimateForest(domain, taskRecords);
+    }
     return chunkCount * (chunkRecords * SCAN_NANOS + estimateForest(domain, chunkRecords))
         + partitionedRecords * SCAN_NANOS;
   }

@@ -152,6 +152,10 @@ final class MsfPlanner {
             scanBytes,
             pruned,
             groups.groupCount() > 1);
+    // With fewer tasks, a second pass would read most of the input from other workers.
+    if (2 * taskCount > limits.workerCount()) {
+      scan = scan.withSecondPass(singleGroup, recordCount / taskCount);
+    }
     Stage map = Stage.createMap(scan, groups, recordCount, taskCount);
     if (map.isLast()) {
       plans.add(new MsfPlan(recordCount, List.of(map), sizer.getMaxPageRows()));

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
@@ -28,6 +29,8 @@ sealed interface Operation {
    * @param pruned whether each chunk is replaced by its sorted forest
    * @param partitioned whether the output is partitioned, which takes 2 more bytes per edge
    * @param readerRecords the reader's prefetch limit
+   * @param lightEdgeCount if positive, the input is read twice, first for about this many of its
+   *     lightest edges
    */
   record Scan(
       int chunkCapacity,
@@ -35,9 +38,20 @@ sealed interface Operation {
       boolean partitioned,
       int readerBytes,
       long readerRecords,
-      int batchRows)
+      int batchRows,
+      long lightEdgeCount)
       implements Operation {
     static final int PADDING_BYTES = ChunkWriter.SLICE_INDEX_BYTES + 4 * TaskMemory.ALIGNMENT_BYTES;
+
+    private static final int LIGHT_EDGES_PER_VERTEX = 4;
+
+    /** On a denser share, reading twice costs more than building the forest once per chunk. */
+    private static final int MAX_REREAD_EDGES_PER_VERTEX = 8;
+
+    /** The forest of a smaller part of a clustered graph rejects too few of the other edges. */
+    private static final int MAX_EDGES_PER_LIGHT_EDGE = 3;
+
+    private static final long MIN_LIGHT_EDGES = 2L * EdgeBatch.MAX_CAPACITY;
 
     static long getEdgeBytes(VertexDomain domain, boolean partitioned) {
       return EdgeBuffer.getEdgeBytes(domain)
@@ -77,7 +91,22 @@ sealed interface Operation {
     @Override
     public Operation shrinkToInputs(List<Run> inputs) {
       int capacity = (int) Math.min(chunkCapacity, Runs.countRecords(inputs));
-      return new Scan(capacity, pruned, partitioned, readerBytes, readerRecords, batchRows);
+      return new Scan(
+          capacity, pruned, partitioned, readerBytes, readerRecords, batchRows, lightEdgeCount);
+    }
+
+    /** Returns this scan with two passes over {@code recordCount} edges, if that saves time. */
+    Scan withSecondPass(VertexGroups groups, long recordCount) {
+      long vertexCount = groups.getPartitionDomain().maxVertexCount();
+      long lightCount = Math.min(LIGHT_EDGES_PER_VERTEX * vertexCount, chunkCapacity * 7L / 8);
+      return carriesForest(groups)
+              && lightCount >= MIN_LIGHT_EDGES
+              && recordCount > chunkCapacity
+              && recordCount <= MAX_REREAD_EDGES_PER_VERTEX * vertexCount
+              && recordCount <= MAX_EDGES_PER_LIGHT_EDGE * lightCount
+          ? new Scan(
+              chunkCapacity, pruned, partitioned, readerBytes, readerRecords, batchRows, lightCount)
+          : this;
     }
   }
 

@@ -119,6 +119,6 @@ final class OperationSizer {
     capacity = Math.min(capacity, maxBufferedRecords - readerRecords - 2L * maxPageRows);
     int chunkCapacity = Math.clamp(Math.min(capacity, recordCount), 1, Integer.MAX_VALUE);
     return new Operation.Scan(
-        chunkCapacity, pruned, partitioned, readerBytes, readerRecords, maxPageRows);
+        chunkCapacity, pruned, partitioned, readerBytes, readerRecords, maxPageRows, 0);
   }
 }

@@ -112,6 +112,34 @@ class MsfPropertyTest {
     assertThat(kinds).hasSizeGreaterThanOrEqualTo(5);
   }
 
+  /** Sorted weights, skew and duplicates lower the limit repeatedly or overflow the chunk. */
+  @ParameterizedTest
+  @CsvSource({
+    "RANDOM, UNIFORM, DENSE",
+    "RANDOM, ASCENDING, RANDOM",
+    "RANDOM, DESCENDING, DENSE",
+    "HUB, ABSENT, HIGH_BITS",
+    "ONE_PARTITION, EQUAL, DENSE",
+    "DUPLICATES, FEW_VALUES, DENSE",
+    "DUPLICATES, ABSENT, DENSE",
+    "SELF_LOOPS, ALL_MAGNITUDES, RANDOM"
+  })
+  void twoPassScansGiveTheSameForest(GraphShape shape, Weights weights, Ids ids) {
+    JobInput input = shape.createGraph(120_000, 9000, weights, ids, 2);
+    ExpectedForest expected = ExpectedForest.computeForest(input);
+    JobSpec spec = createSpec("msf", 2, Map.of()).withMaxRounds(64);
+    ClusterLimits limits = createLimits(2, (ids == Ids.DENSE ? 900 : 1300) << 10, 1);
+    Set<Boolean> partitionedValues = new HashSet<>();
+    for (MsfPlan plan : new MsfPlanner(spec, input.computeStatistics(), limits).listPlans()) {
+      Operation.Scan scan = (Operation.Scan) plan.stages().getFirst().operation();
+      if (scan.lightEdgeCount() > 0 && partitionedValues.add(scan.partitioned())) {
+        expected.assertMatches(
+            InProcessEngine.runJob(new MsfAlgorithm(_ -> plan), spec, input, limits, 2));
+      }
+    }
+    assertThat(partitionedValues).containsExactlyInAnyOrder(false, true);
+  }
+
   private static int drawLogUniform(SplittableRandom random, int min, int max) {
     return (int) (min * Math.pow((double) max / min, random.nextDouble()));
   }
