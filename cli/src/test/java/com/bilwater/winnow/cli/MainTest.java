@@ -24,6 +24,9 @@ class MainTest {
       "worker --id w --machine-id w --advertise w --data-directory DIR --credentials DIR"
           + " --coordinators 127.0.0.1";
 
+  private static final String VERIFY_UNMATCHED =
+      "verify matching --input DIR/edges.csv --result DIR/pairs.csv --list-unmatched";
+
   @TempDir Path directory;
 
   /** Returns standard output and standard error, interleaved. */
@@ -150,5 +153,45 @@ class MainTest {
         .contains("memory=512m", "rack=row 4", "max-disk=2g");
     writeFile("worker.conf", "memroy = 1g");
     assertThat(runCommand(2, WORKER + " --config DIR/worker.conf")).contains("'memroy'");
+  }
+
+  @Test
+  void verifyReportsAnInfiniteTotalWeightAsAString() throws IOException {
+    writeFile("heavy.csv", "source,target,weight\n1,2,1e308\n3,4,1e308\n");
+    for (String type : new String[] {"msf", "matching"}) {
+      assertThat(
+              runCommand(
+                  0, "verify " + type + " --input DIR/heavy.csv --result DIR/heavy.csv --json"))
+          .containsPattern("\"total_weight\": ?\"Infinity\"");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, vertex 5 3 4, valid",
+    "1, vertex 3 4, omits",
+    "1, vertex 3 5, omits",
+    "1, vertex 3 4 5 2, matched or listed twice",
+    "1, vertex 3 4 5 3, matched or listed twice",
+    "1, vertex 3 4 5 6, not in the input",
+    "1, vertex 3 4 x, not an integer",
+    "1, 3 4 5, header"
+  })
+  void verifyChecksTheUnmatchedList(int expectedStatus, String lines, String expectedText)
+      throws IOException {
+    writeFile("edges.csv", "source,target,weight\n1,2,1\n2,3,2\n4,4,1\n3,5,9\n");
+    writeFile("pairs.csv", "source,target,weight\n1,2,1\n");
+    writeFile("pairs.unmatched.csv", lines.replace(' ', '\n'));
+    assertThat(runCommand(expectedStatus, VERIFY_UNMATCHED + " --max-weight 5"))
+        .contains(expectedText);
+  }
+
+  @Test
+  void verifyReadsQuotedNamesInTheUnmatchedList() throws IOException {
+    writeFile("edges.csv", "source,target\na,b\nb,\"c,\"\"d\"\n");
+    writeFile("pairs.csv", "source,target\na,b\n");
+    assertThat(runCommand(1, VERIFY_UNMATCHED + " --id-type string")).contains("does not exist");
+    writeFile("pairs.unmatched.csv", "vertex\n\"c,\"\"d\"\n");
+    assertThat(runCommand(0, VERIFY_UNMATCHED + " --id-type string")).contains("valid");
   }
 }

@@ -61,12 +61,31 @@ final class GraphFiles {
                     }));
   }
 
+  /** Returns every input row, whatever its weight. */
+  RecordSource<EdgeConsumer> getAllRows() {
+    return input.createSource(consumer -> batch -> emitEdges(batch, consumer));
+  }
+
+  /** Returns the id of a vertex in a result table. Call it before reading the input. */
+  long registerVertex(String text) {
+    if (stringIds) {
+      return idsByName.computeIfAbsent(
+          text,
+          name -> {
+            names.add(name);
+            return names.size() - 1L;
+          });
+    }
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new InvalidResultException("Result vertex '" + text + "' is not an integer id");
+    }
+  }
+
   private void addResultEdges(RecordBatch batch) {
     for (int index = 0; stringIds && index < 2 * batch.getRowCount(); index++) {
-      String name = getName(batch, index % 2, index / 2);
-      if (idsByName.putIfAbsent(name, (long) names.size()) == null) {
-        names.add(name);
-      }
+      registerVertex(getName(batch, index % 2, index / 2));
     }
     emitEdges(batch, (source, target, weight) -> resultEdges.add(new Edge(source, target, weight)));
   }

@@ -18,7 +18,7 @@ public record GraphResult(List<Edge> edges, List<String> vertexNames) {
         .formatted(describeVertex(edge.lowerId()), describeVertex(edge.higherId()), edge.weight());
   }
 
-  private String describeVertex(long id) {
+  String describeVertex(long id) {
     if (vertexNames.isEmpty()) {
       return Long.toString(id);
     }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.source.InputStore;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +45,20 @@ public final class ResultVerifier {
           throw new WinnowException(
               ErrorCode.INVALID_PARAMETER, "Job type '" + job.type() + "' has no checker");
     };
+  }
+
+  /**
+   * Checks the unmatched list of a matching that {@link #verifyResult} accepted.
+   *
+   * @throws InvalidResultException if {@code listFile} is not exactly the unmatched vertices
+   */
+  public static void verifyUnmatchedList(
+      InputStore store, JobSpec job, String resultLocation, Path listFile) {
+    FileInput input = new FileInput(store, job.input(), InputShape.EDGES, job.inputOptions());
+    GraphFiles files = new GraphFiles(store, job, input, resultLocation);
+    long[] listedIds =
+        VertexListFile.readVertices(listFile).stream().mapToLong(files::registerVertex).toArray();
+    UnmatchedListChecker.checkList(files.getAllRows(), files.getResult(), listedIds);
   }
 
   private static ClusteringChecker.Report verifyCenters(

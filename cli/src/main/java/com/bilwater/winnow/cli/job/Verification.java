@@ -3,6 +3,7 @@ package com.bilwater.winnow.cli.job;
 import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.reference.InvalidResultException;
@@ -20,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 record Verification(String name, @Nullable String error, JsonObject statistics) {
   static Verification verifyJob(JobSpec job, Path resultFile) {
     try {
-      Record report =
-          ResultVerifier.verifyResult(
-              InputStores.createUnrestricted(System.getenv()),
-              job,
-              resultFile.toAbsolutePath().toString());
+      InputStore store = InputStores.createUnrestricted(System.getenv());
+      String resultLocation = resultFile.toAbsolutePath().toString();
+      Record report = ResultVerifier.verifyResult(store, job, resultLocation);
+      if (job.type().equals("matching")
+          && Boolean.parseBoolean(job.parameters().get("list_unmatched"))) {
+        ResultVerifier.verifyUnmatchedList(
+            store, job, resultLocation, ResultFiles.getTableFile(resultFile, JobOptions.UNMATCHED));
+      }
       return new Verification(job.name(), null, ApiJson.GSON.toJsonTree(report).getAsJsonObject());
     } catch (InvalidResultException | WinnowException e) {
       return new Verification(job.name(), String.valueOf(e.getMessage()), new JsonObject());

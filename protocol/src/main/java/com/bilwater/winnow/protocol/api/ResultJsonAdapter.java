@@ -13,7 +13,7 @@ import java.lang.reflect.Type;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Writes each metric as a member of the result. A value that is not finite becomes a string. */
+/** Writes each metric as a member of the result. */
 final class ResultJsonAdapter
     implements JsonSerializer<JobStatus.Result>, JsonDeserializer<JobStatus.Result> {
   private final Gson gson;
@@ -28,16 +28,7 @@ final class ResultJsonAdapter
     JsonObject json = new JsonObject();
     json.addProperty("record_count", result.recordCount());
     json.addProperty("digest", result.digest());
-    result
-        .metrics()
-        .values()
-        .forEach(
-            (name, value) ->
-                json.add(
-                    name,
-                    Double.isFinite(value)
-                        ? new JsonPrimitive(value)
-                        : new JsonPrimitive(value.toString())));
+    result.metrics().values().forEach((name, value) -> json.add(name, context.serialize(value)));
     result.metrics().counts().forEach(json::addProperty);
     result.metrics().labels().forEach(json::addProperty);
     json.add("tables", gson.toJsonTree(result.tables()));
