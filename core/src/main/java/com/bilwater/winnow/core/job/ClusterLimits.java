@@ -26,6 +26,17 @@ public record ClusterLimits(
         workerCount, machineCount, slotCount, bytes, slotBytes, maxInputFraction);
   }
 
+  /** Returns these limits with at most {@code count} slots, on at most as many workers. */
+  public ClusterLimits withMaxSlotCount(int count) {
+    return new ClusterLimits(
+        Math.min(workerCount, count),
+        machineCount,
+        Math.min(slotCount, count),
+        taskMemoryBytes,
+        slotMemoryBytes,
+        maxInputFraction);
+  }
+
   /** Returns these limits with another input fraction. */
   public ClusterLimits withInputFraction(double fraction) {
     return new ClusterLimits(

@@ -50,6 +50,12 @@ public final class Admission {
     }
   }
 
+  /** Returns whether the planner accepts a valid job under {@code limits}. */
+  public static boolean isAccepted(
+      Algorithm algorithm, JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    return new Admission(algorithm, statistics).isAccepted(spec, limits);
+  }
+
   private JobPlan planJob(JobSpec spec, ClusterLimits limits) {
     JobPlan plan = algorithm.planJob(spec, statistics, limits);
     long capacity = limits.getRecordCap(statistics.recordCount()).clusterStoredRecords();

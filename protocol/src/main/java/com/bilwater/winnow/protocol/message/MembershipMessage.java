@@ -56,6 +56,7 @@ public sealed interface MembershipMessage extends Message {
       List<WorkerInfo> changedWorkers,
       List<String> suspectWorkerIds,
       List<String> idleWorkerIds,
+      int activeJobCount,
       List<JobLease> revokedLeases,
       long retirementVersion,
       int intervalMillis)

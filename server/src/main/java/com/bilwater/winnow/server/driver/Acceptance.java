@@ -57,7 +57,7 @@ final class Acceptance implements CommitQueue.Commit {
               .formatted(spec.input(), statistics.recordCount(), fileCount, spec.minRecords()));
     }
     ClusterLimits current = engine.workers.getClusterLimits();
-    limits =
+    ClusterLimits fullLimits =
         new ClusterLimits(
             current.workerCount(),
             machineCount,
@@ -66,6 +66,8 @@ final class Acceptance implements CommitQueue.Commit {
             current.slotMemoryBytes(),
             current.maxInputFraction());
     engine.context.logEvent("loaded " + statistics.recordCount() + " records");
+    ClusterLimits share = fullLimits.withMaxSlotCount(loader.getMaxSlotCount());
+    limits = Admission.isAccepted(algorithm, spec, statistics, share) ? share : fullLimits;
     plan = Admission.admitJob(algorithm, spec, statistics, limits);
   }
 
@@ -94,7 +96,6 @@ final class Acceptance implements CommitQueue.Commit {
 
   @Override
   public CatalogMessage createEntry(ManifestPointer manifest) {
-
     InputReport report =
         new InputReport(columns, fileCount, statistics.byteCount(), statistics.recordCount());
     return new CatalogMessage.AcceptJob(

@@ -11,6 +11,10 @@ import java.util.Set;
  * @param workers every registered worker by id, in id order; the same instance until one changes
  * @param suspectWorkerIds workers that are slow or late with a heartbeat
  * @param idleWorkerIds a recent sample of idle workers
+ * @param activeJobCount the unfinished jobs of the cluster
  */
 public record ClusterView(
-    Map<String, WorkerInfo> workers, Set<String> suspectWorkerIds, List<String> idleWorkerIds) {}
+    Map<String, WorkerInfo> workers,
+    Set<String> suspectWorkerIds,
+    List<String> idleWorkerIds,
+    int activeJobCount) {}

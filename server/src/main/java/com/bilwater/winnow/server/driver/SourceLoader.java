@@ -34,6 +34,7 @@ final class SourceLoader {
   private TaskWork.@Nullable Inspection inspection;
   private List<List<SourceSet.FileRange>> groups = List.of();
   private long countedRecords;
+  private int maxSlotCount;
 
   /**
    * Creates a loader.
@@ -63,6 +64,11 @@ final class SourceLoader {
 
   List<String> getSourceColumns() {
     return Objects.requireNonNull(inspection).sourceColumns();
+  }
+
+  /** Returns the job's share of the cluster, chosen before its own tasks made workers busy. */
+  int getMaxSlotCount() {
+    return maxSlotCount;
   }
 
   InputSchema getSchema() {
@@ -152,7 +158,8 @@ final class SourceLoader {
   private void startCount(TaskWork.Inspection found) {
     inspection = found;
     long byteCount = SourceSet.countBytes(getSources().files());
-    int slotCount = engine.workers.getClusterLimits().slotCount();
+    maxSlotCount = engine.workers.chooseMaxSlotCount(byteCount);
+    int slotCount = Math.min(maxSlotCount, engine.workers.getClusterLimits().slotCount());
     long tasksPerSlot =
         Math.clamp(Math.ceilDiv(byteCount, MAX_TASK_BYTES * slotCount), 1, MAX_TASKS_PER_SLOT);
     groups =

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class WorkerTable {
   private static final long MIN_OVERDUE_MILLIS = 400;
   private static final long MAX_OVERDUE_MILLIS = 4000;
+  private static final int BUSY_SLOTS_PER_JOB = 4;
+  private static final long BUSY_BYTES_PER_SLOT = 48 << 20;
   private static final long UNREADABLE_MILLIS = 2000;
 
   private final DriverContext context;
@@ -93,6 +95,18 @@ final class WorkerTable {
 
   @Nullable WorkerState findById(String id) {
     return workersById.get(id);
+  }
+
+  /**
+   * Returns how many slots a job with {@code inputBytes} should use at most. Each task has a fixed
+   * cost, so spreading a job thinly pays only while cores would otherwise be idle.
+   */
+  int chooseMaxSlotCount(long inputBytes) {
+    int otherJobCount = context.environment.getClusterView().activeJobCount() - 1;
+    boolean busy = otherJobCount * BUSY_SLOTS_PER_JOB >= getClusterLimits().slotCount();
+    return busy
+        ? Math.clamp(Math.ceilDiv(inputBytes, BUSY_BYTES_PER_SLOT), 1, Integer.MAX_VALUE)
+        : Integer.MAX_VALUE;
   }
 
   int getUpMachineCount() {

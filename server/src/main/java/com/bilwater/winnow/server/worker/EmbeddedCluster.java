@@ -158,7 +158,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       case MembershipMessage.Heartbeat heartbeat -> {
         List<WorkerInfo> changed = heartbeat.membershipVersion() < 0 ? getWorkers() : List.of();
         return new MembershipMessage.HeartbeatReply(
-            0, changed, List.of(), List.of(), List.of(), 0, HEARTBEAT_INTERVAL_MILLIS);
+            0, changed, List.of(), List.of(), 0, List.of(), 0, HEARTBEAT_INTERVAL_MILLIS);
       }
       case MembershipMessage.ResolveJobs _ -> {
         return new MembershipMessage.RetiredJobs(List.of());

@@ -36,7 +36,7 @@ final class MembershipAgent implements AutoCloseable {
   private final CoordinatorClient coordinators;
   private final Semaphore heartbeatRequests = new Semaphore(0);
   private final Queue<Runnable> pendingActions = new ConcurrentLinkedQueue<>();
-  private volatile ClusterView view = new ClusterView(Map.of(), Set.of(), List.of());
+  private volatile ClusterView view = new ClusterView(Map.of(), Set.of(), List.of(), 0);
   private volatile Set<String> suspectAddresses = Set.of();
   private volatile boolean connected;
   private volatile @Nullable Thread thread;
@@ -161,7 +161,7 @@ final class MembershipAgent implements AutoCloseable {
       }
       suspectAddresses = addresses;
     }
-    view = new ClusterView(workers, suspectIds, reply.idleWorkerIds());
+    view = new ClusterView(workers, suspectIds, reply.idleWorkerIds(), reply.activeJobCount());
     membershipVersion = reply.membershipVersion();
   }
 }

@@ -64,6 +64,7 @@ final class DriverSupervisor {
   private final DriverPlacement placement;
   private final Map<WorkerProcess, Map<JobLease, DriverState>> statesByHost = new HashMap<>();
   private final Set<Long> assigningJobIds = new HashSet<>();
+  private int activeJobCount;
 
   DriverSupervisor(
       Catalog catalog,
@@ -84,7 +85,9 @@ final class DriverSupervisor {
     Map<JobEntry, String> causesByJob = new TreeMap<>(QUEUE_ORDER);
     int freeRepairCount =
         MIN_CONCURRENT_REPAIRS + catalog.getWorkers().getEntries().size() / WORKERS_PER_REPAIR;
+    activeJobCount = 0;
     for (JobEntry job : catalog.getJobs()) {
+      activeJobCount += job.isFinished() ? 0 : 1;
       boolean assigning = assigningJobIds.contains(job.id());
       if (job.isFinished() && (assigning || job.driver().host() != null)) {
         freeRepairCount--;
@@ -237,5 +240,10 @@ final class DriverSupervisor {
     return statesByHost
         .computeIfAbsent(host, _ -> new HashMap<>())
         .computeIfAbsent(lease, _ -> new DriverState());
+  }
+
+  /** Returns the number of unfinished jobs at the last check. */
+  int getActiveJobCount() {
+    return activeJobCount;
   }
 }

@@ -173,6 +173,7 @@ final class WorkerRequestHandler {
         changes,
         detector.getSuspectIds(),
         detector.sampleIdleIds(),
+        supervisor.getActiveJobCount(),
         heartbeat.drivers().stream().map(DriverProgress::lease).filter(catalog::isRevoked).toList(),
         catalog.getRetirementVersion(),
         sendsView ? detector.getIntervalMillis() : getScatteredIntervalMillis());
