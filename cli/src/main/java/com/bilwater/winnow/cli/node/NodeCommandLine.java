@@ -28,7 +28,6 @@ public final class NodeCommandLine {
       command.addAll(
           MemoryBudget.create(worker.memoryBytes(), worker.coreCount(), worker.tlsEnabled())
               .getJvmOptions());
-      command.add("--add-modules=jdk.incubator.vector");
     } else {
       var coordinator = NodeConfigurations.configureCoordinator(settings);
       command.addAll(getCoordinatorJvmOptions(coordinator.memoryBytes()));

@@ -31,7 +31,7 @@ final class SimulatedWorker extends SimulatedProcess {
   final SimulatedStorage storage;
   final SimulatedExecutor executor;
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
-  ClusterView view = new ClusterView(Map.of(), Set.of(), List.of());
+  ClusterView view = new ClusterView(Map.of(), Set.of(), List.of(), 0);
   int slowdownFactor = 1;
   private long membershipVersion = -1;
   private long collectedRetirementVersion = -1;
@@ -183,7 +183,12 @@ final class SimulatedWorker extends SimulatedProcess {
         workers.put(changed.id(), changed);
       }
     }
-    view = new ClusterView(workers, Set.copyOf(reply.suspectWorkerIds()), reply.idleWorkerIds());
+    view =
+        new ClusterView(
+            workers,
+            Set.copyOf(reply.suspectWorkerIds()),
+            reply.idleWorkerIds(),
+            reply.activeJobCount());
     membershipVersion = reply.membershipVersion();
   }
 
