@@ -7,9 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -22,9 +20,11 @@ final class ClusterLog implements AutoCloseable {
   /** A line, and the id of the node that wrote it or {@link #HARNESS}. */
   record Line(String source, String text) {}
 
+  private record Trigger(CompletableFuture<Line> future, Predicate<Line> condition) {}
+
   private final Writer writer;
   private final List<Line> lines = new ArrayList<>();
-  private final Map<CompletableFuture<Line>, Predicate<Line>> triggers = new HashMap<>();
+  private final List<Trigger> triggers = new ArrayList<>();
 
   ClusterLog(Path file) throws IOException {
     writer = Files.newBufferedWriter(file);
@@ -37,13 +37,12 @@ final class ClusterLog implements AutoCloseable {
   synchronized void appendLine(String source, String text) {
     Line line = new Line(source, text);
     lines.add(line);
-    triggers.keySet().removeIf(CompletableFuture::isDone);
-    triggers.forEach(
-        (future, condition) -> {
-          if (condition.test(line)) {
-            future.complete(line);
-          }
-        });
+    triggers.removeIf(trigger -> trigger.future().isDone());
+    for (Trigger trigger : triggers) {
+      if (trigger.condition().test(line)) {
+        trigger.future().complete(line);
+      }
+    }
     try {
       writer.append(source).append(' ').append(text).append('\n').flush();
     } catch (IOException e) {
@@ -56,9 +55,11 @@ final class ClusterLog implements AutoCloseable {
     Pattern pattern = Pattern.compile(regex);
     AtomicInteger matchCount = new AtomicInteger();
     CompletableFuture<Line> future = new CompletableFuture<>();
-    triggers.put(
-        future,
-        line -> pattern.matcher(line.text()).find() && matchCount.incrementAndGet() == occurrence);
+    triggers.add(
+        new Trigger(
+            future,
+            line ->
+                pattern.matcher(line.text()).find() && matchCount.incrementAndGet() == occurrence));
     return future;
   }
 

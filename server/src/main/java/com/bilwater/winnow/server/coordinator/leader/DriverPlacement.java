@@ -51,6 +51,7 @@ final class DriverPlacement {
       int driverCount = driverCounts.getOrDefault(worker.getId(), 0) - (previous ? 1 : 0);
       if (worker.getState() != WorkerInfo.State.UP
           || detector.isLate(worker)
+          || detector.isUnreachable(worker)
           || driverCount >= MAX_DRIVERS_PER_WORKER) {
         continue;
       }

@@ -121,6 +121,9 @@ final class DriverSupervisor {
     if (worker == null) {
       return host.workerId() + " went down or restarted";
     }
+    if (detector.isUnreachable(worker)) {
+      return host.workerId() + " accepts no requests";
+    }
     // Both delays grow with each attempt, so an overloaded cluster cannot exhaust the attempts
     // quickly.
     int attemptCount = job.driver().attemptCount();

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * down at once, a probe timeout marks it unresponsive so that its drivers move, and silence for the
  * whole worker timeout declares it down. A new leader starts every timer afresh, and a leader that
  * was itself paused does not count the pause, so neither declares a live worker down.
+ *
+ * <p>A worker that accepts no requests may still send heartbeats, and its drivers would then hold
+ * their leases without progress. So the hosts of drivers are probed even while they are punctual.
  */
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -33,6 +36,7 @@ final class FailureDetector {
   private static final long LEADER_PAUSE_MILLIS = 250;
   private static final long PROBE_TIMEOUT_MILLIS = 1_000;
   private static final int JOIN_TIMEOUT_FACTOR = 6;
+  private static final int MAX_FAILED_HOST_PROBES = 2;
   private static final int MAX_CONCURRENT_PROBES = 32;
   private static final int MAX_SUSPECT_IDS = 256;
   private static final int MAX_IDLE_IDS = 32;
@@ -41,6 +45,8 @@ final class FailureDetector {
   private static final class Liveness {
     long heartbeatMillis;
     long nextProbeMillis = Long.MIN_VALUE;
+    long nextHostProbeMillis = Long.MIN_VALUE;
+    int failedHostProbeCount;
     boolean probing;
     boolean unresponsive;
     boolean declaringDown;
@@ -107,6 +113,10 @@ final class FailureDetector {
           && (probeCount < MAX_CONCURRENT_PROBES || isDriverHost.test(worker.getProcess()))) {
         probeWorker(worker, liveness);
       }
+      if (nowMillis >= liveness.nextHostProbeMillis
+          && (liveness.failedHostProbeCount > 0 || isDriverHost.test(worker.getProcess()))) {
+        probeHost(worker, liveness);
+      }
       if (isSuspect(liveness)) {
         newSuspectIds.add(worker.getId());
       } else if (liveness.heartbeat != null
@@ -150,6 +160,29 @@ final class FailureDetector {
         });
   }
 
+  private void probeHost(WorkerEntry worker, Liveness liveness) {
+    liveness.nextHostProbeMillis = Long.MAX_VALUE;
+    long nextProbeMillis = checkMillis + PROBE_TIMEOUT_MILLIS;
+    environment.callWorker(
+        worker.getInfo(),
+        new Message.Ack(),
+        workerTimeoutMillis / MAX_FAILED_HOST_PROBES,
+        reply -> {
+          liveness.nextHostProbeMillis = nextProbeMillis;
+          liveness.failedHostProbeCount =
+              reply instanceof Message.Unreachable ? liveness.failedHostProbeCount + 1 : 0;
+        });
+  }
+
+  /** Returns whether a live worker has answered no probe for about the worker timeout. */
+  boolean isUnreachable(WorkerEntry worker) {
+    return isUnreachable(getLiveness(worker));
+  }
+
+  private static boolean isUnreachable(Liveness liveness) {
+    return liveness.failedHostProbeCount >= MAX_FAILED_HOST_PROBES;
+  }
+
   private void declareDown(WorkerEntry worker, Liveness liveness, String cause) {
     if (!liveness.declaringDown) {
       liveness.declaringDown = true;
@@ -183,7 +216,9 @@ final class FailureDetector {
   }
 
   private boolean isSuspect(Liveness liveness) {
-    return isLate(liveness) || (liveness.heartbeat != null && liveness.heartbeat.slow());
+    return isLate(liveness)
+        || isUnreachable(liveness)
+        || (liveness.heartbeat != null && liveness.heartbeat.slow());
   }
 
   /** Returns whether a live worker is late or reports that it is slow. */

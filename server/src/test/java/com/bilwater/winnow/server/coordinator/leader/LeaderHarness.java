@@ -56,6 +56,7 @@ final class LeaderHarness implements LeaderEnvironment {
     final Set<JobLease> leases = new LinkedHashSet<>();
     ProcessState state = ProcessState.RUNNING;
     boolean rejectingDrivers;
+    boolean unreachable;
 
     FakeWorker(WorkerInfo info) {
       this.info = info;
@@ -200,8 +201,8 @@ final class LeaderHarness implements LeaderEnvironment {
   }
 
   private Message handleCall(FakeWorker worker, Message request) {
-    if (worker.state != ProcessState.RUNNING) {
-      return new Message.Unreachable(worker.state == ProcessState.PAUSED);
+    if (worker.state != ProcessState.RUNNING || worker.unreachable) {
+      return new Message.Unreachable(worker.state != ProcessState.KILLED);
     }
     if (worker.rejectingDrivers) {
       return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, "injected failure"));

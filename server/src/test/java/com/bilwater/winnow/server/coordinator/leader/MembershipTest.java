@@ -77,6 +77,22 @@ class MembershipTest {
   }
 
   @Test
+  void workerThatSendsHeartbeatsButAcceptsNoRequestsHostsNoDriver() {
+    long jobId = cluster.submitJob("");
+    cluster.advanceTime(100);
+    LeaderHarness.FakeWorker host = cluster.getDriverHost(jobId);
+    host.unreachable = true;
+    cluster.advanceTime(LeaderHarness.SETTINGS.workerTimeoutMillis());
+    assertEquals(2, cluster.getLease(jobId).epoch());
+    IntStream.range(0, 3)
+        .forEach(_ -> assertNotEquals(host, cluster.getDriverHost(cluster.submitJob(""))));
+
+    host.unreachable = false;
+    cluster.advanceTime(2_000);
+    assertEquals(host, cluster.getDriverHost(cluster.submitJob("")));
+  }
+
+  @Test
   void rejectsAnotherMajorVersionAndADuplicateId() {
     var duplicate = CoordinatorFixtures.createRegistration("a", 99, "other:1");
     assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, cluster.sendRejected(duplicate));
