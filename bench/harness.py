@@ -101,17 +101,15 @@ class Cluster:
                 sys.exit(f"{job['name']} took {job['committed_rounds']} rounds; the limit is {MAX_ROUNDS}")
         return report
 
-    def check_peak_memory(self, node: Json) -> None:
+    def record_peak_memory(self, node: Json) -> None:
         status = Path(f"/proc/{node['pid']}/status").read_text()
         peak_mib = int(status.split("VmHWM:")[1].split()[0]) / 1024
-        if peak_mib > MEMORY_MIB:
-            sys.exit(f"VmHWM of {node['id']} is {peak_mib:.0f} MiB; the limit is {MEMORY_MIB} MiB")
         self.peak_mib = max(self.peak_mib, peak_mib)
 
     def measure_peak_mib(self) -> float:
-        """Returns the highest VmHWM of any node checked so far; exits if it exceeds MEMORY_MIB."""
+        """Returns the highest VmHWM of any running or previously recorded node."""
         for node in self.list_nodes():
-            self.check_peak_memory(node)
+            self.record_peak_memory(node)
         return self.peak_mib
 
 
@@ -119,6 +117,7 @@ class Cluster:
 def start_cluster(
     directory: Path, worker_count: int = 16, tls: bool = False, checkout: Path = REPOSITORY
 ) -> Iterator[Cluster]:
+    """Yields a new cluster. Afterwards, exits if a node is down or its VmHWM exceeded MEMORY_MIB."""
     cluster = Cluster(directory, checkout)
     options = ["--workers", worker_count, "--memory", f"{MEMORY_MIB}m", *(["--tls"] if tls else [])]
     try:
@@ -127,6 +126,8 @@ def start_cluster(
         yield cluster
         if (down_count := node_count - len(cluster.list_nodes())) > 0:
             sys.exit(f"{down_count} of {node_count} nodes stopped during the benchmark")
+        if cluster.measure_peak_mib() > MEMORY_MIB:
+            sys.exit(f"A node in {directory} has VmHWM {cluster.peak_mib:.0f} MiB; the limit is {MEMORY_MIB} MiB")
     finally:
         if (directory / "cluster.json").exists():
             cluster.run_winnow("cluster", "down", directory)

@@ -16,7 +16,7 @@ THROTTLE_DUTY_CYCLE = 0.1
 
 
 def kill_node(cluster: Cluster, node: Json) -> None:
-    cluster.check_peak_memory(node)
+    cluster.record_peak_memory(node)
     os.kill(node["pid"], signal.SIGKILL)
 
 
