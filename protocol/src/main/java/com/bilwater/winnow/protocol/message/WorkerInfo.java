@@ -46,6 +46,8 @@ public record WorkerInfo(
   public enum State {
     UP,
     DRAINING,
-    DOWN
+    DOWN,
+    /** Only in a heartbeat reply, whose receiver drops the worker from its view. */
+    REMOVED
   }
 }

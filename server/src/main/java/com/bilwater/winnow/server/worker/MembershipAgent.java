@@ -149,6 +149,7 @@ final class MembershipAgent implements AutoCloseable {
       for (WorkerInfo worker : reply.changedWorkers()) {
         updated.put(worker.id(), worker);
       }
+      updated.values().removeIf(worker -> worker.state() == WorkerInfo.State.REMOVED);
       workers = Collections.unmodifiableMap(new LinkedHashMap<>(updated));
     }
     Set<String> suspectIds = Set.copyOf(reply.suspectWorkerIds());

@@ -34,7 +34,7 @@ public record WorkerEntry(
 
   public WorkerInfo.State getState() {
     if (down) {
-      return WorkerInfo.State.DOWN;
+      return mode == Mode.REMOVED ? WorkerInfo.State.REMOVED : WorkerInfo.State.DOWN;
     }
     return mode == Mode.ACTIVE ? WorkerInfo.State.UP : WorkerInfo.State.DRAINING;
   }

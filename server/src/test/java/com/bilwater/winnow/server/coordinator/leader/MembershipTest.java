@@ -120,6 +120,8 @@ class MembershipTest {
 
     cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
     assertEquals(
+        WorkerInfo.State.REMOVED, cluster.catalog.getWorkers().findWorker("a").getInfo().state());
+    assertEquals(
         ErrorCode.CLUSTER_UNAVAILABLE,
         cluster.sendRejected(cluster.catalog.getWorkers().findWorker("a").registration()));
     assertEquals(List.of("UP", "UP"), cluster.getWorkerStates());
