@@ -287,7 +287,8 @@ final class BlockStore {
                   blockIds.test(block.getKey().blockId()) || (retiring && block.isCacheOnly()));
       blocks.addAll(
           removeValues(
-              job.unreadableBlocksByFileNumber, block -> blockIds.test(block.getKey().blockId())));
+              job.unreadableBlocksByFileNumber,
+              block -> retiring && blockIds.test(block.getKey().blockId())));
       if (retiring
           && job.blocks.isEmpty()
           && job.unreadableBlocksByFileNumber.isEmpty()
