@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,16 @@ class LocalInputTest {
           () -> store.openFile(file), ErrorCode.INPUT_NOT_ALLOWED, "credential");
     }
     store.openFile(store.listFiles(root + "/b.csv").getFirst()).close();
+  }
+
+  @Test
+  void refusesAListingThatExceedsANodeMessage() {
+    InputPattern pattern = InputPattern.forDirectory("/parts");
+    InputFile file = new InputFile("/parts/" + "x".repeat(200), 1, "1");
+    MemoryInput.assertRefused(
+        () -> Collections.nCopies(40_000, file).forEach(pattern::addFile),
+        ErrorCode.INPUT_LIMIT_EXCEEDED,
+        "larger parts");
   }
 
   @Test

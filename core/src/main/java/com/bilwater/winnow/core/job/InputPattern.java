@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
@@ -19,10 +20,22 @@ import java.util.regex.PatternSyntaxException;
 public final class InputPattern {
   public static final int MAX_FILE_COUNT = 100_000;
 
+  private static final long MIN_LISTING_BYTES = 1 << 20;
+
+  /** A listing must fit one node message. */
+  private static final long MAX_LISTING_BYTES = 6 << 20;
+
+  /** A worker holds a listing as objects and in several encoded copies, beside its other work. */
+  private static final int HEAP_BYTES_PER_LISTING_BYTE = 24;
+
+  private static final int LISTING_BYTES_PER_FILE = 16;
+
   private final String location;
   private final String baseDirectory;
   private final List<PathMatcher> matchers = new ArrayList<>();
   private final List<InputFile> files = new ArrayList<>();
+  private final long maxListingBytes = getMaxListingBytes(Runtime.getRuntime().maxMemory());
+  private long listingBytes;
 
   private InputPattern(String location, String baseDirectory) {
     this.location = location;
@@ -100,13 +113,33 @@ public final class InputPattern {
             .matches(relativeDirectory.getName(depth - 1));
   }
 
-  /** Records a selected file, and refuses the input beyond {@link #MAX_FILE_COUNT} files. */
+  /** Returns the limit on the total {@link #getListingBytes} of an input. */
+  public static long getMaxListingBytes(long heapBytes) {
+    return Math.clamp(
+        heapBytes / HEAP_BYTES_PER_LISTING_BYTE, MIN_LISTING_BYTES, MAX_LISTING_BYTES);
+  }
+
+  /** Returns an upper bound on the encoded size of {@code file}. */
+  public static long getListingBytes(InputFile file) {
+    return (long) (file.location() + file.version()).getBytes(StandardCharsets.UTF_8).length
+        + LISTING_BYTES_PER_FILE;
+  }
+
+  /**
+   * Records a selected file, and refuses an input whose file count or listing exceeds its limit.
+   */
   public void addFile(InputFile file) {
-    if (files.size() == MAX_FILE_COUNT) {
+    listingBytes += getListingBytes(file);
+    if (files.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "Input %s has more than %d files; combine them into larger parts"
-              .formatted(location, MAX_FILE_COUNT));
+          "Input %s has more than %d files; the limit is %d files with %d bytes of names and metadata. Combine them into larger parts%s"
+              .formatted(
+                  location,
+                  files.size(),
+                  MAX_FILE_COUNT,
+                  maxListingBytes,
+                  maxListingBytes < MAX_LISTING_BYTES ? ", or raise the workers' --memory" : ""));
     }
     files.add(file);
   }

@@ -5,11 +5,13 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What can be decided about a submission before any input is read. */
@@ -20,6 +22,9 @@ final class SubmissionChecks {
   private static final int MAX_NAME_LENGTH = 512;
   private static final int MAX_SPEC_BYTES = 64 * 1024;
   private static final int MAX_OFFERED_FILES = 50_000;
+
+  /** The ratio of a small worker's memory budget to its heap. */
+  private static final int MEMORY_BYTES_PER_HEAP_BYTE = 7;
 
   private SubmissionChecks() {}
 
@@ -52,6 +57,9 @@ final class SubmissionChecks {
     if (catalog.findJobByRequestId(request.requestId()) != null) {
       return;
     }
+    if (request.upload() != null) {
+      requireListingFitsWorkers(request.upload(), catalog);
+    }
     int loadingFileCount =
         catalog.getJobs().stream().mapToInt(job -> countFiles(job.execution().upload())).sum();
     if (catalog.getJobs().size() - MAX_QUEUED_JOBS >= settings.maxRetainedJobs()
@@ -60,6 +68,27 @@ final class SubmissionChecks {
           ErrorCode.CLUSTER_UNAVAILABLE,
           "The job queue is full, with %d jobs and %d files to load; retry later"
               .formatted(catalog.getJobs().size(), loadingFileCount));
+    }
+  }
+
+  /** Any worker may host the driver, which receives the whole offer. */
+  private static void requireListingFitsWorkers(UploadOffer offer, Catalog catalog) {
+    long minMemoryBytes =
+        catalog.getWorkers().getEntries().stream()
+            .filter(worker -> !worker.down())
+            .mapToLong(worker -> worker.registration().memoryBytes())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long maxBytes = InputPattern.getMaxListingBytes(minMemoryBytes / MEMORY_BYTES_PER_HEAP_BYTE);
+    long listingBytes =
+        Stream.concat(offer.files().stream(), offer.sideFiles().stream())
+            .mapToLong(InputPattern::getListingBytes)
+            .sum();
+    if (listingBytes > maxBytes) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "The %d input files have %d bytes of names and metadata, but the limit is %d; combine them into larger parts, or raise the workers' --memory to 1g"
+              .formatted(countFiles(offer), listingBytes, maxBytes));
     }
   }
 

@@ -14,18 +14,24 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -35,6 +41,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JobLifeCycleTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
+
+  @Test
+  void rejectsAnOfferThatExceedsTheHeapOfAWorker() {
+    LeaderHarness cluster = new LeaderHarness("a", "b");
+    var spec =
+        ApiJson.GSON
+            .fromJson(CoordinatorFixtures.createSubmissionJson("id", ""), SubmitRequest.class)
+            .job();
+    var offer =
+        new UploadOffer(
+            Collections.nCopies(20_000, new InputFile("x".repeat(100), 1, "1")), List.of(), false);
+
+    var rejection =
+        assertThrows(
+            WinnowException.class,
+            () -> cluster.leader.submitJob(new SubmitRequest("id", spec, offer), _ -> {}));
+    assertEquals(ErrorCode.INPUT_LIMIT_EXCEEDED, rejection.getCode());
+  }
 
   @Test
   void acknowledgesADamageReportOnlyAfterItCommits() {
