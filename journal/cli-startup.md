@@ -30,9 +30,12 @@ Median ms of 7 interleaved runs of `run` attached to a finished job. Only the na
 - Native reflection cut the classes generated at run time, mostly for method handles, from 109 to 14.
 - The linked archive matches the AOT cache and is built from a class list in 2 s.
 - C1 only is not used: it lacks the cryptographic intrinsics, and commands hash and encrypt whole files.
-- Recompiling picocli gains 23%, but needs a module that rebuilds a dependency from source. It is the next step.
+- Recompiling picocli gains 23%. The `cli` build compiles its unmodified sources (Apache License 2.0) into its own jar.
 
 ## Result
 
 A new job through `bin/winnow`, 7 runs at load average 31: median 528 ms (465 to 668), against 746 ms (689 to 781)
 with the JDK's default archive. The script takes 25 ms. That misses the target; an idle machine was not measured.
+
+With picocli recompiled, the median is 454 ms (415 to 517) against 546 ms (507 to 761), in 11 interleaved runs each on an
+idle cluster of 16 workers. The machine's other 16 cores were overloaded.

@@ -42,3 +42,4 @@ driver threads.
 | 48 instead of 32 lingering server threads | Moves 2 core-seconds from virtual to platform threads. Dropped. |
 | A third warm-up pass | 14.9 s against 14.8 s, for 3 s more start-up. Dropped. |
 | Each worker pinned to one core | Time outside tasks fell from 95 to 83 core-seconds, but idle time rose from 23 to 33; k-means also changed between the runs. Dropped. |
+| Per-message thresholds 10 times lower | On the 1 GB night, C1 took 6.1 instead of 7.0 core-seconds, but tasks varied by the same ratio. Dropped. |
