@@ -46,6 +46,14 @@ workers are derived from a 70 MB/s link, not measured.
 | Select ranks through byte flags and a bit mask, not by branch-free compaction. A mask built in a register gained nothing (1.7 ns) | 1.8 to 0.6 ns per edge in isolation; with the previous change, CPU 2.5-2.9 to 1.7-2.0 s |
 | Byte flags for bitmap tests | 2.1 to 1.4 ns in isolation; not adopted |
 
+Later changes ran on 25M edges and 1M sites in 4 map tasks, by the method of the 90 MiB section of `msf-kernels.md`.
+
+| Change | Thread CPU time, ms |
+|---|---|
+| Bulk copies in the edge buffer | First scan: dense 355 to 317, sparse 309 to 248 |
+| Start sparse probes at a cache line and search it by bisection, one step per loop | Last scan: 2,014 to 1,494, and 1,903 to 1,557 in a repeat. Greedy task: 304 to 326, and 239 to 255 |
+| Byte flags for all set lookups | Last scan: dense 302 to 290, sparse 1,431 to 1,370; not adopted |
+
 ## Decided without a comparison
 
 - **Every round scans the input.** Storing survivors would need two fsynced replicas and more room under the input-fraction cap.

@@ -69,8 +69,36 @@ with it, 1,315 with the bitmap and 1,047 with the dense loop. The tags' 3% is wi
 - Merging by radix-sorting a window, not with a tournament tree: edges are pruned before any ordering work,
   ties need no special case, and the sorter is reused.
 
+## With 90 MiB and the worker's JVM options
+
+The same job, with the worker's compiler options and huge pages. The versions of one comparison ran at the same
+time on one shared core, so that they met the same interference; the load average was about 100. Four copies of one
+version then agreed within 2% on the maps, whereas separate comparisons differ by up to 1.6x. Cells are thread CPU
+milliseconds of both map tasks, before and after: the median of 4 or 5 warm runs. Result pages had equal checksums.
+Input pages were in memory, so a second pass paid for decoding, but not for file reads or checksums.
+
+| Change | Dense maps | Sparse maps | Kept |
+|---|---|---|---|
+| Copy edges through a heap array; swap one word at a time, with the fields in arguments | 1,258 to 1,040 | 3,357 to 2,729 | Yes |
+| Read the share twice instead of building its forest per chunk | 919 to 842; 1,215 to 1,050 | 2,348 to 1,632; with 78 MiB 2,442 to 1,922 | Yes |
+| Both | 1,002 to 772 | 2,732 to 1,631 | |
+| Byte flags and a bit mask instead of branch-free compaction | 800 to 756 | 1,606 to 1,577 | No: the first run was 5% to 9% slower |
+| On top of that, radix digits in a loop of their own | 756 to 768 | 1,577 to 1,581 | No |
+| Hash probes in groups of 256, to stay in the L1 cache | | 1,628 to 1,755; 1,750 to 1,840; 1,706 to 1,685 | No |
+
+No change moved the last task beyond its noise (140-300 ms dense, 250-500 ms sparse). The largest C2 compilation,
+`EdgeSorter.splitRange`, fell from 18 MB to 6 MB, which is within the worker's limit.
+
+Wrong guess: that two passes would also win when the share fits one chunk, because most edges are then never
+buffered. At 30 edges per vertex they took 310-390 ms against 211, for first passes of 4n to 14n edges, and 194 against
+179 with uniform weights. A small first pass also loses: on the dense job 1.3n, 2n and 3n edges gave 995, 905 and 743 ms,
+against 834 for chunks. So a task reads twice only if its share exceeds the chunk, has at most 8 edges per vertex, and
+is at most 3 times the first pass.
+
 ## Remaining gaps
 
-- A sparse share takes 24 bytes per edge, so it needs two chunks and builds its forest twice.
+- With 90 MiB a 6.25M-edge share is read twice. With 112 MiB a dense share fits one chunk, and its maps took 865 ms
+  against 1,050. Edges of 13 bytes would fit; they were not built.
+- Hash lookups are about half of a sparse job's samples.
 - The last task uses one core, also on workers that have many.
 - The first job in a new JVM took 1.4x to 2.4x the map CPU time of later ones.
