@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +88,8 @@ final class WorkerWarmUp {
     addGraph("msf", 100_000, 2_000, Weights.LATENCY, Ids.SPARSE);
     addGraph("matching", 300_000, 5_000, Weights.LATENCY, Ids.SPARSE);
     addPoints(300_000, 2, false, 200);
+    // This little memory selects the two-pass scan of large forests.
+    addJob("msf", createGraph(240_000, 18_000, Weights.LATENCY, Ids.DENSE), Map.of(), 1700L << 10);
     addGraph("msf", 400_000, 20_000, Weights.LATENCY, Ids.DENSE);
     addGraph("matching", 400_000, 30_000, Weights.NONE, Ids.DENSE);
     addPoints(200_000, 2, true, 200);
@@ -116,9 +119,13 @@ final class WorkerWarmUp {
 
   private void addGraph(String type, int edgeCount, int vertexCount, Weights weights, Ids ids)
       throws IOException {
+    addJob(type, createGraph(edgeCount, vertexCount, weights, ids), Map.of(), null);
+  }
+
+  private Dataset createGraph(int edgeCount, int vertexCount, Weights weights, Ids ids) {
     GraphSpec graph =
         new GraphSpec(jobs.size(), edgeCount, vertexCount, Topology.CITIES, weights, ids, 0.05);
-    addJob(type, new GraphDataset(graph), Map.of());
+    return new GraphDataset(graph);
   }
 
   private void addPoints(int pointCount, int dimensionCount, boolean geographic, int centerCount)
@@ -133,10 +140,11 @@ final class WorkerWarmUp {
             centerCount,
             0.05,
             100);
-    addJob("kmeans", new PointDataset(points), Map.of("k", Integer.toString(centerCount)));
+    addJob("kmeans", new PointDataset(points), Map.of("k", Integer.toString(centerCount)), null);
   }
 
-  private void addJob(String type, Dataset dataset, Map<String, String> parameters)
+  private void addJob(
+      String type, Dataset dataset, Map<String, String> parameters, @Nullable Long taskMemoryBytes)
       throws IOException {
     String name = "warm-up-" + jobs.size();
     Path input = directory.resolve(name + ".csv");
@@ -150,7 +158,7 @@ final class WorkerWarmUp {
             null,
             0,
             JobSpec.DEFAULT_MAX_ROUNDS,
-            null,
+            taskMemoryBytes,
             null,
             0,
             0,
