@@ -83,15 +83,19 @@ class KMeansAlgorithmTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"OUTLIERS", "CAUCHY", "LOG_NORMAL"})
-  void sampledWeighingKeepsTheCostOnHeavyTails(PointShape shape) {
-    double[][] points = shape.createPoints(850_000, 1, 6);
+  @EnumSource(names = {"OUTLIERS", "CAUCHY", "LOG_NORMAL", "OFFSET", "LATTICE"})
+  void sampledRoundsStayWithinFivePercentOfSequentialKMeans(PointShape shape) {
+    int centerCount = 100;
+    // LATTICE has 12 distinct values, so its cost must be 0.
+    double[][] points = shape.createPoints(2_100_000, 1, 6);
     JobInput input = JobInput.createPoints(points, null, false);
-    assertEquals(
-        4,
-        Schedule.create(createSpec(6, 0), input.computeStatistics()).getRowStride(Phase.WEIGH, 0));
-    double cost = runJob(input, createSpec(6, 0)).getValue("cost");
-    assertTrue(cost <= 1.05 * SequentialKMeans.computeCost(points, 6, 1), "cost " + cost);
+    JobSpec spec = createSpec(centerCount, 0);
+    Schedule schedule = Schedule.create(spec, input.computeStatistics());
+    assertEquals(6, schedule.getRowStride(Phase.WEIGH, 0));
+    assertEquals(8, schedule.getRowStride(Phase.LLOYD, 0));
+    double cost = runJob(input, spec).getValue("cost");
+    double reference = SequentialKMeans.computeLineCost(points[0], centerCount, 1);
+    assertTrue(cost <= 1.05 * reference, "cost %s, reference %s".formatted(cost, reference));
   }
 
   @Test

@@ -2,7 +2,7 @@ package com.bilwater.winnow.algorithms.kmeans;
 
 import static com.bilwater.winnow.algorithms.kmeans.KMeansJobs.ALGORITHM;
 import static com.bilwater.winnow.algorithms.kmeans.KMeansJobs.createSpec;
-import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYTES;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.TLS_WORKER_TASK_BYTES;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -44,14 +44,14 @@ class KMeansPlannerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "80000000,2,5000,16,112,0.75",
-    "200000000,2,5000,1000,112,0.02",
+    "80000000,2,5000,16,78,0.75",
+    "200000000,2,5000,1000,78,0.02",
     "20000000000,3,5000,2000,50000,0.02",
-    "2000000,32,500,16,112,0.75",
-    "80000000,2,200000,16,112,0.75",
-    "1000000,1024,500,16,112,0.75",
-    "1,2,1,64,112,0.1",
-    "45000,2,10,64,112,0.1"
+    "2000000,32,500,16,78,0.75",
+    "80000000,2,200000,16,78,0.75",
+    "1000000,1024,500,16,78,0.75",
+    "1,2,1,64,78,0.1",
+    "45000,2,10,64,78,0.1"
   })
   void acceptsRequiredJobs(
       long rowCount,
@@ -73,7 +73,7 @@ class KMeansPlannerTest {
 
   @Test
   void trafficStopsGrowingOnceEveryWorkerHasATask() {
-    ClusterLimits limits = createLimits(250, WORKER_TASK_BYTES, 0.1);
+    ClusterLimits limits = createLimits(250, TLS_WORKER_TASK_BYTES, 0.1);
     List<RoundBound> rounds = admitJob(createSpec(5000, 0), 200_000_000, 2, limits).rounds();
     List<RoundBound> largerRounds =
         admitJob(createSpec(5000, 0), 2_000_000_000, 2, limits).rounds();
@@ -93,7 +93,7 @@ class KMeansPlannerTest {
                 createSpec(centerCount, 0),
                 10_000,
                 dimensionCount,
-                createLimits(64, WORKER_TASK_BYTES, 0.1))
+                createLimits(64, TLS_WORKER_TASK_BYTES, 0.1))
             .rounds()) {
       assertTrue(round.taskMemoryBytes() < 4 << 20, round.toString());
     }

@@ -40,13 +40,48 @@ final class SequentialKMeans {
     return cost;
   }
 
+  /** The same method in one dimension, where a Lloyd iteration merges two sorted arrays. */
+  static double computeLineCost(double[] values, int centerCount, long seed) {
+    double[] sorted = values.clone();
+    Arrays.sort(sorted);
+    double[] centers =
+        seedCenters(new double[][] {sorted}, centerCount, new SplittableRandom(seed))[0];
+    Arrays.sort(centers);
+    double cost = 0;
+    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+      cost = moveSortedCenters(sorted, centers);
+    }
+    return cost;
+  }
+
+  private static double moveSortedCenters(double[] values, double[] centers) {
+    double cost = 0;
+    int row = 0;
+    for (int center = 0; center < centers.length; center++) {
+      double maxOffset =
+          center + 1 < centers.length
+              ? (centers[center + 1] - centers[center]) / 2
+              : Double.POSITIVE_INFINITY;
+      int firstRow = row;
+      double offsetSum = 0;
+      for (; row < values.length && values[row] - centers[center] <= maxOffset; row++) {
+        double offset = values[row] - centers[center];
+        offsetSum += offset;
+        cost += offset * offset;
+      }
+      centers[center] += offsetSum / Math.max(1, row - firstRow);
+    }
+    return cost;
+  }
+
   private static double[][] seedCenters(
       double[][] points, int centerCount, SplittableRandom random) {
     double[][] centers = new double[points.length][centerCount];
     double[] distances = new double[points[0].length];
     Arrays.fill(distances, 1e200);
+    double total = 1e200 * distances.length;
     for (int center = 0; center < centerCount; center++) {
-      double remaining = random.nextDouble() * Arrays.stream(distances).sum();
+      double remaining = random.nextDouble() * total;
       int chosen = 0;
       while (chosen < distances.length - 1 && remaining >= distances[chosen]) {
         remaining -= distances[chosen++];
@@ -54,9 +89,11 @@ final class SequentialKMeans {
       for (int dimension = 0; dimension < points.length; dimension++) {
         centers[dimension][center] = points[dimension][chosen];
       }
+      total = 0;
       for (int row = 0; row < distances.length; row++) {
         distances[row] =
             Math.min(distances[row], computeSquaredDistance(points, row, centers, center));
+        total += distances[row];
       }
     }
     return centers;
