@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.TaskContext;
 
 /**
@@ -24,12 +23,9 @@ record AssignTask(
     ExactSum cost = new ExactSum();
     try (PointReader reader = PointReader.openInputs(context, format.space(), buffers)) {
       CenterIndex index = new CenterIndex(context, centers);
-      PointBatch batch = reader.getBatch();
-      int[] rows = new int[buffers.batchRows()];
-      while (reader.readBatch()) {
-        if (rowStride > 1) {
-          batch.retainRows(rows, selectRows(reader.getFirstRow(), batch.rowCount, rows));
-        }
+      RowSampler sampler = new RowSampler(reader, rowStride, hashKey);
+      PointBatch batch = sampler.getBatch();
+      while (sampler.readBatch()) {
         index.findNearest(batch);
         totals.addBatch(batch, centers);
         if (format.kind() != CellTotals.Kind.CENTROIDS) {
@@ -39,15 +35,5 @@ record AssignTask(
     }
     totals.writeShuffle(context, partitionSize);
     return cost.encodeSum();
-  }
-
-  private int selectRows(long firstRow, int rowCount, int[] rows) {
-    long limit = Long.MAX_VALUE / rowStride;
-    int selectedCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      rows[selectedCount] = row;
-      selectedCount += (int) (((Hashing.hashLong(hashKey, firstRow + row) >>> 1) - limit) >>> 63);
-    }
-    return selectedCount;
   }
 }

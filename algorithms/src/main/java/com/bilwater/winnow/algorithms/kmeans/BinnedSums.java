@@ -50,7 +50,8 @@ final class BinnedSums {
    */
   void addRows(int[] cells, double[][] terms, double[] bounds, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      addToField((long) cells[row] * fieldCount, 1);
+      long index = (long) cells[row] * fieldCount;
+      fields.set(index, fields.get(index) + 1);
     }
     if (terms.length > 0) {
       addTerms(cells, terms, bounds, rowCount);
@@ -78,8 +79,9 @@ final class BinnedSums {
       double scaled = terms[row] * rowScales[row];
       long high = Rounding.roundToLong(scaled);
       long index = (long) cells[row] * fieldCount + field;
-      addToField(index, high);
-      addToField(index + 1, Rounding.roundToLong((scaled - (double) high) * binRatio));
+      long low = Rounding.roundToLong((scaled - (double) high) * binRatio);
+      fields.set(index, fields.get(index) + high);
+      fields.set(index + 1, fields.get(index + 1) + low);
     }
   }
 
@@ -128,6 +130,7 @@ final class BinnedSums {
         / scales[(int) fields.get(start + 1)];
   }
 
+  /** Exceeds the worker's InlineSmallCode limit, so the loops over input rows do not call it. */
   private void addToField(long index, long value) {
     fields.set(index, fields.get(index) + value);
   }

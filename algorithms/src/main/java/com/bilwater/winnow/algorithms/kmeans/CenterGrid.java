@@ -24,7 +24,6 @@ final class CenterGrid implements BatchSearch {
 
   private static final int MAX_SCAN_LENGTH = 64;
   private static final int INTS_PER_CELL = 2;
-  private static final int SPREAD_BITS = 10;
   private static final int QUERIES_PER_CHILD = 8;
   private static final int MAX_TABLE_BITS = 18;
 
@@ -33,7 +32,10 @@ final class CenterGrid implements BatchSearch {
   private final int maxDepth;
   private final double[] origin;
   private final double cellsPerUnit;
-  private final long[] spreadTable = new long[1 << SPREAD_BITS];
+
+  /** The bits of a Morton code that belong to dimension 0. */
+  private final long codeMask;
+
   private final CellFilter filter;
 
   private final PackedCenters packedCenters;
@@ -72,9 +74,7 @@ final class CenterGrid implements BatchSearch {
       origin[dimension] = cube.middle()[dimension] - cube.side() / 2;
     }
     cellsPerUnit = (1 << maxDepth) / cube.side();
-    for (int value = 1; value < spreadTable.length; value++) {
-      spreadTable[value] = (spreadTable[value >> 1] << dimensionCount) | (value & 1);
-    }
+    codeMask = ((1L << (maxDepth * dimensionCount)) - 1) / ((1 << dimensionCount) - 1);
     int batchRows = PointBatch.getMaxRowCount(dimensionCount);
     codes = new long[batchRows];
     references = new long[batchRows];
@@ -140,15 +140,11 @@ final class CenterGrid implements BatchSearch {
 
   /** Adds one dimension to the Morton codes; the code of a point outside the grid is negative. */
   private void addCodeBits(double[] coordinates, int rowCount, int dimension) {
-    int mask = spreadTable.length - 1;
-    int shift = SPREAD_BITS * dimensionCount;
+    long mask = codeMask << dimension;
+    double start = origin[dimension];
     for (int row = 0; row < rowCount; row++) {
-      long cell = Rounding.roundToLong((coordinates[row] - origin[dimension]) * cellsPerUnit);
-      long bits =
-          spreadTable[(int) cell & mask]
-              | (spreadTable[(int) (cell >> SPREAD_BITS) & mask] << shift)
-              | (spreadTable[(int) (cell >> (2 * SPREAD_BITS)) & mask] << (2 * shift));
-      codes[row] |= (bits << dimension) | (-(cell >>> maxDepth) >> 63);
+      long cell = Rounding.roundToLong((coordinates[row] - start) * cellsPerUnit);
+      codes[row] |= Long.expand(cell, mask) | (-(cell >>> maxDepth) >> 63);
     }
   }
 
@@ -227,9 +223,18 @@ final class CenterGrid implements BatchSearch {
       int best = batch.nearestCenters[row];
       for (int member = 0; member < GROUP_LENGTH; member++) {
         int center = pool.get((long) cursor + member);
-        long excess =
-            Double.doubleToRawLongBits(computeSquaredDistance(center, x[row], y[row], z[row]))
-                - bestBits;
+        // A method for these lines would exceed the worker's InlineSmallCode limit.
+        double difference = x[row] - centers.getCoordinate(center, 0);
+        double sum = difference * difference;
+        if (dimensionCount > 1) {
+          difference = y[row] - centers.getCoordinate(center, 1);
+          sum = Math.fma(difference, difference, sum);
+        }
+        if (dimensionCount > 2) {
+          difference = z[row] - centers.getCoordinate(center, 2);
+          sum = Math.fma(difference, difference, sum);
+        }
+        long excess = Double.doubleToRawLongBits(sum) - bestBits;
         bestBits += excess & (excess >> 63);
         best ^= (best ^ center) & (int) (excess >> 63);
       }
@@ -240,20 +245,6 @@ final class CenterGrid implements BatchSearch {
       remainingCount += (cursor + GROUP_LENGTH - ends[row]) >>> 31;
     }
     return remainingCount;
-  }
-
-  private double computeSquaredDistance(int center, double x, double y, double z) {
-    double difference = x - centers.getCoordinate(center, 0);
-    double sum = difference * difference;
-    if (dimensionCount > 1) {
-      difference = y - centers.getCoordinate(center, 1);
-      sum = Math.fma(difference, difference, sum);
-    }
-    if (dimensionCount > 2) {
-      difference = z - centers.getCoordinate(center, 2);
-      sum = Math.fma(difference, difference, sum);
-    }
-    return sum;
   }
 
   /** Splits the cells that contain {@code code} while they are due, and returns the last list. */

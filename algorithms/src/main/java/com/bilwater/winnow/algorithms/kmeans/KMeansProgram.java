@@ -62,6 +62,9 @@ final class KMeansProgram implements JobProgram {
       // The position among all rounds would depend on the cluster.
       long hashKey =
           Hashing.deriveKey(seed, ((long) round.phase().ordinal() << Integer.SIZE) + round.index());
+      int rowStride = schedule.getRowStride(round.phase(), round.index());
+      // A RowSampler holds a second batch.
+      long batchCount = rowStride > 1 ? 2 : 1;
       KMeansTask task =
           round.phase() == Phase.SEED
               ? new SampleTask(space, buffers, hashKey, schedule.sampleSizes().get(round.index()))
@@ -69,12 +72,13 @@ final class KMeansProgram implements JobProgram {
                   schedule.getFormat(round.phase()),
                   buffers,
                   getPartitionSize(round),
-                  schedule.getRowStride(round.phase(), round.index()),
+                  rowStride,
                   hashKey);
       byte[] arguments = RecordCodec.encode(KMeansTask.class, task);
       for (List<Run> runs : Runs.splitEvenly(input, round.mapTaskCount())) {
         long bufferedRecords =
-            Math.min(buffers.prefetchRecords() + buffers.batchRows(), schedule.rowCount());
+            Math.min(
+                buffers.prefetchRecords() + batchCount * buffers.batchRows(), schedule.rowCount());
         tasks.add(new TaskPlan(arguments, runs, round.mapBytes(), bufferedRecords, 1));
       }
     }

@@ -27,16 +27,22 @@ final class PointBatch {
 
   /** Keeps the coordinates and weights of the first {@code count} of the ascending {@code rows}. */
   void retainRows(int[] rows, int count) {
-    rowCount = count;
-    for (double[] column : coordinates) {
-      compactColumn(column, rows);
-    }
-    compactColumn(weights, rows);
+    rowCount = 0;
+    appendRows(this, rows, 0, count);
   }
 
-  private void compactColumn(double[] values, int[] rows) {
-    for (int row = 0; row < rowCount; row++) {
-      values[row] = values[rows[row]];
+  /** Appends the rows of {@code source} that {@code rows} lists in [start, start + count). */
+  void appendRows(PointBatch source, int[] rows, int start, int count) {
+    for (int dimension = 0; dimension < coordinates.length; dimension++) {
+      appendColumn(source.coordinates[dimension], rows, start, count, coordinates[dimension]);
+    }
+    appendColumn(source.weights, rows, start, count, weights);
+    rowCount += count;
+  }
+
+  private void appendColumn(double[] source, int[] rows, int start, int count, double[] target) {
+    for (int index = 0; index < count; index++) {
+      target[rowCount + index] = source[rows[start + index]];
     }
   }
 
