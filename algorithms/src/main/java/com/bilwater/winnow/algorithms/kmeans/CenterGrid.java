@@ -1,5 +1,7 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import static com.bilwater.winnow.algorithms.kmeans.ListScanner.GROUP_LENGTH;
+
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.Arrays;
 
@@ -15,9 +17,6 @@ import java.util.Arrays;
 final class CenterGrid implements BatchSearch {
   static final int MAX_DIMENSION_COUNT = 3;
   static final long MAX_BYTES = 48L << 20;
-
-  /** Lists are padded to a multiple of this length. */
-  private static final int GROUP_LENGTH = 4;
 
   /** A list starts with the number of queries until its cell is split, and its length. */
   private static final int HEADER_LENGTH = 2;
@@ -37,7 +36,7 @@ final class CenterGrid implements BatchSearch {
   private final long codeMask;
 
   private final CellFilter filter;
-
+  private final ListScanner scanner;
   private final PackedCenters packedCenters;
 
   /** The lists. They share their memory with {@link #cells}. */
@@ -55,8 +54,6 @@ final class CenterGrid implements BatchSearch {
   private final int tableDepth;
   private final long[] codes;
   private final long[] references;
-  private final int[] cursors;
-  private final int[] ends;
   private final int[] rows;
   private final double[] corner = new double[MAX_DIMENSION_COUNT];
   private final double[] middle = new double[MAX_DIMENSION_COUNT];
@@ -78,8 +75,6 @@ final class CenterGrid implements BatchSearch {
     int batchRows = PointBatch.getMaxRowCount(dimensionCount);
     codes = new long[batchRows];
     references = new long[batchRows];
-    cursors = new int[batchRows];
-    ends = new int[batchRows];
     rows = new int[batchRows];
 
     int count = centers.getCount();
@@ -91,6 +86,7 @@ final class CenterGrid implements BatchSearch {
     cells = new LongArray(pool.segment());
     packedCenters = new PackedCenters(centers);
     filter = new CellFilter(centers, pool, origin, cellsPerUnit);
+    scanner = new ListScanner(centers, pool, batchRows);
     createRoot();
   }
 
@@ -126,11 +122,8 @@ final class CenterGrid implements BatchSearch {
     }
     packedCenters.findNearest(batch, references);
     int listCount = selectListRows(batch.rowCount);
-    int foundCount = openLists(batch, listCount);
-    for (activeCount = foundCount; activeCount > 0; ) {
-      activeCount = scanGroups(batch, activeCount);
-    }
-    return listCount - foundCount;
+    openLists(batch, listCount);
+    return listCount - scanner.scanLists(batch);
   }
 
   /** Returns the number of code bits below the prefix that identifies a cell at {@code depth}. */
@@ -186,9 +179,8 @@ final class CenterGrid implements BatchSearch {
     return listCount;
   }
 
-  /** Counts a query of each selected row's list, and keeps the rows that it can resolve. */
-  private int openLists(PointBatch batch, int listCount) {
-    int activeCount = 0;
+  /** Counts a query of each selected row's list, and queues the rows with a short one. */
+  private void openLists(PointBatch batch, int listCount) {
     for (int position = 0; position < listCount; position++) {
       int row = rows[position];
       batch.nearestCenters[row] = PointTree.NOT_FOUND;
@@ -201,50 +193,11 @@ final class CenterGrid implements BatchSearch {
           list = refineCell(codes[row]);
         }
         int length = pool.get(list + 1L);
-        cursors[row] = list + HEADER_LENGTH;
-        ends[row] = list + HEADER_LENGTH + length;
-        rows[activeCount] = row;
-        activeCount += length <= MAX_SCAN_LENGTH ? 1 : 0;
+        if (length <= MAX_SCAN_LENGTH) {
+          scanner.addRow(row, list + HEADER_LENGTH, list + HEADER_LENGTH + length);
+        }
       }
     }
-    return activeCount;
-  }
-
-  /** Compares each active row with the next group of its list; returns how many rows have more. */
-  private int scanGroups(PointBatch batch, int activeCount) {
-    double[] x = batch.coordinates[0];
-    double[] y = batch.coordinates[dimensionCount / 2];
-    double[] z = batch.coordinates[dimensionCount - 1];
-    int remainingCount = 0;
-    for (int position = 0; position < activeCount; position++) {
-      int row = rows[position];
-      int cursor = cursors[row];
-      long bestBits = Double.doubleToRawLongBits(batch.squaredDistances[row]);
-      int best = batch.nearestCenters[row];
-      for (int member = 0; member < GROUP_LENGTH; member++) {
-        int center = pool.get((long) cursor + member);
-        // A method for these lines would exceed the worker's InlineSmallCode limit.
-        double difference = x[row] - centers.getCoordinate(center, 0);
-        double sum = difference * difference;
-        if (dimensionCount > 1) {
-          difference = y[row] - centers.getCoordinate(center, 1);
-          sum = Math.fma(difference, difference, sum);
-        }
-        if (dimensionCount > 2) {
-          difference = z[row] - centers.getCoordinate(center, 2);
-          sum = Math.fma(difference, difference, sum);
-        }
-        long excess = Double.doubleToRawLongBits(sum) - bestBits;
-        bestBits += excess & (excess >> 63);
-        best ^= (best ^ center) & (int) (excess >> 63);
-      }
-      batch.squaredDistances[row] = Double.longBitsToDouble(bestBits);
-      batch.nearestCenters[row] = best;
-      cursors[row] = cursor + GROUP_LENGTH;
-      rows[remainingCount] = row;
-      remainingCount += (cursor + GROUP_LENGTH - ends[row]) >>> 31;
-    }
-    return remainingCount;
   }
 
   /** Splits the cells that contain {@code code} while they are due, and returns the last list. */

@@ -58,9 +58,35 @@ final class DenseSearch implements BatchSearch {
       batch.nearestCenters[row] = PointTree.NOT_FOUND;
       return false;
     }
-    int first = minima.getSmallestColumn(row) * CENTER_COUNT;
-    batch.scanCenters(
-        row, centers, first, Math.min(first + CENTER_COUNT, centers.getCount()), point);
+    scanGroup(batch, row, minima.getSmallestColumn(row) * CENTER_COUNT);
     return true;
+  }
+
+  /** Measures a group in double precision, with its four sums interleaved to hide FMA latency. */
+  private void scanGroup(PointBatch batch, int row, int first) {
+    if (first + CENTER_COUNT > centers.getCount()) {
+      batch.scanCenters(row, centers, first, centers.getCount(), point);
+      return;
+    }
+    double sum0 = 0;
+    double sum1 = 0;
+    double sum2 = 0;
+    double sum3 = 0;
+    for (int dimension = 0; dimension < point.length; dimension++) {
+      double coordinate = batch.coordinates[dimension][row];
+      double difference0 = coordinate - centers.getCoordinate(first, dimension);
+      sum0 = Math.fma(difference0, difference0, sum0);
+      double difference1 = coordinate - centers.getCoordinate(first + 1, dimension);
+      sum1 = Math.fma(difference1, difference1, sum1);
+      double difference2 = coordinate - centers.getCoordinate(first + 2, dimension);
+      sum2 = Math.fma(difference2, difference2, sum2);
+      double difference3 = coordinate - centers.getCoordinate(first + 3, dimension);
+      sum3 = Math.fma(difference3, difference3, sum3);
+    }
+    double smallest = Math.min(Math.min(sum0, sum1), Math.min(sum2, sum3));
+    int equalBits =
+        (sum0 == smallest ? 1 : 0) | (sum1 == smallest ? 2 : 0) | (sum2 == smallest ? 4 : 8);
+    batch.nearestCenters[row] = first + Integer.numberOfTrailingZeros(equalBits);
+    batch.squaredDistances[row] = smallest;
   }
 }
