@@ -1,0 +1,54 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.server.GoldenFiles;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CatalogFormatTest {
+  @Test
+  void restoresOneCatalogFromTheLogAndTheSnapshotOfVersion1() throws IOException {
+    Catalog replayed = new Catalog();
+    var log =
+        new DataInputStream(new ByteArrayInputStream(GoldenFiles.readBytes("catalog-log-v1")));
+    while (log.available() > 0) {
+      var entry =
+          CatalogFormat.decodeValue(CatalogFormat.LogEntry.class, log.readNBytes(log.readInt()));
+      assertThat(replayed.applyRecord(entry.record(), entry.time())).isNull();
+    }
+    Catalog restored = new Catalog();
+    CatalogFormat.readSnapshot(
+        restored, new ByteArrayInputStream(GoldenFiles.readBytes("catalog-snapshot-v1")));
+
+    assertThat(List.copyOf(restored.getJobs()))
+        .usingRecursiveComparison()
+        .ignoringFieldsMatchingRegexes(".*events.*")
+        .isEqualTo(List.copyOf(replayed.getJobs()));
+    for (Catalog catalog : List.of(replayed, restored)) {
+      assertThat(catalog.getLastJobId()).isEqualTo(3);
+      assertThat(catalog.getJobs())
+          .extracting(JobEntry::getState)
+          .containsExactly(JobState.SUCCEEDED, JobState.RUNNING);
+      assertThat(catalog.getWorkers().getEntries())
+          .extracting(worker -> worker.getId() + " " + worker.getState())
+          .containsExactly("a UP", "b DRAINING", "c DOWN");
+      JobEntry running = catalog.getJob(2);
+      assertThat(running.submission().spec().seed()).isEqualTo(5);
+      assertThat(running.submission().spec().priority()).isEqualTo(3);
+      assertThat(running.execution().rounds())
+          .containsExactly(CoordinatorFixtures.createCommit(running.getLease(), 0).report());
+      assertThat(catalog.getResult(1).decodeManifest())
+          .isEqualTo(
+              CoordinatorFixtures.createPublication(running.getLease(), "a", "b").manifest());
+    }
+  }
+}
