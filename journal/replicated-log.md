@@ -63,3 +63,14 @@ The 35 s run is unexplained. The term advanced by one during the wait, so it was
 elections. A stalled fsync would fit, but the logs were not kept. With 2,000 TLS workers at a load average near
 130, full collections took up to 657 ms, above the 500 ms report lifetime, and leadership changed three times
 in five minutes.
+
+The report lifetime is therefore 1.5 s now. A closed port is still noticed within one probe, so only a paused or
+cut-off leader takes longer to replace. Five pauses of 0.8 s changed no leader. The 2,000-worker run was not repeated.
+With 4 real workers, on the same shared machine:
+
+| Signal | Seconds to the next commit |
+|---|---|
+| SIGKILL, 25 runs | 0.27 to 0.75 in 24 runs, and one of 2.54 |
+| SIGSTOP | 2.08, 1.75, 1.89 |
+
+The 35 s run did not recur.
