@@ -2,6 +2,7 @@ package com.bilwater.winnow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -71,9 +72,7 @@ public final class AtomicFile implements AutoCloseable {
   void commit() throws IOException {
     channel.force(true);
     Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(Objects.requireNonNull(target.getParent()))) {
-      directory.force(true);
-    }
+    DurableFiles.syncPath(Objects.requireNonNull(target.getParent()));
   }
 
   @Override

@@ -1,12 +1,11 @@
 package com.bilwater.winnow.protocol.security;
 
+import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /** The text files of a credentials directory. */
 enum CredentialFile {
@@ -51,10 +50,7 @@ enum CredentialFile {
     return content;
   }
 
-  /** Writes the file atomically. A temporary file is created with permissions 0600. */
   void write(Path directory, String content) throws IOException {
-    Path temporaryFile = Files.createTempFile(Files.createDirectories(directory), fileName, ".tmp");
-    Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, resolvePath(directory), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.writePrivateFile(directory, fileName, content);
   }
 }

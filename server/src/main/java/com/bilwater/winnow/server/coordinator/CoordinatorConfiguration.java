@@ -39,9 +39,6 @@ public record CoordinatorConfiguration(
     Duration retention,
     int maxRetainedJobs,
     Duration workerTimeout) {
-  public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
-  public static final int DEFAULT_MAX_RETAINED_JOBS = 1_000;
-  public static final Duration DEFAULT_WORKER_TIMEOUT = Duration.ofSeconds(10);
 
   public CoordinatorConfiguration {
     raftAddresses = List.copyOf(raftAddresses);

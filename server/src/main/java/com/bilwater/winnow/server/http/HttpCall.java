@@ -60,17 +60,6 @@ public final class HttpCall {
     return value == null ? defaultValue : parseLong(name, value);
   }
 
-  /** Reads the whole request body as UTF-8, or refuses one of more than {@code maxBytes}. */
-  public String readBody(int maxBytes) throws IOException {
-    byte[] body = openRequestBody().readNBytes(maxBytes + 1);
-    if (body.length > maxBytes) {
-      throw new WinnowException(
-          ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "The request body exceeds the limit of " + maxBytes + " bytes");
-    }
-    return new String(body, UTF_8);
-  }
-
   /** Returns the request body; the caller must limit its size. */
   public InputStream openRequestBody() {
     return deadline.guardInput(exchange.getRequestBody());
@@ -156,7 +145,8 @@ public final class HttpCall {
     this.pathParameters = pathParameters;
   }
 
-  private void discardRequestBody() throws IOException {
+  /** Reads the rest of the request body, up to a limit. */
+  public void discardRequestBody() throws IOException {
     InputStream body = openRequestBody();
     byte[] buffer = new byte[8192];
     long discardedBytes = 0;

@@ -2,12 +2,12 @@ package com.bilwater.winnow.server.node;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 
@@ -65,11 +65,8 @@ public final class DataDirectory implements AutoCloseable {
   private static void checkIdentity(Path directory, List<String> expectedLines) throws IOException {
     Path path = directory.resolve(IDENTITY_FILE_NAME);
     if (!Files.exists(path)) {
-      Path temporaryPath = directory.resolve(IDENTITY_FILE_NAME + ".tmp");
-      syncPath(Files.write(temporaryPath, expectedLines));
-      Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-      syncPath(directory);
-      syncPath(directory.resolve(".."));
+      DurableFiles.writePrivateFile(
+          directory, IDENTITY_FILE_NAME, String.join("\n", expectedLines) + "\n");
     }
     List<String> lines = Files.readAllLines(path);
     if (!lines.equals(expectedLines)) {
@@ -80,12 +77,6 @@ public final class DataDirectory implements AutoCloseable {
           ("Data directory %s belongs to %s but this node is %s; use the matching release,"
                   + " credentials and id, or an empty directory")
               .formatted(directory, lines, expectedLines));
-    }
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

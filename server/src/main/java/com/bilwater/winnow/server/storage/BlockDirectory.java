@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -54,7 +55,7 @@ public final class BlockDirectory {
     this.path = path.toAbsolutePath();
     this.maxBytes = maxBytes;
     Files.createDirectories(path);
-    syncDirectory(requireNonNull(this.path.getParent()));
+    DurableFiles.syncPath(requireNonNull(this.path.getParent()));
     fileStore = Files.getFileStore(path);
   }
 
@@ -130,7 +131,7 @@ public final class BlockDirectory {
   }
 
   void syncEntries() throws IOException {
-    syncDirectory(path);
+    DurableFiles.syncPath(path);
   }
 
   long getUsedBytes() {
@@ -170,11 +171,5 @@ public final class BlockDirectory {
       }
     }
     return files;
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
   }
 }

@@ -11,11 +11,11 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.server.driver.ClusterView;
 import com.bilwater.winnow.server.driver.DriverEnvironment;
 import com.bilwater.winnow.server.driver.DriverSettings;
 import com.bilwater.winnow.server.driver.JobDriver;
+import com.bilwater.winnow.server.node.CallFailures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -242,16 +242,11 @@ final class DriverHost implements AutoCloseable {
     }
 
     private Message convertFailure(Throwable failure) {
-      if (failure instanceof TransportException exception) {
-        switch (exception.getKind()) {
-          case CONNECTION_REFUSED, CONNECTION_RESET, TIMEOUT, CANCELLED -> {
-            return new Message.Unreachable(!exception.isConnectionFailure());
-          }
-          default -> {}
-        }
+      Message reply = CallFailures.convertFailure(failure);
+      if (reply instanceof Message.Failure) {
+        LOG.warn("job={} {}", assignment.lease().jobId(), failure.toString());
       }
-      LOG.warn("job={} {}", assignment.lease().jobId(), failure.toString());
-      return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, failure.toString()));
+      return reply;
     }
   }
 }

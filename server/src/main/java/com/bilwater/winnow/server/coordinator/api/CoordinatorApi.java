@@ -111,7 +111,7 @@ public final class CoordinatorApi {
 
   private boolean redirectToLeader(HttpCall call) throws IOException {
     // A client that is still sending its body would see a reset connection instead of the answer.
-    JsonBodies.discardBody(call);
+    call.discardRequestBody();
     Optional<PeerMessage.NodeDescription> leader = peers.findRemoteLeader();
     if (leader.isPresent()) {
       URI uri = call.getExchange().getRequestURI();

@@ -55,15 +55,6 @@ final class JsonBodies {
     }
   }
 
-  static void discardBody(HttpCall call) throws IOException {
-    InputStream input = call.openRequestBody();
-    byte[] buffer = new byte[SMALL_REQUEST_BYTES];
-    int byteCount = 0;
-    while (byteCount < MAX_REQUEST_BYTES && input.readNBytes(buffer, 0, buffer.length) > 0) {
-      byteCount += buffer.length;
-    }
-  }
-
   private static void acquireLargeRequestPermit() throws IOException {
     try {
       if (!LARGE_REQUEST_PERMIT.tryAcquire(PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

@@ -1,12 +1,13 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import static com.bilwater.winnow.core.io.DurableFiles.syncPath;
+
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -99,12 +100,6 @@ final class RatisStateMachine extends BaseStateMachine {
     syncPath(file);
     syncPath(file.resolveSibling("."));
     syncPath(file.resolveSibling(".."));
-  }
-
-  static void syncPath(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 
   @Override

@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -16,6 +15,7 @@ import com.bilwater.winnow.server.coordinator.leader.Leader;
 import com.bilwater.winnow.server.coordinator.leader.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
+import com.bilwater.winnow.server.node.CallFailures;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
@@ -275,17 +275,8 @@ public final class CoordinatorService implements AutoCloseable {
       var _ =
           workerClient
               .callAsync(worker.address(), request, Duration.ofMillis(timeoutMillis))
-              .exceptionally(Environment::convertFailure)
+              .exceptionally(CallFailures::convertFailure)
               .thenAcceptAsync(reply -> runEvent(() -> onReply.accept(reply)), eventThread);
-    }
-
-    private static Message convertFailure(Throwable failure) {
-      if (failure instanceof TransportException exception
-          && (exception.isConnectionFailure()
-              || exception.getKind() == TransportException.Kind.TIMEOUT)) {
-        return new Message.Unreachable(!exception.isConnectionFailure());
-      }
-      return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, failure.toString()));
     }
   }
 }
