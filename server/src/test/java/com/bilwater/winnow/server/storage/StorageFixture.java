@@ -1,7 +1,5 @@
 package com.bilwater.winnow.server.storage;
 
-import com.bilwater.winnow.server.storage.ReadSession;
-import com.bilwater.winnow.server.storage.TaskOutputWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
