@@ -1,8 +1,9 @@
 # Independent code review
 
 A model that wrote none of the code read the coordinator, driver, worker, storage, client, credentials, TLS, and the
-local, S3 and Parquet readers. It did not read the algorithms, the CSV scanner or `bench`. Its checks against Ratis,
-Parquet and S3 relied on its knowledge of them, not on their sources.
+local, S3 and Parquet readers. It did not read the algorithms, the CSV scanner or `bench`. It compared the forced election,
+the log flush and the appender's retries with the source of Ratis 3.3.1, and the retries and path signing with that of
+the S3 library, and found no mismatch. Parquet, TLS and fsync were read without their specifications.
 
 ## Defects
 

@@ -73,4 +73,6 @@ With 4 real workers, on the same shared machine:
 | SIGKILL, 25 runs | 0.27 to 0.75 in 24 runs, and one of 2.54 |
 | SIGSTOP | 2.08, 1.75, 1.89 |
 
-The 35 s run did not recur.
+The 35 s run did not recur. A stalled fsync on the new leader alone would explain it: Ratis's
+`RaftLogBase.updateCommitIndex` never commits beyond the leader's own flush, and probes touch no disk, so such a leader
+is not replaced.
