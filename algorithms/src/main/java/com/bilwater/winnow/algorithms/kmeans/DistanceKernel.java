@@ -27,33 +27,48 @@ final class DistanceKernel {
       Arrays.fill(sums, 0, rowCount, 0);
     }
     for (int dimension = 0; dimension < points.length; dimension += DIMENSION_ALIGNMENT) {
-      for (int center = 0; center < CENTER_COUNT; center++) {
-        addSquares(
-            points,
-            rowCount,
-            dimension,
-            centers,
-            dimension * CENTER_COUNT + center,
-            distances[center]);
+      for (int center = 0; center < CENTER_COUNT; center += 2) {
+        addSquares(points, rowCount, dimension, centers, center, distances);
       }
     }
   }
 
+  /** Adds four dimensions for two centers. C2 does not vectorize the loop for four centers. */
   private static void addSquares(
-      float[][] points, int rowCount, int dimension, float[] centers, int offset, float[] sums) {
+      float[][] points,
+      int rowCount,
+      int dimension,
+      float[] centers,
+      int center,
+      float[][] distances) {
     float[] column0 = points[dimension];
     float[] column1 = points[dimension + 1];
     float[] column2 = points[dimension + 2];
     float[] column3 = points[dimension + 3];
-    float center0 = centers[offset];
-    float center1 = centers[offset + CENTER_COUNT];
-    float center2 = centers[offset + 2 * CENTER_COUNT];
-    float center3 = centers[offset + 3 * CENTER_COUNT];
+    float[] firstSums = distances[center];
+    float[] secondSums = distances[center + 1];
+    int offset = dimension * CENTER_COUNT + center;
+    float first0 = centers[offset];
+    float first1 = centers[offset + CENTER_COUNT];
+    float first2 = centers[offset + 2 * CENTER_COUNT];
+    float first3 = centers[offset + 3 * CENTER_COUNT];
+    float second0 = centers[offset + 1];
+    float second1 = centers[offset + CENTER_COUNT + 1];
+    float second2 = centers[offset + 2 * CENTER_COUNT + 1];
+    float second3 = centers[offset + 3 * CENTER_COUNT + 1];
     for (int row = 0; row < rowCount; row++) {
-      float sum = addSquare(column0[row] - center0, sums[row]);
-      sum = addSquare(column1[row] - center1, sum);
-      sum = addSquare(column2[row] - center2, sum);
-      sums[row] = addSquare(column3[row] - center3, sum);
+      float firstSum = firstSums[row];
+      float secondSum = secondSums[row];
+      firstSum = addSquare(column0[row] - first0, firstSum);
+      firstSum = addSquare(column1[row] - first1, firstSum);
+      firstSum = addSquare(column2[row] - first2, firstSum);
+      firstSum = addSquare(column3[row] - first3, firstSum);
+      secondSum = addSquare(column0[row] - second0, secondSum);
+      secondSum = addSquare(column1[row] - second1, secondSum);
+      secondSum = addSquare(column2[row] - second2, secondSum);
+      secondSum = addSquare(column3[row] - second3, secondSum);
+      firstSums[row] = firstSum;
+      secondSums[row] = secondSum;
     }
   }
 
