@@ -37,13 +37,16 @@ final class PublishPhase implements Phase {
     }
     engine.scheduler.submitStage(digestStage);
     engine.context.logEvent("prepares its result");
+    requireFullReplication(engine.lineage.getBlocks(resultRuns));
+  }
+
+  private void requireFullReplication(Set<Block> resultBlocks) {
+    resultBlocks.forEach(
+        block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
   }
 
   @Override
   public Phase advancePhase() {
-    Set<Block> resultBlocks = engine.lineage.getBlocks(resultRuns);
-    resultBlocks.forEach(
-        block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
     if (!engine.commits.isEmpty()) {
       return this;
     }
@@ -52,8 +55,13 @@ final class PublishPhase implements Phase {
       engine.lineage.retireOutputs(
           engine.lineage.getStages().size() - 1, () -> engine.lineage.getBlocks(resultRuns));
     }
+    if (!digestStage.checkFinished()) {
+      return this;
+    }
+    // Reruns may have replaced some blocks.
+    Set<Block> resultBlocks = engine.lineage.getBlocks(resultRuns);
+    requireFullReplication(resultBlocks);
     if (engine.lineage.ensureAvailable(resultRuns)
-        && digestStage.checkFinished()
         && resultBlocks.stream().allMatch(engine.replicator::isReplicated)) {
       List<ResultManifest.Table> tables =
           digestStage.tasks.stream().map(this::createTable).toList();

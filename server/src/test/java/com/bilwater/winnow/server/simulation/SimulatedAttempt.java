@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class SimulatedAttempt {
   static final int STORED_RECORD_BYTES = 8;
   private static final long MAX_BLOCK_RECORDS = (8 << 20) / STORED_RECORD_BYTES;
   private static final long WORK_BYTES_PER_MILLI = 100_000;
+  private static final long DIGEST_BYTES_PER_MILLI = 1_000_000;
   private static final long MAX_DRIVER_OUTAGE_MILLIS = 20_000;
   private static final long MAX_ALLOCATION_RETRY_MILLIS = 32;
 
@@ -88,8 +90,11 @@ final class SimulatedAttempt {
     startMillis = worker.loop.getTimeMillis();
 
     worker.cluster.checker.addHeldRecords(job, worker.disk.machineId, attempt.bufferedRecords());
-    long workMillis =
-        10 + worker.loop.random.nextInt(30) + attempt.workBytes() / WORK_BYTES_PER_MILLI;
+    long bytesPerMilli =
+        attempt.work() instanceof TaskWork.DigestTable
+            ? DIGEST_BYTES_PER_MILLI
+            : WORK_BYTES_PER_MILLI;
+    long workMillis = 10 + worker.loop.random.nextInt(30) + attempt.workBytes() / bytesPerMilli;
     readInputs(() -> worker.scheduleWork(workMillis, () -> runStep(this::writeNextBlock)));
   }
 
