@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds an input's files: on shared storage, on the workers' own disks, or at the client. */
 final class SourceLocator {
   private static final String WORKER_SCHEME = "worker://";
+  private static final int MAX_LISTED_COPIES = 4;
 
   private final Engine engine;
   private final String location;
@@ -99,7 +101,7 @@ final class SourceLocator {
       if (task.failure != null && task.failure.code() != ErrorCode.INPUT_NOT_FOUND) {
         throw new WinnowException(task.failure);
       }
-      if (task.output != null || task.failure != null) {
+      if (task.output != null || task.failure != null || !engine.workers.isMember(worker)) {
         continue;
       }
       if (worker.isResponsive()) {
@@ -115,7 +117,24 @@ final class SourceLocator {
     return answered;
   }
 
+  /** Refuses the input before the workers' listings, which include copies, exhaust the heap. */
+  private void checkListingBytes() {
+    long maxBytes =
+        MAX_LISTED_COPIES * InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory());
+    long listingBytes =
+        stage.tasks.stream()
+            .mapToLong(task -> task.output == null ? 0 : task.output.summary().length)
+            .sum();
+    if (listingBytes > maxBytes) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "The workers' listings of %s take over %d bytes; use fewer parts or copies, or a plain path if all workers see the same files"
+              .formatted(location, maxBytes));
+    }
+  }
+
   private @Nullable SourceSet mergeWorkerListings() {
+    checkListingBytes();
     if (!haveWorkersAnswered()) {
       return null;
     }

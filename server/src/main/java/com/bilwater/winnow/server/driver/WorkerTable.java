@@ -117,6 +117,11 @@ final class WorkerTable {
     return severalRacks;
   }
 
+  /** Returns false for a worker that an operator has removed. */
+  boolean isMember(WorkerState worker) {
+    return membership.containsKey(worker.info.id());
+  }
+
   void recordLatency(long latencyMillis) {
     meanLatencyMillis += (Math.min(latencyMillis, 1000) - meanLatencyMillis) / 16;
   }
@@ -139,7 +144,7 @@ final class WorkerTable {
     long slotBytes = taskBytes;
     for (WorkerState worker : ring) {
       WorkerInfo info = worker.info;
-      if (info.state() == WorkerInfo.State.DRAINING || !membership.containsKey(info.id())) {
+      if (info.state() == WorkerInfo.State.DRAINING || !isMember(worker)) {
         continue;
       }
       machineIds.add(info.machineId());

@@ -182,7 +182,7 @@ final class FaultInjector {
     }
   }
 
-  private void setWorkerMode(SimulatedWorker worker, WorkerEntry.Mode mode) {
+  void setWorkerMode(SimulatedWorker worker, WorkerEntry.Mode mode) {
     cluster.checker.applyRecord(
         new CatalogRecord.SetWorkerMode(List.of(worker.info.id()), mode),
         new LogTime(loop.getTimeMillis(), cluster.catalog.getClusterMillis()));

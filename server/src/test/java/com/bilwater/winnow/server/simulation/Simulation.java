@@ -159,7 +159,7 @@ final class Simulation {
             8);
     long capacityBytes = cluster.addresses.size() * SMALL_DISK_BYTES;
     long plannedBytes = capacityBytes * diskPercent / 100;
-    long rowCount = 1000 * plannedBytes / SyntheticAlgorithm.planJob(shape, 1000).diskBytes();
+    long rowCount = SyntheticAlgorithm.getRowCount(shape, plannedBytes);
     SimulatedJob job = cluster.submitJob(shape, drawInput(rowCount), 1, loop.random.nextInt(500));
     long loadingBytes =
         job.input.getUploadBytes() + 2 * rowCount * SimulatedAttempt.STORED_RECORD_BYTES;

@@ -43,6 +43,11 @@ final class SyntheticAlgorithm implements Algorithm {
     return planJob(JobShape.parseShape(spec), statistics.recordCount());
   }
 
+  /** Returns the input size at which the plan of {@code shape} needs {@code diskBytes}. */
+  static long getRowCount(JobShape shape, long diskBytes) {
+    return 1000 * diskBytes / planJob(shape, 1000).diskBytes();
+  }
+
   static JobPlan planJob(JobShape shape, long inputCount) {
     List<RoundBound> rounds = new ArrayList<>();
     long liveCount = 0;

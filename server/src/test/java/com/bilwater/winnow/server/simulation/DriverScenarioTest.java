@@ -1,0 +1,72 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import org.junit.jupiter.api.Test;
+
+/** Scripted runs on the simulated cluster. */
+class DriverScenarioTest {
+  private static final JobShape SHAPE = new JobShape(6, 8, 4, 30, false, 8);
+  private static final int WORKER_COUNT = 8;
+  private static final long DISK_BYTES = 64 << 20;
+
+  private final EventLoop loop = new EventLoop(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(loop, new SimulatedCluster.Topology(WORKER_COUNT, 1, 0, 1, DISK_BYTES));
+
+  @Test
+  void refusesAJobThatCanNeverFitTheDisks() {
+    submitJob(95).allowedRefusals.add(ErrorCode.INSUFFICIENT_DISK);
+
+    assertTrue(loop.runUntil(cluster::isQuiescent, 30_000));
+    assertEquals(JobState.REFUSED, cluster.catalog.getJob(1).getState());
+    assertEquals(ErrorCode.INSUFFICIENT_DISK, cluster.catalog.getJob(1).getReason().code());
+    cluster.checker.checkTermination();
+  }
+
+  @Test
+  void queuesAJobUntilAnotherReleasesItsDiskSpace() {
+    submitJob(60);
+    assertTrue(
+        loop.runUntil(
+            () ->
+                cluster.catalog.getLastJobId() == 1
+                    && cluster.catalog.getJob(1).driver().diskBytes() > 0,
+            5000));
+    submitJob(60);
+    cluster.checker.checkTermination();
+
+    JobEntry second = cluster.catalog.getJob(2);
+    assertEquals(JobState.SUCCEEDED, second.getState());
+    assertTrue(
+        second.execution().acceptance().time().clusterMillis()
+            > cluster.catalog.getJob(1).outcome().time().clusterMillis());
+  }
+
+  @Test
+  void removingADeadWorkerReleasesAJobThatWaitsForItsListing() {
+    SimulatedInput input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 1000, 1);
+    FaultInjector faults = new FaultInjector(cluster);
+    SimulatedWorker worker = cluster.getWorker(cluster.addresses.getLast());
+    faults.destroyWorker(worker);
+    cluster.submitJob(SHAPE, input, 1, 0);
+    loop.advanceTime(10_000);
+    assertEquals(JobState.LOADING, cluster.catalog.getJob(1).getState());
+
+    faults.setWorkerMode(worker, WorkerEntry.Mode.REMOVED);
+    cluster.checker.checkTermination();
+    assertEquals(JobState.SUCCEEDED, cluster.catalog.getJob(1).getState());
+  }
+
+  private SimulatedJob submitJob(int diskPercent) {
+    long rowCount =
+        SyntheticAlgorithm.getRowCount(SHAPE, WORKER_COUNT * DISK_BYTES * diskPercent / 100);
+    return cluster.submitJob(
+        SHAPE, new SimulatedInput(cluster, SimulatedInput.Location.SHARED, rowCount, 4), 1, 0);
+  }
+}
