@@ -6,8 +6,11 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ final class CommitQueue {
   }
 
   private static final int MAX_INLINE_BYTES = 32 * 1024;
+  private static final int MAX_PART_BYTES = 1 << 20;
   private static final long PUT_TIMEOUT_MILLIS = 10_000;
 
   private final DriverContext context;
@@ -37,7 +41,10 @@ final class CommitQueue {
   private final Replicator replicator;
   private final Deque<Commit> commits = new ArrayDeque<>();
   private byte @Nullable [] manifestBytes;
-  private @Nullable Block manifestBlock;
+
+  /** The blocks of a large manifest, by the offset of their first byte. */
+  private final Map<Integer, Block> manifestParts = new TreeMap<>();
+
   private boolean requestPending;
 
   CommitQueue(
@@ -76,16 +83,29 @@ final class CommitQueue {
     }
     if (manifestBytes.length <= MAX_INLINE_BYTES) {
       sendEntry(commit, new ManifestPointer.Inline(manifestBytes));
-    } else if (manifestBlock != null && replicator.isReplicated(manifestBlock)) {
-      sendEntry(commit, new ManifestPointer.Stored(manifestBlock.getId()));
-    } else if (manifestBlock == null || !manifestBlock.isAvailable()) {
-      storeManifest(manifestBytes);
+      return;
+    }
+    for (int offset = 0; offset < manifestBytes.length; offset += MAX_PART_BYTES) {
+      Block part = manifestParts.get(offset);
+      if (part == null || !part.isAvailable()) {
+        storeManifestPart(
+            offset,
+            Arrays.copyOfRange(
+                manifestBytes, offset, Math.min(manifestBytes.length, offset + MAX_PART_BYTES)));
+        return;
+      }
+    }
+    if (manifestParts.values().stream().allMatch(replicator::isReplicated)) {
+      sendEntry(
+          commit,
+          new ManifestPointer.Stored(manifestParts.values().stream().map(Block::getId).toList()));
     }
   }
 
-  private void storeManifest(byte[] bytes) {
-    if (manifestBlock != null) {
-      blocks.retireBlock(manifestBlock);
+  private void storeManifestPart(int offset, byte[] bytes) {
+    Block lostPart = manifestParts.remove(offset);
+    if (lostPart != null) {
+      blocks.retireBlock(lostPart);
     }
     WorkerState host =
         Objects.requireNonNullElse(
@@ -97,7 +117,7 @@ final class CommitQueue {
     }
     Block block = blocks.allocateBlock(worker, 0);
     blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true);
-    manifestBlock = block;
+    manifestParts.put(offset, block);
     requestPending = true;
     context.callWorker(
         worker,
@@ -116,7 +136,7 @@ final class CommitQueue {
   private void sendEntry(Commit commit, ManifestPointer manifest) {
     requestPending = true;
     manifestBytes = null;
-    manifestBlock = null;
+    manifestParts.clear();
     context.commitEntry(
         commit.createEntry(manifest),
         () ->

@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,6 +24,8 @@ final class RecoveryPhase implements Phase {
   private final Stage stage = new Stage("recovering", false);
   private final List<byte[]> manifests = new ArrayList<>();
   private final Set<Block> referencedBlocks = new HashSet<>();
+  private final ByteArrayOutputStream readParts = new ByteArrayOutputStream();
+  private int readPartCount;
   private boolean readPending;
 
   RecoveryPhase(Engine engine, Algorithm algorithm) {
@@ -35,18 +38,22 @@ final class RecoveryPhase implements Phase {
     List<ManifestPointer> pointers = engine.context.assignment.manifests();
     while (manifests.size() < pointers.size()) {
       switch (pointers.get(manifests.size())) {
-        case ManifestPointer.Inline inline ->
-            manifests.add(inline.bytes());
+        case ManifestPointer.Inline inline -> manifests.add(inline.bytes());
         case ManifestPointer.Stored stored -> {
-          readManifest(stored.blockId());
-          return this;
+          if (readPartCount < stored.blockIds().size()) {
+            readManifestPart(stored.blockIds().get(readPartCount));
+            return this;
+          }
+          manifests.add(readParts.toByteArray());
+          readParts.reset();
+          readPartCount = 0;
         }
       }
     }
     return engine.inventory.isComplete() ? replayManifests() : this;
   }
 
-  private void readManifest(long blockId) {
+  private void readManifestPart(long blockId) {
     Block block = engine.blocks.findBlock(blockId);
     if (block == null || !block.isAvailable()) {
       engine.context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
@@ -62,7 +69,8 @@ final class RecoveryPhase implements Phase {
           reply -> {
             readPending = false;
             if (reply instanceof BlockMessage.RawBlock raw) {
-              manifests.add(raw.bytes());
+              readParts.writeBytes(raw.bytes());
+              readPartCount++;
               referencedBlocks.add(block);
             } else {
               boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);

@@ -42,7 +42,7 @@ public final class CoordinatorFixtures {
                             default -> throw new UnsupportedOperationException(method.getName());
                           })));
 
-  private static final ManifestPointer MANIFEST = new ManifestPointer.Stored(1);
+  private static final ManifestPointer MANIFEST = new ManifestPointer.Stored(List.of(1L));
 
   private CoordinatorFixtures() {}
 

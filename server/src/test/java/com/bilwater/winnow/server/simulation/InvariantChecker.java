@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.driver.ManifestInspector;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -153,9 +154,12 @@ final class InvariantChecker {
         switch (pointer) {
           case ManifestPointer.Inline inline -> inline.bytes();
           case ManifestPointer.Stored stored -> {
-            SimulatedBlock block = job.blocks.get(stored.blockId());
-            addEssentialBlock("P1", block, 2);
-            yield block.manifestBytes;
+            ByteArrayOutputStream parts = new ByteArrayOutputStream();
+            for (long blockId : stored.blockIds()) {
+              addEssentialBlock("P1", job.blocks.get(blockId), 2);
+              parts.writeBytes(job.blocks.get(blockId).manifestBytes);
+            }
+            yield parts.toByteArray();
           }
         };
     return ManifestInspector.listCommittedBlockIds(bytes).stream().map(job.blocks::get).toList();

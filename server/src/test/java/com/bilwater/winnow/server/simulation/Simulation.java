@@ -219,7 +219,7 @@ final class Simulation {
         loop.drawLogUniform(1, 8),
         accumulating ? loop.drawLogUniform(1, 20) : 30 + loop.random.nextInt(71),
         accumulating,
-        loop.drawBoolean(0.3) ? 4096 : 8);
+        loop.drawBoolean(0.3) ? loop.drawLogUniform(2048, 100_000) : 8);
   }
 
   private SimulatedInput drawInput(long rowCount) {
