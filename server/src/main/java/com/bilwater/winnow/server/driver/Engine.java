@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver;
 
-
 /** The mechanisms that every phase of a job uses: workers, blocks, replication and scheduling. */
 final class Engine {
   final DriverContext context;

@@ -1,10 +1,11 @@
 package com.bilwater.winnow.server.driver;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
 import java.util.ArrayList;
 import java.util.List;
-import com.bilwater.winnow.core.round.OutputKind;
-import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.round.Run;
+
 /**
  * A list of runs in about 7 bytes each instead of 44. A driver keeps the inputs of every task until
  * the job ends, because any task may have to run again.
@@ -25,11 +26,19 @@ final class PackedRuns {
     int previousTask = 0;
     for (Run run : runs) {
       Group last = groups.isEmpty() ? null : groups.getLast();
-      if (last == null || last.stage() != run.stage() || last.kind() != run.kind() || last.partition() != run.partition()) {
+      if (last == null
+          || last.stage() != run.stage()
+          || last.kind() != run.kind()
+          || last.partition() != run.partition()) {
         groups.add(new Group(run.stage(), run.kind(), run.partition(), new ArrayList<>()));
         previousTask = 0;
       }
-      groups.getLast().ranges().add(new Range(run.task() - previousTask, run.offset(), run.recordCount(), run.localityGroup()));
+      groups
+          .getLast()
+          .ranges()
+          .add(
+              new Range(
+                  run.task() - previousTask, run.offset(), run.recordCount(), run.localityGroup()));
       previousTask = run.task();
     }
     bytes = RecordCodec.encode(Content.class, new Content(groups));
@@ -41,7 +50,15 @@ final class PackedRuns {
       int task = 0;
       for (Range range : group.ranges()) {
         task += range.taskDelta();
-        runs.add(new Run(group.stage(), task, group.kind(), range.offset(), range.recordCount(), group.partition(), range.localityGroup()));
+        runs.add(
+            new Run(
+                group.stage(),
+                task,
+                group.kind(),
+                range.offset(),
+                range.recordCount(),
+                group.partition(),
+                range.localityGroup()));
       }
     }
     return runs;

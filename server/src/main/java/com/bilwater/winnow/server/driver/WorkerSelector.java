@@ -1,10 +1,11 @@
 package com.bilwater.winnow.server.driver;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 
 /** Chooses the worker for an attempt, by load, locality and health. */
 final class WorkerSelector {
@@ -100,7 +101,14 @@ final class WorkerSelector {
   WorkerState chooseWorker(Task task, List<WorkerState> candidates) {
     Map<WorkerState, Long> localBytes = task.getLocalBytes();
     double workBytes = (double) Math.max(MIN_LOCALITY_BYTES, task.getWorkBytes());
-    Set<String> idleIds = Set.copyOf(context.environment.getClusterView().idleWorkerIds());
+    // Bit sets keep hashing out of a loop that runs for every task and worker.
+    BitSet holders = new BitSet();
+    localBytes.keySet().forEach(worker -> holders.set(worker.index));
+    BitSet idleWorkers = new BitSet();
+    context.environment.getClusterView().idleWorkerIds().stream()
+        .map(workers::findById)
+        .filter(Objects::nonNull)
+        .forEach(worker -> idleWorkers.set(worker.index));
     int start = context.random.nextInt(candidates.size());
     WorkerState best = candidates.get(start);
     double bestCost = Double.POSITIVE_INFINITY;
@@ -108,8 +116,8 @@ final class WorkerSelector {
       WorkerState worker = candidates.get((start + step) % candidates.size());
       double cost =
           BUSY_COST * worker.attempts.size() / worker.info.slotCount()
-              - localBytes.getOrDefault(worker, 0L) / workBytes
-              - (idleIds.contains(worker.info.id()) ? IDLE_BONUS : 0)
+              - (holders.get(worker.index) ? localBytes.getOrDefault(worker, 0L) / workBytes : 0)
+              - (idleWorkers.get(worker.index) ? IDLE_BONUS : 0)
               + FAILED_COST * Collections.frequency(task.failedWorkers, worker);
       if (cost < bestCost) {
         best = worker;
