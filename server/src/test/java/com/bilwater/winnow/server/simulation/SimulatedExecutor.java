@@ -31,7 +31,7 @@ final class SimulatedExecutor {
   }
 
   Message updateAttempts(TaskMessage.UpdateAttempts request) {
-    worker.fences.checkLease(request.lease());
+    worker.checkLease(request.lease());
     Map<Long, SimulatedAttempt> attempts =
         attemptsByLease.computeIfAbsent(request.lease(), _ -> new LinkedHashMap<>());
     List<SimulatedAttempt> namedAttempts = new ArrayList<>();

@@ -77,7 +77,7 @@ final class SimulatedStorage {
   }
 
   private SimulatedJob checkLease(JobLease lease) {
-    worker.fences.checkLease(lease);
+    worker.checkLease(lease);
     return cluster.getJob(lease.jobId());
   }
 

@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.ClusterView;
 import com.bilwater.winnow.server.worker.EpochFences;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class SimulatedWorker extends SimulatedProcess {
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
   ClusterView view = new ClusterView(Map.of(), Set.of(), List.of(), 0);
   int slowdownFactor = 1;
+  private final Map<Long, Integer> acceptedEpochs = new HashMap<>();
   private long membershipVersion = -1;
   private long collectedRetirementVersion = -1;
   private long collectionMillis;
@@ -66,6 +68,18 @@ final class SimulatedWorker extends SimulatedProcess {
     scheduleAction(durationMillis * slowdownFactor, action);
   }
 
+  /** Throws {@code STALE_EPOCH} if the real fences reject {@code lease}. */
+  void checkLease(JobLease lease) {
+    fences.checkLease(lease);
+    int maxEpoch = acceptedEpochs.merge(lease.jobId(), lease.epoch(), Math::max);
+    InvariantChecker.checkInvariant(
+        lease.epoch() == maxEpoch,
+        "Fencing: %s accepts %s after epoch %d",
+        address,
+        lease,
+        maxEpoch);
+  }
+
   void callCoordinator(Message request, Consumer<Message> onReply) {
     callNode(SimulatedLeader.ADDRESS, request, COORDINATOR_TIMEOUT_MILLIS, onReply);
   }
@@ -92,7 +106,7 @@ final class SimulatedWorker extends SimulatedProcess {
     if (request.workerIncarnation() != info.incarnation()) {
       throw new WinnowException(ErrorCode.STALE_EPOCH, lease + " is for another incarnation");
     }
-    fences.checkLease(lease);
+    checkLease(lease);
     if (fences.claimDriverEpoch(lease)) {
       drivers.put(lease, new HostedDriver(this, request.assignment()));
       if (awaitingHeartbeat) {
@@ -182,6 +196,7 @@ final class SimulatedWorker extends SimulatedProcess {
       for (WorkerInfo changed : reply.changedWorkers()) {
         workers.put(changed.id(), changed);
       }
+      workers.values().removeIf(worker -> worker.state() == WorkerInfo.State.REMOVED);
     }
     view =
         new ClusterView(
