@@ -22,7 +22,7 @@ record AssignTask(
     CellTotals totals = new CellTotals(context.getMemory(), format, 0, centers.getCount());
     ExactSum cost = new ExactSum();
     try (PointReader reader = PointReader.openInputs(context, format.space(), buffers)) {
-      CenterIndex index = new CenterIndex(context, centers);
+      CenterIndex index = new CenterIndex(context, centers, format.space().geographic());
       RowSampler sampler = new RowSampler(reader, rowStride, hashKey);
       PointBatch batch = sampler.getBatch();
       while (sampler.readBatch()) {

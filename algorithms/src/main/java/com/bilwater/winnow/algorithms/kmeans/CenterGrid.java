@@ -26,8 +26,15 @@ final class CenterGrid implements BatchSearch {
   private static final int QUERIES_PER_CHILD = 8;
   private static final int MAX_TABLE_BITS = 18;
 
+  /** Exceeds the rounding error of the squared norm of a unit vector. */
+  private static final double NORM_TOLERANCE = 1e-9;
+
   private final PointSet centers;
   private final int dimensionCount;
+
+  /** Whether every query is a unit vector. */
+  private final boolean spherical;
+
   private final int maxDepth;
   private final double[] origin;
   private final double cellsPerUnit;
@@ -61,7 +68,8 @@ final class CenterGrid implements BatchSearch {
   /**
    * Creates a grid that allocates at most {@code maxBytes}, which is at least {@link #getMinBytes}.
    */
-  CenterGrid(TaskMemory memory, PointSet centers, long maxBytes) {
+  CenterGrid(TaskMemory memory, PointSet centers, boolean spherical, long maxBytes) {
+    this.spherical = spherical;
     this.centers = centers;
     dimensionCount = centers.getDimensionCount();
     maxDepth = Math.min(30, 60 / dimensionCount);
@@ -244,13 +252,32 @@ final class CenterGrid implements BatchSearch {
       for (int dimension = 0; dimension < dimensionCount; dimension++) {
         middle[dimension] = corner[dimension] + side * (((child >> dimension) & 1) + 0.5);
       }
+      // No query reaches a cell off the sphere, so its list needs only one arbitrary center.
+      boolean reachable = !spherical || intersectsUnitSphere(side / 2 + 1);
+      pool.set((long) poolLength + HEADER_LENGTH, 0);
       int childLength =
-          filter.filterCenters(
-              start, start + length, middle, side / 2 + 1, poolLength + HEADER_LENGTH);
+          reachable
+              ? filter.filterCenters(
+                  start, start + length, middle, side / 2 + 1, poolLength + HEADER_LENGTH)
+              : 1;
       setReference(
           firstChild + child, depth + 1, (prefix << dimensionCount) | child, endList(childLength));
     }
     return true;
+  }
+
+  /** Tests the cube around {@link #middle}; {@code halfSide} is in units of the smallest cell. */
+  private boolean intersectsUnitSphere(double halfSide) {
+    double radius = halfSide / cellsPerUnit;
+    double minSquaredNorm = 0;
+    double maxSquaredNorm = 0;
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      double magnitude = Math.abs(origin[dimension] + middle[dimension] / cellsPerUnit);
+      double gap = Math.max(0, magnitude - radius);
+      minSquaredNorm += gap * gap;
+      maxSquaredNorm += (magnitude + radius) * (magnitude + radius);
+    }
+    return minSquaredNorm < 1 + NORM_TOLERANCE && maxSquaredNorm > 1 - NORM_TOLERANCE;
   }
 
   private void setReference(int cell, int depth, long prefix, long reference) {

@@ -23,15 +23,18 @@ final class CenterIndex {
   /**
    * Creates an index, which may use all remaining task memory and needs that of a {@link
    * PointTree}.
+   *
+   * @param spherical whether every query is a unit vector
    */
-  CenterIndex(TaskContext context, PointSet centers) {
+  CenterIndex(TaskContext context, PointSet centers, boolean spherical) {
     this.context = context;
     this.centers = centers;
     point = new double[centers.getDimensionCount()];
-    search = createSearch(context, centers);
+    search = createSearch(context, centers, spherical);
   }
 
-  private static @Nullable BatchSearch createSearch(TaskContext context, PointSet centers) {
+  private static @Nullable BatchSearch createSearch(
+      TaskContext context, PointSet centers, boolean spherical) {
     int dimensionCount = centers.getDimensionCount();
     int count = centers.getCount();
     long spareBytes =
@@ -42,7 +45,7 @@ final class CenterIndex {
       long gridBytes = Math.min(CenterGrid.MAX_BYTES, spareBytes);
       return gridBytes < CenterGrid.getMinBytes(count)
           ? null
-          : new CenterGrid(context.getMemory(), centers, gridBytes);
+          : new CenterGrid(context.getMemory(), centers, spherical, gridBytes);
     }
     if (count > DistanceMatrix.getMaxCenterCount(dimensionCount)
         || spareBytes < DistanceMatrix.getRequiredBytes(dimensionCount, count)) {

@@ -31,7 +31,10 @@ record SampleTask(PointSpace space, PointReader.Buffers buffers, long hashKey, i
             context.getMemory(), space.dimensionCount(), Math.clamp(rowCount, 1, sampleSize), 0);
     double[] point = new double[space.dimensionCount()];
     try (PointReader reader = PointReader.openInputs(context, space, buffers)) {
-      CenterIndex index = candidates.getCount() == 0 ? null : new CenterIndex(context, candidates);
+      CenterIndex index =
+          candidates.getCount() == 0
+              ? null
+              : new CenterIndex(context, candidates, space.geographic());
       boolean selective =
           index != null
               && point.length <= CenterGrid.MAX_DIMENSION_COUNT

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CenterIndexTest {
   private static final int QUERY_COUNT = 512;
@@ -53,7 +54,7 @@ class CenterIndexTest {
     String label =
         "%d centers, %d dimensions, %d bytes".formatted(centerCount, centers.length, byteCount);
     try (MemoryOnlyContext context = new MemoryOnlyContext(byteCount)) {
-      CenterIndex index = new CenterIndex(context, context.createPoints(centers));
+      CenterIndex index = new CenterIndex(context, context.createPoints(centers), false);
       // Repeated queries refine a grid down to its smallest cells.
       int repeatCount =
           optionalBytes > 0 && centers.length <= CenterGrid.MAX_DIMENSION_COUNT
@@ -80,6 +81,32 @@ class CenterIndexTest {
         new PointBatch(PointShape.CAUCHY.createPoints(QUERY_COUNT, 2, 0), new double[QUERY_COUNT]);
     batch.rowCount = QUERY_COUNT;
     assertNearestCenters(searchExhaustively(batch, centers), centers, batch, 16 << 20);
+  }
+
+  /** The regions are centered on (1, 0, 0), where the sphere is tangent to faces of cells. */
+  @ParameterizedTest
+  @ValueSource(doubles = {90, 1, 1e-4, 1e-9})
+  void sphericalGridEqualsExhaustiveSearch(double maxLatitude) {
+    int centerCount = 300;
+    int rowCount = centerCount + 100 * QUERY_COUNT;
+    SplittableRandom random = new SplittableRandom(0);
+    double[][] points = new double[Sphere.DIMENSION_COUNT][rowCount];
+    Sphere.convertToVectors(
+        random.doubles(rowCount, -maxLatitude, maxLatitude).toArray(),
+        random.doubles(rowCount, -2 * maxLatitude, 2 * maxLatitude).toArray(),
+        rowCount,
+        points);
+    double[][] centers = sliceRows(points, 0, centerCount);
+    try (MemoryOnlyContext context = new MemoryOnlyContext(4 << 20)) {
+      CenterIndex index = new CenterIndex(context, context.createPoints(centers), true);
+      for (int start = centerCount; start < rowCount; start += QUERY_COUNT) {
+        PointBatch batch =
+            new PointBatch(sliceRows(points, start, QUERY_COUNT), new double[QUERY_COUNT]);
+        batch.rowCount = QUERY_COUNT;
+        index.findNearest(batch);
+        assertArrayEquals(searchExhaustively(batch, centers), batch.nearestCenters);
+      }
+    }
   }
 
   private static int[] searchExhaustively(PointBatch batch, double[][] centers) {
