@@ -75,8 +75,11 @@ record NodeDisk(Path directory) {
       try (FileChannel file =
           FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
         damage.damageFile(file);
-      } catch (NoSuchFileException deletedByWorker) {
-        continue;
+      } catch (IOException e) {
+        // The worker may have deleted the file since the listing.
+        if (Files.exists(path)) {
+          throw e;
+        }
       }
     }
   }

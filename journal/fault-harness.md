@@ -1,0 +1,49 @@
+# Fault injection on real processes
+
+The harness was written from the promises, by a model that had not written the system. All runs shared 16 cores
+with other work, at load averages of 50 and more, so the times below are not benchmarks.
+
+## Choices
+
+| Problem | Options | Choice |
+|---|---|---|
+| Hit a phase | A small job's round takes 10 to 100 ms, and the reported phase is as old as the last heartbeat | Trigger on the nodes' log lines, read through pipes. The line's source is also the driver's worker. |
+| Partition | A loopback proxy cannot tell who is calling. The machine had neither netem nor a firewall tool. | A namespace per node, and policy routes to an unused hardware address. A port selector also gives "can answer but cannot ask". |
+| Full disk | A small tmpfs would make fsync free in every schedule | `RLIMIT_FSIZE` of 0 on the running process |
+| Repeated round | The catalog ignores a second commit, so clients cannot see one | Compare each driver's starting point with all commits of lower epochs |
+| Partial download | The real client retries until the digest matches | Extra readers that do neither |
+
+## Findings
+
+The first 120 schedules had only faults of up to 6 s and found no defect. That was a weakness of the schedules:
+a job that merely waits for a fault to end passes them. Both defects needed a fault that lasts until the night ends.
+
+1. **An upload never avoided a full disk** (fourth such schedule). The worker answered its driver, so the chunk
+   stayed assigned to it, and two jobs were still loading after 120 s. The driver now moves chunks off a worker
+   after two of the client's listings bring no progress. The same seed then took 2.6 s.
+2. **A driver that nobody could reach kept its lease**, because its worker still sent heartbeats. Three of 40 jobs
+   were stuck after 180 s. The first fix had the driver stop once two workers reported it unreachable. It was dropped:
+   a driver that waits for an upload runs no task and gets no report. The leader now probes the hosts of drivers.
+   The same seed then took 17.7 s.
+
+A coordinator exits when it cannot write its log. That is intended, so the harness restarts it, as systemd would.
+
+A wrong guess in the harness: all nodes were in one session, which Linux schedules as one group. With about 110
+such JVMs beside other sessions, four campaigns stalled together, and a 90 s timer in the harness fired after 160 s.
+One cluster's clients saw no leader for 3 minutes. With a session per node, as `cluster up` has, the same seeds passed.
+
+## Mutations
+
+| Removed | Change | Outcome |
+|---|---|---|
+| Fencing, in part | Epoch checks of the catalog and the workers | Not caught by the scenario or by 8 schedules: a heartbeat reply also revokes the stale driver |
+| Fencing | Those checks and the revocation | `resumedStaleDriverChangesNothing`: epoch 1 committed rounds 1 and 2 after epoch 2 had resumed after round 0 |
+| A replica | One copy of input and round output | `acceptedJobSurvivesTwoDestroyedMachinesWithRepairBetween`: 0 records on 2 machines. In the third `EMPTY_DISK` schedule a job did not finish. |
+| The vote gate | Any set of peers suffices | `coordinatorWithLostDiskCatchesUpBeforeItVotes`, for both disks: the two members without the 100 jobs answered |
+| Sample determinism | The process id in the k-means sample's hash | First schedule: two jobs with other digests (P2) |
+
+## Open
+
+- A worker that is cut off from only some nodes, or only for requests, can stretch a night of 2 to 6 s to 17 to 25 s.
+- If the leader hears every worker but can send to none, jobs wait for a driver until their `--timeout`. This follows
+  from the code and was not run.
