@@ -258,6 +258,31 @@ class EdgeTextTest {
   }
 
   @Test
+  void refusesRowIdAsInferredWeight() {
+    String text = "id,source,target\n0,1,2\n1,2,3\n";
+    createEdges(text).assertRefused(INPUT_AMBIGUOUS, "row identifier", "--columns");
+    assertThat(createEdges(text).setOption("columns", "source,target").readRows())
+        .containsExactly(List.of(1L, 2L), List.of(2L, 3L));
+    assertThat(createEdges(text).setOption("weight-column", "id").readRows())
+        .containsExactly(List.of(1L, 2L, 0.0), List.of(2L, 3L, 1.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source,target\n", "\"source\",\"target\"\n", "\ufeffsource,target\n"})
+  void refusesRepeatedHeaderBetweenStringIds(String header) {
+    String part = header + "paris,rome\noslo,target\nsource,oslo\n".repeat(100);
+    assertThat(createEdges(part).readRows()).hasSize(300);
+    MemoryInput input = createEdges(part + part);
+    for (int splitBytes : new int[] {7, 1 << 20}) {
+      MemoryInput.assertRefused(
+          () -> input.readRows(input.inspectInput(), splitBytes),
+          INPUT_AMBIGUOUS,
+          "line 302:",
+          "header");
+    }
+  }
+
+  @Test
   void refusesOtherFileTypesAndInputPastTheLimits() {
     new MemoryInput(InputShape.EDGES, CLEAN.getBytes(StandardCharsets.UTF_16))
         .assertRefused(INPUT_MALFORMED, "UTF-16");

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats;
 
+import static com.bilwater.winnow.core.error.ErrorCode.INPUT_AMBIGUOUS;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_LIMIT_EXCEEDED;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,8 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -18,10 +21,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
@@ -177,6 +183,73 @@ class ParquetInputTest {
                 .readRows())
         .containsExactly(List.of(1L, 2L));
     assertThat(exportEdges("SELECT 1 a, 2 b WHERE false").readRows()).isEmpty();
+  }
+
+  @Test
+  void skipsPandasIndexColumnsUnlessSelected() throws Exception {
+    String query = "SELECT 1 a, 2 b, 9 __index_level_0__";
+    assertThat(exportEdges(query).readRows()).containsExactly(List.of(1L, 2L));
+    assertThat(new MemoryInput(InputShape.POINTS, exportQuery(query, "")).readRows())
+        .containsExactly(List.of(1.0, 2.0));
+    assertThat(exportEdges("SELECT 1 a, 2 b, 3 c, 9 __index_level_0__").readRows())
+        .containsExactly(List.of(1L, 2L, 3.0));
+    assertThat(exportEdges("SELECT 1 v, 2 w, 9 __index_level_0__").readRows())
+        .containsExactly(List.of(1L, 2L));
+    assertThat(exportEdges(query).setOption("columns", "__index_level_0__,b").readRows())
+        .containsExactly(List.of(9L, 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DATE '2026-03-01'",
+        "TIME '12:00:00'",
+        "TIMESTAMP '2026-03-01 12:00:00'",
+        "TIMESTAMP_NS '2026-03-01 12:00:00'"
+      })
+  void refusesSelectedTemporalColumns(String literal) throws Exception {
+    byte[] bytes = exportQuery("SELECT 1 a, 2 b, %s AS created".formatted(literal), "");
+    new MemoryInput(InputShape.EDGES, bytes)
+        .assertRefused(INPUT_MALFORMED, "created", "date or time");
+    new MemoryInput(InputShape.POINTS, bytes)
+        .assertRefused(INPUT_AMBIGUOUS, "created", "--columns");
+    assertThat(new MemoryInput(InputShape.EDGES, bytes).setOption("columns", "a,b").readRows())
+        .containsExactly(List.of(1L, 2L));
+  }
+
+  @Test
+  void convertsEqualNumbersToEqualStringIds() throws Exception {
+    for (String type : List.of("DOUBLE", "FLOAT", "DECIMAL(18, 2)", "DECIMAL(38, 2)")) {
+      assertThat(
+              exportEdges("SELECT 10000000 a, 10000000::%s b".formatted(type))
+                  .setOption("id-type", "string")
+                  .readRows())
+          .as(type)
+          .containsExactly(List.of("10000000", "10000000"));
+    }
+    exportEdges("SELECT 'x' a, 'nan'::DOUBLE b").assertRefused(INPUT_MALFORMED, "NaN");
+  }
+
+  @Test
+  void refusesRowCountThatDiffersFromValueCount() throws Exception {
+    byte[] bytes = exportQuery("SELECT i a, i + 1 b FROM range(10) t(i)", "");
+    int footerBytes =
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    int footerStart = bytes.length - 8 - footerBytes;
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(bytes, footerStart, footerBytes));
+    Objects.requireNonNull(footer.getRow_groups()).getFirst().setNum_rows(8);
+    ByteArrayOutputStream encodedFooter = new ByteArrayOutputStream();
+    Util.writeFileMetaData(footer, encodedFooter);
+    ByteBuffer damaged =
+        ByteBuffer.allocate(footerStart + encodedFooter.size() + 8).order(ByteOrder.LITTLE_ENDIAN);
+    damaged
+        .put(bytes, 0, footerStart)
+        .put(encodedFooter.toByteArray())
+        .putInt(encodedFooter.size())
+        .put(bytes, 0, 4);
+    new MemoryInput(InputShape.EDGES, damaged.array())
+        .assertRefused(INPUT_MALFORMED, "8 rows", "10 values");
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.formats.schema.SourceField;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
@@ -17,6 +18,13 @@ import org.apache.parquet.format.Type;
 record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel, boolean repeated) {
   private static final int MAX_DECIMAL_SCALE = 76;
   private static final int UUID_BYTES = 16;
+  private static final Set<ConvertedType> TEMPORAL_TYPES =
+      Set.of(
+          ConvertedType.DATE,
+          ConvertedType.TIME_MILLIS,
+          ConvertedType.TIME_MICROS,
+          ConvertedType.TIMESTAMP_MILLIS,
+          ConvertedType.TIMESTAMP_MICROS);
 
   Type getType() {
     return Objects.requireNonNull(element.getType());
@@ -44,6 +52,15 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
     return converted == ConvertedType.UINT_32
         || converted == ConvertedType.UINT_64
         || hasLogicalType(type -> type.isSetINTEGER() && !type.getINTEGER().isIsSigned());
+  }
+
+  /**
+   * Returns whether the stored integers count days or a fraction of a second that the writer chose.
+   */
+  private boolean isTemporal() {
+    ConvertedType converted = element.getConverted_type();
+    return (converted != null && TEMPORAL_TYPES.contains(converted))
+        || hasLogicalType(type -> type.isSetDATE() || type.isSetTIME() || type.isSetTIMESTAMP());
   }
 
   private boolean hasLogicalType(Predicate<LogicalType> condition) {
@@ -75,11 +92,18 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
           case FIXED_LEN_BYTE_ARRAY -> getValueBytes() > 0 && (isDecimal() || isUuid());
           default -> true;
         };
-    return supportedType && !repeated && getScale() >= 0 && getScale() <= MAX_DECIMAL_SCALE;
+    return supportedType
+        && !repeated
+        && !isTemporal()
+        && getScale() >= 0
+        && getScale() <= MAX_DECIMAL_SCALE;
   }
 
   String describeType() {
-    return "its Parquet type is " + (repeated ? "a list of " : "") + getType();
+    return "its Parquet type is "
+        + (repeated ? "a list of " : "")
+        + (isTemporal() ? "a date or time stored as " : "")
+        + getType();
   }
 
   SourceField toSourceField() {

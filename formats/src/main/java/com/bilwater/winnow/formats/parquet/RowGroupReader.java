@@ -40,6 +40,12 @@ final class RowGroupReader {
     List<MemorySegment> slices = divideWorkspace(group, workspace);
     try {
       for (int field : selection.fieldIndexes()) {
+        long valueCount = group.chunks().get(field).getNum_values();
+        if (valueCount != group.rowCount()) {
+          throw new ParquetException(
+              "a row group has %d rows, but column %s has %d values"
+                  .formatted(group.rowCount(), columns.get(field).name(), valueCount));
+        }
         ValueConverter converter =
             new ValueConverter(columns.get(field), selection.schema(), batch, readers.size());
         readers.add(

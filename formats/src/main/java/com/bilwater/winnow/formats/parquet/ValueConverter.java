@@ -88,7 +88,7 @@ final class ValueConverter {
       batch.getLongs(column)[row] = value;
       return value >= 0 || !unsigned;
     }
-    return storeText(formatWord(word), row) && Double.isFinite(toDouble(word));
+    return Double.isFinite(toDouble(word)) && storeText(formatWord(word), row);
   }
 
   private long toInteger(long word) {
@@ -145,8 +145,15 @@ final class ValueConverter {
   }
 
   private boolean storeText(String text, int row) {
+    // Equal numbers must give one string id, whatever the types of their columns.
+    String canonicalText =
+        targetType == ColumnType.STRING
+                && !source.isUuid()
+                && (scale > 0 || source.isFloatingPoint())
+            ? new BigDecimal(text).stripTrailingZeros().toPlainString()
+            : text;
     return textParser.storeValue(
-        text.getBytes(StandardCharsets.ISO_8859_1), 0, text.length(), batch, row);
+        canonicalText.getBytes(StandardCharsets.ISO_8859_1), 0, canonicalText.length(), batch, row);
   }
 
   /** Explains why the value {@code text} was not stored. */

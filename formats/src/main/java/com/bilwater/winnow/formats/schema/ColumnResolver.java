@@ -9,12 +9,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Selects the fields that a job reads: by option, else by header name, else by position. */
 public final class ColumnResolver {
   private static final int ABSENT = -1;
+  private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_[0-9]+__");
   private static final List<ColumnRole> EDGE_ROLES =
       List.of(ColumnRole.SOURCE, ColumnRole.TARGET, ColumnRole.WEIGHT);
   private static final List<ColumnRole> GEOGRAPHIC_ROLES =
@@ -76,14 +78,16 @@ public final class ColumnResolver {
 
   private List<Integer> inferEdgeFields(int fieldCount, int requestedWeightField) {
     List<Integer> remaining = listFields(fieldCount, requestedWeightField);
+    long dataFieldCount =
+        fieldCount - IntStream.range(0, fieldCount).filter(this::isPandasIndex).count();
     int source = takeField(ColumnRole.SOURCE, remaining);
     int target = takeField(ColumnRole.TARGET, remaining);
     int weight = requestedWeightField;
     if (weight == ABSENT
-        && (fieldCount > 2 || names.stream().anyMatch("weight"::equalsIgnoreCase))) {
+        && (dataFieldCount > 2 || names.stream().anyMatch("weight"::equalsIgnoreCase))) {
       weight = takeField(ColumnRole.WEIGHT, remaining);
     }
-    if (fieldCount > 3
+    if (dataFieldCount > 3
         && !remaining.isEmpty()
         && (source == ABSENT || target == ABSENT || weight == ABSENT)) {
       throw InputErrors.createAmbiguous(
@@ -107,6 +111,14 @@ public final class ColumnResolver {
             "a graph needs a source and a target column, but the file has %s; if the delimiter was not recognized, pass --delimiter"
                 .formatted(describeFields()));
       }
+    }
+    if (weight == ABSENT
+        && indexes.size() == 3
+        && ColumnRole.ROW_ID.matchesName(names.get(indexes.getLast()))) {
+      throw InputErrors.createAmbiguous(
+          location,
+          "column %s may be a row identifier instead of a weight; the file has %s; pass --columns SOURCE,TARGET[,WEIGHT]"
+              .formatted(InputErrors.quoteText(names.get(indexes.getLast())), describeFields()));
     }
     return indexes;
   }
@@ -265,9 +277,14 @@ public final class ColumnResolver {
   private List<Integer> listFields(int fieldCount, int excludedField) {
     boolean hasRowIndex = names.size() > 1 && names.lastIndexOf("") == 0;
     return IntStream.range(hasRowIndex ? 1 : 0, fieldCount)
-        .filter(field -> field != excludedField)
+        .filter(field -> field != excludedField && !isPandasIndex(field))
         .boxed()
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Returns whether {@code field} is an unnamed index level that pandas stored in Parquet. */
+  private boolean isPandasIndex(int field) {
+    return PANDAS_INDEX.matcher(names.get(field)).matches();
   }
 
   private List<Integer> findRequestedFields() {

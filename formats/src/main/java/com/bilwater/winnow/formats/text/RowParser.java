@@ -14,6 +14,7 @@ final class RowParser {
   private final FieldTokenizer tokenizer;
   private final @Nullable FieldParser[] fieldParsers;
   private final RecordBatch trialBatch;
+  private final @Nullable RepeatedHeaderFinder headerFinder;
 
   RowParser(ColumnSelection selection, TextDialect dialect) {
     this.dialect = dialect;
@@ -25,6 +26,7 @@ final class RowParser {
           new FieldParser(selection, column, dialect);
     }
     trialBatch = new RecordBatch(selection.schema().getTypes(), 1);
+    headerFinder = RepeatedHeaderFinder.createFinder(selection);
   }
 
   /** Returns whether a field is the DIMACS line descriptor of an arc or an edge. */
@@ -85,7 +87,18 @@ final class RowParser {
     if (invalidParser != null) {
       throw invalidParser.createError(tokenizer.getText(invalidField));
     }
+    if (findRepeatedHeader(batch, row, row + 1) == row) {
+      throw new LineException(
+          ErrorCode.INPUT_AMBIGUOUS,
+          "%s may be a repeated header or an edge; remove the row, pass the parts as a directory, or rename the columns"
+              .formatted(InputErrors.quoteText(lines.getLineText())));
+    }
     return true;
+  }
+
+  /** Returns the first of the stored rows that repeats the header, or else {@code endRow}. */
+  int findRepeatedHeader(RecordBatch batch, int startRow, int endRow) {
+    return headerFinder == null ? endRow : headerFinder.findHeader(batch, startRow, endRow);
   }
 
   private boolean hasExpectedFields() {

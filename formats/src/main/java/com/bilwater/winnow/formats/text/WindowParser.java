@@ -60,6 +60,7 @@ final class WindowParser {
     for (int field = 0; field < slotsPerRow && endRow > startRow; field++) {
       endRow = parseColumn(field, startRow, endRow);
     }
+    endRow = rowParser.findRepeatedHeader(batch, startRow, endRow);
     batch.setRowCount(endRow);
     nextSlot += (endRow - startRow) * slotsPerRow;
     return endRow == startRow + rowCount;
