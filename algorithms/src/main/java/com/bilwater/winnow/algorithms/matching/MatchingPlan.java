@@ -49,6 +49,7 @@ final class MatchingPlan {
   private static final int MAX_LOCAL_WORKER_COUNT = 64;
 
   private static final double REMOTE_EDGE_NANOSECONDS = 100;
+  private static final double REMOTE_PAGE_NANOSECONDS = 200e3;
   private static final double REMOTE_TASK_NANOSECONDS = 200e3;
 
   private final MatchingOptions options;
@@ -126,7 +127,8 @@ final class MatchingPlan {
             + (remote ? REMOTE_TASK_NANOSECONDS * sizes.mapTaskCount() : 0);
     double edgeNanoseconds =
         (remote ? REMOTE_EDGE_NANOSECONDS : MERGE_EDGE_NANOSECONDS)
-            * (graph.hasDenseIds() ? 1 : SPARSE_EDGE_FACTOR);
+                * (graph.hasDenseIds() ? 1 : SPARSE_EDGE_FACTOR)
+            + (remote ? REMOTE_PAGE_NANOSECONDS / sizes.pageRows() : 0);
     double liveEdges =
         candidate.estimateLiveEdges()
             * (options.prefersLightEdges() ? LIVE_FRACTION_AFTER_WEIGHT_PHASE : 1);

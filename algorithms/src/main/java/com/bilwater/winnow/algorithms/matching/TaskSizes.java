@@ -89,6 +89,8 @@ record TaskSizes(
     int runLimit = Math.clamp(memoryBytes / TASK_BYTES_PER_RUN, MIN_RUN_LIMIT, MAX_RUN_LIMIT);
     // Every task loads the matched set, which is costly for sparse ids.
     long minTaskEdges = Math.max(MIN_TASK_EDGES, graph.hasDenseIds() ? 0 : vertexCount / 2);
+    // Output beyond the input-fraction cap goes to other machines, one block at a time.
+    minTaskEdges = Math.min(minTaskEdges, 4 * bufferedRecords);
     int mapTaskCount =
         Math.clamp(
             recordCount / minTaskEdges,

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.RecordCap;
 
 /**
  * Ranks plans by their estimated cost, in nanoseconds, on edges spread evenly over partitions.
@@ -27,6 +28,15 @@ final class CostModel {
   private static final double TRANSFER_NANOS = 30;
 
   private static final double PAGE_NANOS = 2e4;
+
+  /** A merge of smaller pages spends its time on requests, one per page. */
+  static final int MIN_EFFICIENT_PAGE_ROWS = 512;
+
+  private static final double SMALL_PAGE_NANOS = 2e5;
+
+  /** The round trips of a block that the input-fraction cap sends to another machine. */
+  private static final double REMOTE_BLOCK_NANOS = 1e7;
+
   private static final double RUN_NANOS = 2e5;
   private static final double TASK_NANOS = 5e6;
 
@@ -34,11 +44,11 @@ final class CostModel {
   private static final double ROUND_NANOS = 2e8;
 
   private final ClusterLimits limits;
-  private final long maxBufferedRecords;
+  private final RecordCap cap;
 
-  CostModel(ClusterLimits limits, long maxBufferedRecords) {
+  CostModel(ClusterLimits limits, RecordCap cap) {
     this.limits = limits;
-    this.maxBufferedRecords = maxBufferedRecords;
+    this.cap = cap;
   }
 
   double estimateCost(MsfPlan plan) {
@@ -53,7 +63,7 @@ final class CostModel {
             map.groups(),
             taskCount,
             (double) map.taskRecords(),
-            (remoteRecords + records) * TRANSFER_NANOS);
+            (remoteRecords + records) * TRANSFER_NANOS + estimateRemoteWrites(records, taskCount));
     for (int index = 1; index < plan.stages().size() && runCount > 1; index++) {
       Stage stage = plan.stages().get(index);
       VertexGroups groups =
@@ -69,16 +79,26 @@ final class CostModel {
       taskCount = partitionCount * Math.ceil(splitCount);
       double outputRecords =
           Math.min(records, taskCount * groups.getPartitionDomain().maxVertexCount());
+      int pageRows = plan.getOutputPageRows(index - 1);
       double transferNanos =
           (records + 2 * outputRecords) * TRANSFER_NANOS
               + runCount * RUN_NANOS
-              + records / plan.getOutputPageRows(index - 1) * PAGE_NANOS;
+              + estimateRemoteWrites(outputRecords, taskCount)
+              + records
+                  / pageRows
+                  * (pageRows < MIN_EFFICIENT_PAGE_ROWS ? SMALL_PAGE_NANOS : PAGE_NANOS);
       cost +=
           estimateStage(stage.operation(), groups, taskCount, records / taskCount, transferNanos);
       records = outputRecords;
       runCount = taskCount;
     }
     return cost + plan.getRoundCount() * ROUND_NANOS;
+  }
+
+  private double estimateRemoteWrites(double outputRecords, double taskCount) {
+    return Math.max(0, outputRecords - taskCount * cap.storedRecords())
+        / cap.blockRecords()
+        * REMOTE_BLOCK_NANOS;
   }
 
   private double estimateStage(
@@ -96,7 +116,7 @@ final class CostModel {
             * (double) Math.floorDiv(limits.taskMemoryBytes(), operation.getMemoryBytes(groups));
     double recordSlots =
         limits.machineCount()
-            * (double) Math.floorDiv(maxBufferedRecords, operation.getBufferedRecords());
+            * (double) Math.floorDiv(cap.bufferedRecords(), operation.getBufferedRecords());
     double slotCount = Math.min(limits.slotCount(), recordSlots);
     if (operation.getMemoryBytes(groups) > limits.slotMemoryBytes()) {
       slotCount = Math.min(slotCount, memorySlots);

@@ -74,7 +74,7 @@ final class MsfPlanner {
    * @throws WinnowException if no plan fits the memory or the round limit
    */
   MsfPlan choosePlan() {
-    CostModel costModel = new CostModel(limits, cap.bufferedRecords());
+    CostModel costModel = new CostModel(limits, cap);
     MsfPlan bestPlan = null;
     long bestExcess = Long.MAX_VALUE;
     double bestCost = Double.POSITIVE_INFINITY;
@@ -135,7 +135,10 @@ final class MsfPlanner {
     long minCount = Math.ceilDiv(recordCount, 2 * loadLimit);
     long fullWaveCount = Math.ceilDiv(minCount, limits.slotCount()) * limits.slotCount();
     List<Long> taskCounts = new ArrayList<>(List.of(minCount));
-    for (long count = Math.min(fullWaveCount, recordCount / MIN_MAP_TASK_RECORDS);
+    for (long count =
+            Math.min(
+                fullWaveCount,
+                recordCount / Math.min(MIN_MAP_TASK_RECORDS, 4 * cap.storedRecords()));
         count > minCount;
         count /= 2) {
       taskCounts.add(count);
@@ -166,6 +169,16 @@ final class MsfPlanner {
     }
     for (long load : listDistinct(Math.max(minLoad, MIN_MAP_TASK_RECORDS), loadLimit)) {
       Stage reduce = pruned ? planMerge(map, groups, load) : planScan(map, groups, load, scanBytes);
+      if (groups.groupCount() == 1
+          && reduce.operation() instanceof Operation.Merge merge
+          && merge.merger().pageRows() < CostModel.MIN_EFFICIENT_PAGE_ROWS) {
+        // Two levels of merging have far larger pages than one.
+        long fanIn = (long) Math.ceil(Math.sqrt((double) map.runCount()));
+        Stage narrow = map.createNext(sizer.sizeMerge(fanIn, map.outputRecords()), groups, load);
+        if (fitsDriver(narrow)) {
+          addMergeRounds(plans, new ArrayList<>(List.of(map, narrow)), load, 1);
+        }
+      }
       if (fitsDriver(reduce)) {
         for (int divisor = Math.min(2, groups.groupCount());
             divisor <= groups.groupCount();

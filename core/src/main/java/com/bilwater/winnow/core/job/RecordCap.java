@@ -25,6 +25,9 @@ public record RecordCap(
   /** Copies of the input that blocks get before the share of tasks grows past its minimum. */
   private static final double STORED_COPIES = 8.5;
 
+  /** Copies of the input that plans get before blocks grow past their minimum. */
+  private static final double PLANNED_COPIES = STORED_COPIES * 5 / 6;
+
   /** Returns the cap for an input of {@code recordCount} records. */
   public static RecordCap create(double fraction, long recordCount, int machineCount) {
     if (fraction >= 1) {
@@ -34,7 +37,10 @@ public record RecordCap(
     double copies = fraction * machineCount;
     long buffered = (long) (capRecords * Math.clamp(1 - STORED_COPIES / copies, 0.125, 0.5));
     long stored = capRecords - buffered;
-    long block = stored / (copies < 10 ? 16 : 6);
+    // Each remote block costs round trips, so capacity that plans do not need goes to larger
+    // blocks.
+    long spare = stored - (long) (PLANNED_COPIES * recordCount / machineCount);
+    long block = copies < 10 ? stored / 16 : Math.clamp(spare, stored / 6, stored / 2);
     return new RecordCap(
         buffered, stored, block, (stored - block) * (machineCount - machineCount / 32));
   }

@@ -1,8 +1,12 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.job.InputFile;
 import java.util.List;
+import java.util.Map;
 
-/** The request from a driver to a worker's task executor, and its reply. */
+/**
+ * The requests with which a driver has workers run tasks and list input parts, and their replies.
+ */
 public sealed interface TaskMessage extends Message {
   /**
    * Starts, cancels and queries attempts. A driver sends it when it has a change, and about every
@@ -20,4 +24,16 @@ public sealed interface TaskMessage extends Message {
 
   /** The status of each attempt that the request named. */
   record AttemptStatuses(List<AttemptStatus> statuses) implements TaskMessage {}
+
+  /** Asks for the {@link PartList} of a path on the worker's own disk. */
+  record ListParts(String path) implements TaskMessage {}
+
+  /** The files at a path, if any. */
+  record PartList(List<InputFile> files) implements TaskMessage {}
+
+  /** Asks a worker to send {@link ListParts} to {@code addresses}. */
+  record CollectPartLists(String path, List<String> addresses) implements TaskMessage {}
+
+  /** The lists of the workers that sent one in time. */
+  record PartLists(Map<String, PartList> listsByAddress) implements TaskMessage {}
 }

@@ -32,6 +32,8 @@ public final class TlsSettings {
   public static SSLParameters createNodeParameters() {
     SSLParameters parameters = createHttpsParameters();
     parameters.setNeedClientAuth(true);
+    // By default a client generates a second key share, which the server never uses.
+    parameters.setNamedGroups(new String[] {"x25519"});
     return parameters;
   }
 

@@ -23,8 +23,8 @@ public record TransportOptions(
     return new TransportOptions(
         tlsEnabled,
         8 << 20,
-        tlsEnabled ? 128 : 1024,
-        tlsEnabled ? 384 : 2048,
+        tlsEnabled ? Integer.getInteger("w.idle", 128) : 1024,
+        tlsEnabled ? Integer.getInteger("w.server", 384) : 2048,
         Duration.ofSeconds(20));
   }
 

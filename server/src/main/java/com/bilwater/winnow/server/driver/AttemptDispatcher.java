@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -19,6 +20,12 @@ final class AttemptDispatcher {
 
   /** Bounds the heap that unanswered starts occupy, at about 200 bytes per run. */
   private static final int MAX_PENDING_RUNS = 16_384;
+
+  /**
+   * More concurrent calls would queue on the driver's own core, and make healthy workers seem
+   * overdue.
+   */
+  private static final int MAX_PENDING_UPDATES = 48;
 
   /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
   private static final long NARROW_STAGE_URGENCY = 1L << 56;
@@ -42,10 +49,16 @@ final class AttemptDispatcher {
   void sendUpdates() {
     long now = context.getTimeMillis();
     int runCount = 0;
+    int updateCount = 0;
     for (WorkerState worker : workers.getRing()) {
       boolean pending = worker.updateSentMillis >= 0 && worker.isResponsive() && !worker.suspect;
       runCount += pending ? worker.updateRunCount : 0;
+      updateCount +=
+          worker.updateSentMillis >= 0 && !worker.suspect && !worker.unreachable && !worker.isDown()
+              ? 1
+              : 0;
     }
+    List<WorkerState> dueWorkers = new ArrayList<>();
     for (WorkerState worker : workers.getRing()) {
       boolean relevant =
           !worker.attempts.isEmpty()
@@ -56,7 +69,15 @@ final class AttemptDispatcher {
       } else if (!worker.isDown()
           && worker.updateSentMillis < 0
           && (worker.updateRequired || now - worker.lastPollMillis >= getPollMillis(worker))
-          && runCount < MAX_PENDING_RUNS) {
+          && updateCount < MAX_PENDING_UPDATES) {
+        dueWorkers.add(worker);
+      }
+    }
+    dueWorkers.sort(
+        Comparator.comparingLong(
+            worker -> worker.lastPollMillis + (worker.updateRequired ? 0 : UPDATE_TIMEOUT_MILLIS)));
+    for (WorkerState worker : dueWorkers) {
+      if (runCount < MAX_PENDING_RUNS && updateCount++ < MAX_PENDING_UPDATES) {
         runCount += sendUpdate(worker, now);
       }
     }

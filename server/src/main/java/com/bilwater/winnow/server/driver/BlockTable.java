@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The job's blocks and replicas. Every change to them also updates the machines' ledgers. */
 final class BlockTable {
+  private static final int MAX_PENDING_DELETIONS = 16;
   private static final long DELETE_TIMEOUT_MILLIS = 10_000;
 
   private final DriverContext context;
@@ -159,12 +160,19 @@ final class BlockTable {
   /** Sends each reachable worker one request for its queued deletions. */
   void sendDeletions() {
     deletions.entrySet().removeIf(entry -> entry.getValue().isEmpty());
-    deletions.forEach(
-        (worker, queue) -> {
-          if (!worker.deletionPending && worker.isResponsive()) {
-            sendDeletions(worker, queue);
-          }
-        });
+    long pendingCount =
+        deletions.keySet().stream()
+            .filter(worker -> worker.deletionPending && worker.isResponsive() && !worker.suspect)
+            .count();
+    for (Map.Entry<WorkerState, List<Block>> entry : deletions.entrySet()) {
+      WorkerState worker = entry.getKey();
+      if (pendingCount < MAX_PENDING_DELETIONS
+          && !worker.deletionPending
+          && worker.isResponsive()) {
+        sendDeletions(worker, entry.getValue());
+        pendingCount += worker.deletionPending ? 1 : 0;
+      }
+    }
   }
 
   private void sendDeletions(WorkerState worker, List<Block> queue) {

@@ -16,7 +16,7 @@ import java.util.Set;
 final class Inventory {
   private static final long TIMEOUT_MILLIS = 5000;
   private static final long RETRY_MILLIS = 200;
-  private static final int MAX_REQUESTS_PER_PASS = 32;
+  private static final int MAX_PENDING_REQUESTS = 32;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -46,14 +46,17 @@ final class Inventory {
   }
 
   void sendRequests() {
-    int requestCount = 0;
+    long requestCount =
+        workers.getRing().stream()
+            .filter(worker -> worker.inventoryPending && worker.isResponsive() && !worker.suspect)
+            .count();
     long now = context.getTimeMillis();
     for (WorkerState worker : workers.getRing()) {
       if (!worker.inventoried
           && !worker.inventoryPending
           && !worker.isDown()
           && now >= worker.nextInventoryMillis
-          && requestCount++ < MAX_REQUESTS_PER_PASS) {
+          && requestCount++ < MAX_PENDING_REQUESTS) {
         sendRequest(worker);
       }
     }

@@ -20,6 +20,7 @@ final class Placement {
   /** How long a machine is avoided because an unaccounted worker of it is down. */
   private static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
 
+  private static final int MIN_FIRST_FIT_MACHINES = 48;
   private static final int SUSPECT_PENALTY = 1;
   private static final int SAME_RACK_PENALTY = 2;
   private static final int FULL_DISK_PENALTY = 4;
@@ -85,7 +86,7 @@ final class Placement {
   @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
     return canStore(writer, cappedRecords) && writer.storedBytes < writer.diskLimitBytes
         ? writer
-        : chooseWorker(writer, List.of(), cappedRecords, Integer.MAX_VALUE);
+        : chooseOverflowWorker(writer, List.of(), cappedRecords);
   }
 
   /** Returns a worker on a machine without a replica of {@code block}, if one has capacity. */
@@ -94,10 +95,43 @@ final class Placement {
     WorkerState worker =
         chooseWorker(origin, block.replicas, block.getCappedRecords(), SCATTER_WIDTH);
     if (worker != null && getFreeRecords(worker) < cap.storedRecords() / 2) {
-      // Near the cap, even filling keeps free capacity on enough distinct machines.
-      return chooseWorker(origin, block.replicas, block.getCappedRecords(), Integer.MAX_VALUE);
+      return chooseOverflowWorker(origin, block.replicas, block.getCappedRecords());
     }
     return worker;
+  }
+
+  /**
+   * Fills the successors of {@code origin} one after another while much of a large cluster is
+   * empty, so that consecutive blocks reuse a connection. Otherwise even filling keeps free
+   * capacity on enough distinct machines.
+   */
+  private @Nullable WorkerState chooseOverflowWorker(
+      WorkerState origin, List<Replica> replicas, long cappedRecords) {
+    List<WorkerState> ring = workers.getRing();
+    if (cappedRecords > 0
+        && workers.getUpMachineCount() >= MIN_FIRST_FIT_MACHINES
+        && hasSpareMachines()) {
+      for (int step = 1; step < ring.size(); step++) {
+        WorkerState worker = ring.get((origin.ringIndex + step) % ring.size());
+        if (getFreeRecords(worker) >= Math.max(cappedRecords, cap.blockRecords())
+            && canStore(worker, cappedRecords)
+            && !worker.suspect
+            && !sharesMachine(worker, replicas)
+            && !isOnlyRack(worker, replicas)) {
+          return worker;
+        }
+      }
+    }
+    return chooseWorker(origin, replicas, cappedRecords, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether a third of the workers have at least half of their capacity free. */
+  private boolean hasSpareMachines() {
+    int spareCount = 0;
+    for (WorkerState worker : workers.getRing()) {
+      spareCount += worker.isUsable() && getFreeRecords(worker) >= cap.storedRecords() / 2 ? 1 : 0;
+    }
+    return spareCount >= workers.getRing().size() / 3;
   }
 
   private @Nullable WorkerState chooseWorker(

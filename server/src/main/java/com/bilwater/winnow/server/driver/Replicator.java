@@ -18,7 +18,7 @@ final class Replicator {
 
   private static final long STORE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_COPIES_PER_WORKER = 16;
-  private static final int MIN_REQUEST_LIMIT = 512;
+  private static final int MIN_REQUEST_LIMIT = 256;
   private static final long COPY_RETRY_MILLIS = 100;
 
   private final DriverContext context;
@@ -94,7 +94,7 @@ final class Replicator {
   }
 
   private void replicateBlock(Block block) {
-    if (pendingRequestCount >= Math.max(MIN_REQUEST_LIMIT, workers.getUpMachineCount() / 2)
+    if (pendingRequestCount >= Math.max(MIN_REQUEST_LIMIT, workers.getUpMachineCount() / 4)
         || !block.isAvailable()
         || context.getTimeMillis() < block.nextCopyMillis) {
       return;

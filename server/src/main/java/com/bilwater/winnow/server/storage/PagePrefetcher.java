@@ -99,6 +99,15 @@ final class PagePrefetcher implements AutoCloseable {
     }
   }
 
+  /** Invalidates the last chunk, and reuses its slot for a fetch. */
+  synchronized void releaseChunk() {
+    if (consumerSlot >= 0) {
+      slots.releaseSlot(consumerSlot);
+      consumerSlot = -1;
+    }
+    startFetches();
+  }
+
   /** Starts as many fetches as the free slots allow. */
   synchronized void startFetches() {
     long availableSlots = slots.getFreeCount();
@@ -125,11 +134,7 @@ final class PagePrefetcher implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("The reader is closed");
     }
-    if (consumerSlot >= 0) {
-      slots.releaseSlot(consumerSlot);
-      consumerSlot = -1;
-    }
-    startFetches();
+    releaseChunk();
     return cursors.isEmpty() ? null : cursors.getFirst().fetches.getFirst();
   }
 

@@ -30,6 +30,10 @@ final class RunReader implements RecordReader {
     decoder.decodeRows(batch);
     batchOffset = nextOffset;
     nextOffset += batch.getRowCount();
+    if (unopenedRecords == 0 && !decoder.hasRemainingRows()) {
+      // A merge reads its other runs before this one again, which hides the next fetch.
+      prefetcher.releaseChunk();
+    }
     return true;
   }
 

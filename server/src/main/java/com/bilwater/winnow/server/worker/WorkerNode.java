@@ -57,6 +57,7 @@ public final class WorkerNode implements AutoCloseable {
   private final StorageService storage;
   private final TaskService tasks;
   private final DriverHost drivers;
+  private final PartLister partLister;
   private final WorkerReporter reporter;
 
   private WorkerNode(
@@ -105,6 +106,7 @@ public final class WorkerNode implements AutoCloseable {
     InputStore inputs =
         new InputStores(
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
+    partLister = new PartLister(inputs, client);
     WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
@@ -218,6 +220,8 @@ public final class WorkerNode implements AutoCloseable {
       return switch (request) {
         case BlockMessage message -> storage.handleRequest(message, body);
         case TaskMessage.UpdateAttempts update -> Reply.of(tasks.updateAttempts(update));
+        case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
+        case TaskMessage.CollectPartLists group -> Reply.of(partLister.collectPartLists(group));
         case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));
         case DriverMessage.StartDriver start -> Reply.of(drivers.startDriver(start));
         default ->

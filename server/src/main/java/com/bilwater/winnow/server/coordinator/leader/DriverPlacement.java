@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -11,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Selects the hosts of drivers: the responsive worker that has the fewest, in rotation. */
+/**
+ * Selects the hosts of drivers: the responsive worker that has the fewest, scattered, because
+ * neighboring ids often share a rack.
+ */
 final class DriverPlacement {
   private static final int MAX_DRIVERS_PER_WORKER = 16;
 
@@ -69,7 +73,8 @@ final class DriverPlacement {
     if (candidates.isEmpty()) {
       return null;
     }
-    reservedHosts.add(candidates.get(Math.floorMod(rotation++, candidates.size())).getProcess());
+    reservedHosts.add(
+        candidates.get(Math.floorMod(Hashing.mixBits(rotation++), candidates.size())).getProcess());
     return reservedHosts.getLast();
   }
 

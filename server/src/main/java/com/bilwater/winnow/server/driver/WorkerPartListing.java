@@ -1,0 +1,171 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the parts of an input on the disks of all workers. In a large cluster one worker collects
+ * the lists of a group. Any worker without such a list gets a listing task, with its retries.
+ */
+final class WorkerPartListing {
+  static final String SCHEME = "worker://";
+
+  private static final int MAX_LISTED_COPIES = 4;
+  private static final int GROUP_SIZE = 32;
+  private static final long COLLECTION_TIMEOUT_MILLIS = 8000;
+
+  private final Engine engine;
+  private final Stage stage;
+  private final String path;
+  private final List<Task> pendingTasks = new ArrayList<>();
+  private final Map<String, InputFile> files = new TreeMap<>();
+  private final Map<String, List<WorkerState>> holders = new HashMap<>();
+  private int pendingGroupCount;
+  private long listingBytes;
+
+  /** Starts the listing; {@code stage} shows its progress. */
+  WorkerPartListing(Engine engine, Stage stage, String location) {
+    this.engine = engine;
+    this.stage = stage;
+    path = location.substring(SCHEME.length());
+    List<WorkerState> group = new ArrayList<>();
+    for (WorkerState worker : engine.workers.getRing()) {
+      if (!worker.isResponsive()) {
+        submitTask(worker);
+        continue;
+      }
+      group.add(worker);
+      if (group.size() == GROUP_SIZE) {
+        collectLists(List.copyOf(group));
+        group.clear();
+      }
+    }
+    group.forEach(this::submitTask);
+  }
+
+  private void collectLists(List<WorkerState> group) {
+    pendingGroupCount++;
+    Message request =
+        new TaskMessage.CollectPartLists(
+            path, group.stream().map(worker -> worker.info.address()).toList());
+    engine.context.callWorker(
+        group.get(engine.context.random.nextInt(group.size())),
+        request,
+        COLLECTION_TIMEOUT_MILLIS,
+        reply -> {
+          pendingGroupCount--;
+          for (WorkerState worker : group) {
+            TaskMessage.PartList list =
+                reply instanceof TaskMessage.PartLists lists
+                    ? lists.listsByAddress().get(worker.info.address())
+                    : null;
+            if (list == null) {
+              submitTask(worker);
+            } else {
+              addFiles(worker, list.files());
+            }
+          }
+        });
+  }
+
+  private void submitTask(WorkerState worker) {
+    // A stage per worker, because a worker without parts fails its task and not the others.
+    Stage workerStage = new Stage(stage.name, false);
+    Task task = SourceLocator.submitListing(engine, workerStage, path, List.of(worker));
+    stage.tasks.add(task);
+    pendingTasks.add(task);
+  }
+
+  /** Returns the files once every worker has listed its parts. */
+  @Nullable SourceSet findSources() {
+    pendingTasks.removeIf(this::consumeOutput);
+    if (pendingGroupCount > 0 || !pendingTasks.stream().allMatch(this::canSkipTask)) {
+      return null;
+    }
+    pendingTasks.forEach(engine.scheduler::withdrawTask);
+    stage.tasks.clear();
+    if (files.isEmpty()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_NOT_FOUND, "No worker has a file at " + SCHEME + path);
+    }
+    return new SourceSet(List.copyOf(files.values()), holders, null);
+  }
+
+  private boolean consumeOutput(Task task) {
+    if (task.failure != null && task.failure.code() != ErrorCode.INPUT_NOT_FOUND) {
+      throw new WinnowException(task.failure);
+    }
+    if (task.output != null) {
+      addFiles(task.getRequiredWorkers().getFirst(), SourceLocator.getFiles(task));
+    }
+    return task.output != null || task.failure != null;
+  }
+
+  /**
+   * A silent worker may hold parts that no other has. It is skipped only if it has been declared
+   * down and a record guard is set, or if it has been removed.
+   */
+  private boolean canSkipTask(Task task) {
+    WorkerState worker = task.getRequiredWorkers().getFirst();
+    if (engine.context.assignment.spec().minRecords() > 0 || !engine.workers.isMember(worker)) {
+      return worker.isDown();
+    }
+    if (!worker.isResponsive()) {
+      engine.context.reportWait(
+          ErrorCode.INPUT_INCOMPLETE,
+          "worker %s to list its parts of %s; restart or remove it, or set --min-records to load without it"
+              .formatted(worker.info.id(), SCHEME + path));
+    }
+    return false;
+  }
+
+  /** Refuses the input before the workers' listings, which include copies, exhaust the heap. */
+  private void chargeListing(List<InputFile> workerFiles) {
+    long maxBytes =
+        MAX_LISTED_COPIES * InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory());
+    listingBytes +=
+        RecordCodec.encode(TaskWork.Listing.class, new TaskWork.Listing(workerFiles)).length;
+    if (listingBytes > maxBytes) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "The workers' listings of %s take over %d bytes; use fewer parts or copies, or a plain path if all workers see the same files"
+              .formatted(SCHEME + path, maxBytes));
+    }
+  }
+
+  private void addFiles(WorkerState worker, List<InputFile> workerFiles) {
+    chargeListing(workerFiles);
+    for (InputFile file : workerFiles) {
+      InputFile known = files.putIfAbsent(file.location(), file);
+      List<WorkerState> fileHolders =
+          holders.computeIfAbsent(file.location(), _ -> new ArrayList<>());
+      if (known != null && known.sizeBytes() != file.sizeBytes()) {
+        throw new WinnowException(
+            ErrorCode.INPUT_AMBIGUOUS,
+            "%s has %d bytes on %s but %d on %s; parts with one name must be copies of one file"
+                .formatted(
+                    file.location(),
+                    known.sizeBytes(),
+                    fileHolders.getFirst().info.id(),
+                    file.sizeBytes(),
+                    worker.info.id()));
+      }
+      if (known != null && !known.equals(file)) {
+        // Copies have their own modification times, so readers compare only the size.
+        files.put(file.location(), new InputFile(file.location(), file.sizeBytes(), ""));
+      }
+      fileHolders.add(worker);
+    }
+  }
+}
