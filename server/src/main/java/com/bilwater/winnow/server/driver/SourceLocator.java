@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds an input's files: on shared storage, on the workers' own disks, or at the client. */
 final class SourceLocator {
   private final Engine engine;
+  private final String location;
   private final List<InputFile> clientFiles;
   private final Stage stage = new Stage("listing the input", false);
   private @Nullable WorkerPartListing workerListing;
@@ -21,6 +22,7 @@ final class SourceLocator {
    */
   SourceLocator(Engine engine, String location, List<InputFile> clientFiles, boolean uploadForced) {
     this.engine = engine;
+    this.location = location;
     this.clientFiles = clientFiles;
     if (location.startsWith(WorkerPartListing.SCHEME)) {
       workerListing = new WorkerPartListing(engine, stage, location);
