@@ -4,6 +4,7 @@ import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
 import com.bilwater.winnow.server.coordinator.CoordinatorNode;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.WorkerNode;
@@ -51,9 +52,11 @@ public final class NodeMain {
       }
       WorkerNode.start(configuration, algorithms).awaitTermination();
     } else {
-      CoordinatorNode node =
-          CoordinatorNode.start(
-              NodeConfigurations.configureCoordinator(settings), Algorithms.createRegistry());
+      CoordinatorConfiguration configuration = NodeConfigurations.configureCoordinator(settings);
+      CoordinatorNode node = CoordinatorNode.start(configuration, Algorithms.createRegistry());
+      if (configuration.tlsEnabled()) {
+        HandshakeWarmUp.runHandshakes(configuration.credentialsDirectory());
+      }
       node.awaitTermination();
     }
   }

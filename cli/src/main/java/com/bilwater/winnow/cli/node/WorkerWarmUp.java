@@ -13,12 +13,7 @@ import com.bilwater.winnow.generator.GraphSpec.Weights;
 import com.bilwater.winnow.generator.PartSelection;
 import com.bilwater.winnow.generator.PointDataset;
 import com.bilwater.winnow.generator.PointSpec;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.protocol.transport.Reply;
-import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.protocol.transport.RpcServer;
-import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.worker.EmbeddedCluster;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
@@ -45,7 +40,6 @@ final class WorkerWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
   private static final int PASS_COUNT = 2;
   private static final int CONCURRENT_JOB_COUNT = 2;
-  private static final int HANDSHAKE_PEER_COUNT = 150;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(40);
 
   private final Path directory;
@@ -72,7 +66,7 @@ final class WorkerWarmUp {
               algorithms)) {
         WorkerWarmUp warmUp = new WorkerWarmUp(directory);
         if (configuration.tlsEnabled()) {
-          runHandshakes(ClusterCredentials.load(configuration.credentialsDirectory()));
+          HandshakeWarmUp.runHandshakes(configuration.credentialsDirectory());
         }
         warmUp.runJobs(cluster, configuration.tlsEnabled());
       } catch (TimeoutException e) {
@@ -84,23 +78,6 @@ final class WorkerWarmUp {
     }
     // Frees superseded machine code, which would cause a full collection during the first jobs.
     System.gc();
-  }
-
-  /** In a large cluster, a worker's first night opens hundreds of connections at once. */
-  private static void runHandshakes(ClusterCredentials credentials) throws IOException {
-    TransportOptions options = TransportOptions.createDefault(true).withConnectionLimits(0, 16);
-    try (RpcClient<Message> client = RpcClient.create(Message.class, credentials, options)) {
-      for (int index = 0; index < HANDSHAKE_PEER_COUNT; index++) {
-        try (RpcServer<Message> server =
-            RpcServer.bind("127.0.0.1:0", Message.class, credentials, options)) {
-          server.start((request, _) -> Reply.of(request));
-          // The first handshake with a port is a full one, and the second resumes its session.
-          for (int call = 0; call < 2; call++) {
-            client.call("127.0.0.1:" + server.getPort(), new Message.Ack(), TIME_LIMIT);
-          }
-        }
-      }
-    }
   }
 
   private void runJobs(EmbeddedCluster cluster, boolean tlsEnabled)

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,8 @@ final class WorkerPartListing {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND, "No worker has a file at " + SCHEME + path);
     }
+    // Parts with the same holders are loaded together, so their lists must have one order.
+    holders.values().forEach(list -> list.sort(Comparator.comparingInt(worker -> worker.index)));
     return new SourceSet(List.copyOf(files.values()), holders, null);
   }
 

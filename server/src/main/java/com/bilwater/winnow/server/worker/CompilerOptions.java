@@ -21,6 +21,11 @@ final class CompilerOptions {
           "java.util.stream.*",
           "java.lang.invoke.MethodType*",
           "sun.nio.ch.*",
+          "sun.security.ssl.*",
+          "sun.security.jca.*",
+          "sun.security.x509.*",
+          "java.security.*",
+          "javax.crypto.*",
           "sun.nio.fs.*",
           "jdk.internal.classfile.*",
           "jdk.internal.constant.*");

@@ -15,7 +15,9 @@ import org.slf4j.LoggerFactory;
 /** Calls the leading coordinator, following redirects and trying the others when it fails. */
 public final class CoordinatorClient {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
-  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(8);
+  private static final int HEARTBEAT_INTERVALS_PER_TIMEOUT = 8;
   private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(5);
   private static final long MAX_EXTRA_TIMEOUT_SECONDS = 12;
   private static final long MIN_BACKOFF_NANOS = 10_000_000;
@@ -28,16 +30,34 @@ public final class CoordinatorClient {
   /** Lengthens timeouts after failed calls, so a fleet's queued TLS handshakes can complete. */
   private volatile long extraTimeoutSeconds;
 
+  private volatile Duration firstAttemptTimeout = MIN_ATTEMPT_TIMEOUT;
+
   public CoordinatorClient(RpcClient<Message> client, List<String> addresses) {
     this.client = client;
     this.addresses = List.copyOf(addresses);
     this.leaderAddress = addresses.getFirst();
   }
 
+  /**
+   * Scales timeouts with the fleet. A timeout closes the connection, so one that is shorter than
+   * the leader's handshake backlog adds to that backlog.
+   */
+  void observeHeartbeatInterval(long intervalMillis) {
+    firstAttemptTimeout =
+        Duration.ofMillis(
+            Math.clamp(
+                HEARTBEAT_INTERVALS_PER_TIMEOUT * intervalMillis,
+                MIN_ATTEMPT_TIMEOUT.toMillis(),
+                MAX_FIRST_ATTEMPT_TIMEOUT.toMillis()));
+  }
+
   /** Blocks for a few seconds at most; returns {@link Message.Unreachable} if no leader answers. */
   public Message callLeader(Message request) {
     long startNanos = System.nanoTime();
     long extraSeconds = extraTimeoutSeconds;
+    // A worker that registers does not know how many others are starting with it.
+    Duration timeout =
+        request instanceof MembershipMessage.RegisterWorker ? TOTAL_TIMEOUT : firstAttemptTimeout;
     String address = leaderAddress;
     int addressIndex = addresses.indexOf(address);
     String problem = "no coordinator is the leader";
@@ -52,9 +72,7 @@ public final class CoordinatorClient {
         // The timeout starts short to get past a paused leader, and grows for a slow one.
         Message reply =
             client.call(
-                address,
-                request,
-                FIRST_ATTEMPT_TIMEOUT.plusSeconds(extraSeconds).plusNanos(elapsedNanos / 2));
+                address, request, timeout.plusSeconds(extraSeconds).plusNanos(elapsedNanos / 2));
         if (!(reply instanceof MembershipMessage.NotLeader notLeader)) {
           leaderAddress = address;
           extraTimeoutSeconds = 0;

@@ -134,6 +134,7 @@ final class MembershipAgent implements AutoCloseable {
       return RETRY_DELAY_MILLIS;
     }
     updateView(reply);
+    coordinators.observeHeartbeatInterval(reply.intervalMillis());
     connected = true;
     participant.applyReply(heartbeat, reply);
     for (int index = 0; index < actionCount; index++) {
