@@ -68,7 +68,6 @@ class MainTest {
           2 | coordinator --data-directory DIR --coordinators 127.0.0.1 --index 1 | from 0 to 0
           2 | plan msf --records -1 --workers 4 --memory 1g | --records is -1
           5 | list --cluster DIR | not a cluster directory
-          0 | plan msf --records 30000000000 --vertices 125000000 --workers 2000 --memory 64GB | Accepted
           3 | plan msf --records 30000000000 --vertices 4000000 --workers 2000 --memory 256m --max-rounds 1 | Refused
           0 | cluster drain --help | --rack
           """)
@@ -76,6 +75,30 @@ class MainTest {
     assertThat(runCommand(expectedStatus, arguments))
         .contains(expectedText)
         .doesNotContain("Exception");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          msf --records 30000000000 --vertices 4000000
+          msf --records 30000000000 --vertices 125000000
+          msf --records 30000000000 --vertices 125000000 --sparse-ids
+          msf --records 300000000000 --vertices 1000000000
+          msf --records 300000000000 --vertices 1000000000 --sparse-ids
+          matching --records 30000000000 --vertices 4000000 --edge-order random
+          matching --records 30000000000 --vertices 4000000 --sparse-ids
+          kmeans --records 2000000000 --k 5000 --metric geographic
+          kmeans --records 20000000000 --k 5000
+          """)
+  void plansProductionJobWithinSixRounds(String job) {
+    assertThat(
+            runCommand(
+                0,
+                "plan "
+                    + job
+                    + " --workers 2000 --memory 64GB --tls --max-input-fraction 0.01 --json"))
+        .containsPattern("\"planned_rounds\": ?[1-6],");
   }
 
   @ParameterizedTest

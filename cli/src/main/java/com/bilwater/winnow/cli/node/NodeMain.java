@@ -11,6 +11,7 @@ import com.bilwater.winnow.server.worker.WorkerNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -55,7 +56,7 @@ public final class NodeMain {
       CoordinatorConfiguration configuration = NodeConfigurations.configureCoordinator(settings);
       CoordinatorNode node = CoordinatorNode.start(configuration, Algorithms.createRegistry());
       if (configuration.tlsEnabled()) {
-        HandshakeWarmUp.runHandshakes(configuration.credentialsDirectory());
+        HandshakeWarmUp.runHandshakes(settings.getValue(NodeOption.CREDENTIALS, Path::of));
       }
       node.awaitTermination();
     }
