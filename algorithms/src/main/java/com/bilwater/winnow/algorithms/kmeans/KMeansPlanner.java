@@ -23,6 +23,12 @@ final class KMeansPlanner {
   /** The estimated serial cost of one more map task: its dispatch, and one fetch per reducer. */
   private static final double TASK_OVERHEAD_NANOS = 2.5e5;
 
+  /** In a larger cluster, more of a task's requests need a new connection. */
+  private static final double TASK_NANOS_PER_WORKER = 750;
+
+  /** The request for one of the blocks that the input-fraction cap scatters. */
+  private static final double REMOTE_BLOCK_NANOS = 5e5;
+
   private static final double MIN_TASK_NANOS = 8e6;
   private static final double MAX_TASK_NANOS = 2e9;
 
@@ -195,10 +201,12 @@ final class KMeansPlanner {
    */
   private int countMapTasks(int searchedCount, int outputCount) {
     double rowCount = (double) schedule.rowCount();
-    double nanos = rowCount * estimateRowNanos(searchedCount);
+    double blockCount = rowCount / (double) limits.getRecordCap(schedule.rowCount()).blockRecords();
+    double nanos = rowCount * estimateRowNanos(searchedCount) + blockCount * REMOTE_BLOCK_NANOS;
+    double overheadNanos = TASK_OVERHEAD_NANOS + limits.workerCount() * TASK_NANOS_PER_WORKER;
     // Fewer tasks than workers must read most of their rows from other machines.
     double balancedCount =
-        Math.sqrt((nanos + rowCount * inputColumnCount * REMOTE_VALUE_NANOS) / TASK_OVERHEAD_NANOS);
+        Math.sqrt((nanos + rowCount * inputColumnCount * REMOTE_VALUE_NANOS) / overheadNanos);
     double usefulCount =
         Math.min(Math.min(balancedCount, nanos / MIN_TASK_NANOS), rowCount / (2.0 * outputCount));
     long taskCount = (long) usefulCount;

@@ -50,7 +50,7 @@ final class MatchingPlan {
 
   private static final double REMOTE_EDGE_NANOSECONDS = 100;
   private static final double REMOTE_PAGE_NANOSECONDS = 200e3;
-  private static final double REMOTE_TASK_NANOSECONDS = 200e3;
+  private static final double REMOTE_TASK_NANOSECONDS = 4e6;
 
   private final MatchingOptions options;
   private final MatchingGraph graph;

@@ -37,7 +37,7 @@ final class HandshakeWarmUp {
         try (RpcServer<Message> server =
             RpcServer.bind("127.0.0.1:0", Message.class, credentials, options)) {
           server.start((request, _) -> Reply.of(request));
-          // The first handshake with a port is a full one, and the second resumes its session.
+          // The first handshake with a port is a full one; the second may resume its session.
           for (int call = 0; call < 2; call++) {
             client.call("127.0.0.1:" + server.getPort(), new Message.Ack(), CALL_TIMEOUT);
           }

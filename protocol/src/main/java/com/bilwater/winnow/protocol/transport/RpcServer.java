@@ -233,6 +233,11 @@ public final class RpcServer<M> implements AutoCloseable {
         headerRead = false;
         processor.processRequest(connection);
         evictableSinceNanos = DeadlineWatchdog.getTimeNanos();
+        if (virtualThread) {
+          // A parked virtual thread retains its deepest stack, so a new one does the waiting.
+          Thread.startVirtualThread(this);
+          return;
+        }
       }
     }
 

@@ -21,7 +21,7 @@ public record TransportOptions(
   /** Returns limits that suit a worker with a 256 MiB budget. */
   public static TransportOptions createDefault(boolean tlsEnabled) {
     return new TransportOptions(
-        tlsEnabled, 8 << 20, 1024, tlsEnabled ? 768 : 2048, Duration.ofSeconds(20));
+        tlsEnabled, 8 << 20, 1024, tlsEnabled ? 1024 : 2048, Duration.ofSeconds(20));
   }
 
   /** Returns a copy with other connection limits. */

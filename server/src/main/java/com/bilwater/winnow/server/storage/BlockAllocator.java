@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the job's driver where an attempt writes each block. */
 final class BlockAllocator {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MAX_DRIVER_OUTAGE = Duration.ofSeconds(20);
   private static final int MAX_REFUSED_CONNECTIONS = 3;
   private static final long MAX_RETRY_DELAY_MILLIS = 32;

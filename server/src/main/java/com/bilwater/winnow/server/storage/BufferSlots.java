@@ -44,6 +44,10 @@ final class BufferSlots {
     divideBuffer(Math.clamp(count, 1, slotCount), page.recordCount());
   }
 
+  int getSlotCount() {
+    return slotCount;
+  }
+
   int getFreeCount() {
     return Integer.bitCount(freeSlotMask);
   }

@@ -99,8 +99,14 @@ final class PagePrefetcher implements AutoCloseable {
     }
   }
 
-  /** Invalidates the last chunk, and reuses its slot for a fetch. */
-  synchronized void releaseChunk() {
+  /** Invalidates the last chunk if it occupies the only slot, so that the next fetch can start. */
+  synchronized void releaseOnlySlot() {
+    if (slots.getSlotCount() == 1) {
+      releaseChunk();
+    }
+  }
+
+  private void releaseChunk() {
     if (consumerSlot >= 0) {
       slots.releaseSlot(consumerSlot);
       consumerSlot = -1;

@@ -32,7 +32,7 @@ final class RunReader implements RecordReader {
     nextOffset += batch.getRowCount();
     if (unopenedRecords == 0 && !decoder.hasRemainingRows()) {
       // A merge reads its other runs before this one again, which hides the next fetch.
-      prefetcher.releaseChunk();
+      prefetcher.releaseOnlySlot();
     }
     return true;
   }

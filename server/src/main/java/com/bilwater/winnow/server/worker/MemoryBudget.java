@@ -28,9 +28,9 @@ public record MemoryBudget(
   public static MemoryBudget create(long memoryBytes, int coreCount, boolean tlsEnabled) {
     long total = memoryBytes / MEBIBYTE;
     long surplus = Math.max(0, total - BASE_MEBIBYTES);
-    long heap = 32 + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
+    long heap = (tlsEnabled ? 36 : 32) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
     long reserve =
-        (tlsEnabled ? 132 : 120) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
+        (tlsEnabled ? 128 : 120) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
     long shortLane = 6 + surplus / 128;
     long taskMemory = total - heap - reserve - shortLane;
     if (coreCount < 1 || taskMemory < MIN_TASK_MEBIBYTES) {
@@ -86,6 +86,8 @@ public record MemoryBudget(
         "-XX:CompileCommand=MemLimit,*.*," + (3 + heapBytes / MEBIBYTE / 4) + "m~stop",
         "-XX:MaxRecursiveInlineLevel=0",
         "-XX:TrimNativeHeapInterval=1000",
+        // A ticket takes heap for each open connection, and few connections are opened twice.
+        "-Djdk.tls.server.newSessionTicketCount=0",
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
         "-Djdk.nio.maxCachedBufferSize=131072",
