@@ -15,6 +15,8 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -125,6 +127,30 @@ class WorkerNodeTest {
     }
     result.get();
     assertThat(sendGet("/v1/jobs/0/result").body()).isEqualTo(CSV);
+  }
+
+  @Test
+  void collectsPartListsAndOmitsPeersThatFail() throws IOException {
+    Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
+    assertThat(collectPartCounts(input)).hasSameSizeAs(cluster.getWorkers()).containsOnly(1);
+    assertThat(collectPartCounts(directory.resolve("absent")))
+        .hasSameSizeAs(cluster.getWorkers())
+        .containsOnly(0);
+    assertThat(collectPartCounts(credentialsDirectory)).isEmpty();
+  }
+
+  private List<Integer> collectPartCounts(Path path) throws IOException {
+    List<String> addresses = cluster.getWorkers().stream().map(WorkerInfo::address).toList();
+    try (RpcClient<Message> client =
+        RpcClient.create(Message.class, credentials, TransportOptions.createDefault(tlsEnabled))) {
+      Message reply =
+          client.call(
+              addresses.getFirst(),
+              new TaskMessage.CollectPartLists(path.toString(), addresses),
+              Duration.ofSeconds(60));
+      return ((TaskMessage.PartLists) reply)
+          .listsByAddress().values().stream().map(list -> list.files().size()).toList();
+    }
   }
 
   @Test
