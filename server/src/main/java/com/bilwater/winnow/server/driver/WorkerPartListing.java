@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
