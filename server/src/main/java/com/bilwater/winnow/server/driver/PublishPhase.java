@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -92,11 +93,14 @@ final class PublishPhase implements Phase {
       Engine engine, List<ResultManifest.Table> tables, Set<Block> blocks, ResultMetrics metrics) {
     List<ResultManifest.Replicas> replicas = new ArrayList<>();
     for (Block block : blocks) {
+      // The catalog counts the listed workers to decide whether a new machine prompts a repair.
+      Set<MachineLedger> machines = new HashSet<>();
       replicas.add(
           new ResultManifest.Replicas(
               block.info,
               block.replicas.stream()
-                  .filter(block::isConfirmed)
+                  .filter(
+                      replica -> block.isConfirmed(replica) && machines.add(replica.worker.machine))
                   .map(replica -> replica.worker.info.id())
                   .toList()));
     }
