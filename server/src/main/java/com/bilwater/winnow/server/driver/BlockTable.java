@@ -70,6 +70,7 @@ final class BlockTable {
     block.complete = true;
     replica.state = Replica.State.PRESENT;
     chargeMachine(block, replica, 1);
+    replica.worker.recordWriteSuccess();
     changedBlocks.add(block);
   }
 

@@ -152,12 +152,19 @@ final class Placement {
       candidateCount += penalty == 0 ? 1 : 0;
       if (best == null
           || penalty < bestPenalty
-          || (penalty == bestPenalty && getFreeRecords(worker) > getFreeRecords(best))) {
+          || (penalty == bestPenalty && isEmptier(worker, best))) {
         best = worker;
         bestPenalty = penalty;
       }
     }
     return best;
+  }
+
+  /** Of disks that were full, the one that failed first is the most likely to have space again. */
+  private boolean isEmptier(WorkerState worker, WorkerState other) {
+    return worker.storedBytes >= worker.diskLimitBytes
+        ? worker.unwritableUntilMillis < other.unwritableUntilMillis
+        : getFreeRecords(worker) > getFreeRecords(other);
   }
 
   private static boolean sharesMachine(WorkerState worker, List<Replica> replicas) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.ArrayList;
@@ -165,6 +166,9 @@ final class Replicator {
     if (reply instanceof BlockMessage.StoreOutcome outcome) {
       List<WorkerState> unreachableSources = blocks.applyReplicaFailures(outcome.replicaFailures());
       if (outcome.stored()) {
+        if (replica.state == Replica.State.WRITING) {
+          replica.worker.recordWriteSuccess();
+        }
         if (replica.state != Replica.State.DELETING) {
           replica.state = Replica.State.PRESENT;
           replica.durable |= durable;
@@ -178,6 +182,9 @@ final class Replicator {
       } else if (!unreachableSources.isEmpty()) {
         replica.worker.recordWriteFailure(context.getTimeMillis());
       }
+    } else if (DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK)) {
+      replica.worker.diskLimitBytes = replica.worker.storedBytes - block.info.byteCount();
+      placement.reportShortage();
     } else if (reply instanceof Message.Failure) {
       replica.worker.recordWriteFailure(context.getTimeMillis());
     }

@@ -85,6 +85,13 @@ final class WorkerState {
     unwritableUntilMillis = nowMillis + DISK_FAILURE_BACKOFF_MILLIS;
   }
 
+  /** Lifts a disk limit that a confirmed write has disproved, as other jobs free their space. */
+  void recordWriteSuccess() {
+    if (storedBytes > diskLimitBytes && pendingCopyCount == 0) {
+      diskLimitBytes = info.getReservableDiskBytes();
+    }
+  }
+
   boolean isDown() {
     return info.state() == WorkerInfo.State.DOWN;
   }
