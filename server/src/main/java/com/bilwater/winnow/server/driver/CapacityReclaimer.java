@@ -19,6 +19,7 @@ import java.util.Set;
  */
 final class CapacityReclaimer {
   private static final long STALL_MILLIS = 5000;
+  private static final int MIN_DISK_FAILURES = 16;
 
   private final Engine engine;
   private long nextReclaimMillis;
@@ -31,6 +32,18 @@ final class CapacityReclaimer {
   /** Returns the index of the last stage whose tasks may start. */
   int getMaxLaunchStageIndex() {
     return sequential ? findFirstIncompleteStageIndex() : Stage.UNFINISHED_INDEX;
+  }
+
+  /**
+   * Deletes the replicas that the disk reservation does not cover, once many writes have failed.
+   */
+  void reclaimDiskSpace() {
+    if (engine.context.diskFailureCount
+        >= MIN_DISK_FAILURES + engine.workers.getRing().size() / 16) {
+      engine.context.diskFailureCount = 0;
+      reduceInputReplication();
+      deleteSurplusReplicas();
+    }
   }
 
   void reclaimCapacity() {
@@ -130,12 +143,16 @@ final class CapacityReclaimer {
     for (Stage stage : engine.lineage.getStages()) {
       if (stage.index > stageIndex) {
         stage.getBlocks(OutputKind::isCapped).forEach(engine.blocks::retireBlock);
-      } else if (stage.index == 0) {
-        stage
-            .getBlocks(_ -> true)
-            .forEach(block -> block.targetReplicaCount = Replicator.MIN_DURABLE_REPLICAS);
       }
     }
+    reduceInputReplication();
+  }
+
+  private void reduceInputReplication() {
+    engine.lineage.getStages().stream()
+        .limit(1)
+        .flatMap(loadStage -> loadStage.getBlocks(_ -> true).stream())
+        .forEach(block -> block.targetReplicaCount = Replicator.MIN_DURABLE_REPLICAS);
   }
 
   private int findFirstIncompleteStageIndex() {

@@ -32,6 +32,9 @@ final class DriverContext {
   long rerunTaskCount;
   long speculativeTaskCount;
 
+  /** The writes that full disks have failed since disk space was last reclaimed. */
+  int diskFailureCount;
+
   /** How long events accumulate before a pass. */
   long advanceDelayMillis;
 

@@ -38,6 +38,7 @@ final class Engine {
     if (allocator.pollDeferral() || replicator.isShortOfCapacity()) {
       reclaimer.reclaimCapacity();
     }
+    reclaimer.reclaimDiskSpace();
     blocks.sendDeletions();
   }
 }

@@ -184,6 +184,7 @@ final class Replicator {
       }
     } else if (DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK)) {
       replica.worker.diskLimitBytes = replica.worker.storedBytes - block.info.byteCount();
+      context.diskFailureCount++;
       placement.reportShortage();
     } else if (reply instanceof Message.Failure) {
       replica.worker.recordWriteFailure(context.getTimeMillis());

@@ -306,6 +306,7 @@ final class TaskScheduler {
           replica.worker.recordWriteFailure(now);
           if (reason.code() == ErrorCode.INSUFFICIENT_DISK) {
             replica.worker.diskLimitBytes = replica.worker.storedBytes;
+            context.diskFailureCount++;
           }
         }
       }
