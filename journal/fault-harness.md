@@ -16,7 +16,7 @@ with other work, at load averages of 50 and more, so the times below are not ben
 ## Findings
 
 The first 120 schedules had only faults of up to 6 s and found no defect. That was a weakness of the schedules:
-a job that merely waits for a fault to end passes them. Both defects needed a fault that lasts until the night ends.
+a job that merely waits for a fault to end passes them. The first two defects needed a fault that lasts until the night ends.
 
 1. **An upload never avoided a full disk** (fourth such schedule). The worker answered its driver, so the chunk
    stayed assigned to it, and two jobs were still loading after 120 s. The driver now moves chunks off a worker
@@ -25,6 +25,12 @@ a job that merely waits for a fault to end passes them. Both defects needed a fa
    were stuck after 180 s. The first fix had the driver stop once two workers reported it unreachable. It was dropped:
    a driver that waits for an upload runs no task and gets no report. The leader now probes the hosts of drivers.
    The same seed then took 17.7 s.
+3. **A driver did not confirm a reader's report of a dead worker.** It avoided the worker for 2 s without calling it, so
+   with the coordinators paused it never repaired the input. The scenario with two destroyed machines failed in 2 of 4
+   runs. The driver now probes such a worker, and the unchanged scenario passed 5 of 5.
+
+Between the second and third fix, 105 schedules passed: 64 with the defaults, 25 on 15 workers at fraction 0.5, and 16
+with 40 jobs at scale 0.03, 5 coordinators and TLS.
 
 A coordinator exits when it cannot write its log. That is intended, so the harness restarts it, as systemd would.
 

@@ -63,6 +63,7 @@ final class AttemptDispatcher {
       boolean relevant =
           !worker.attempts.isEmpty()
               || (worker.suspect && worker.replicaCount > 0)
+              || now < worker.unreadableUntilMillis
               || worker.pendingStoreCount > 0;
       if (!relevant) {
         worker.lastPollMillis = now;
