@@ -86,3 +86,56 @@ candidates, and reclustering is serial.
 Not tried: sorting buffered rows by region, which would keep the grid in L1 and allow
 triangle-inequality pruning in high dimensions; bounds kept between passes; reclustering in
 parallel.
+
+## Under the worker's JVM options
+
+The timings above did not isolate a task under the worker's options. With `InlineSmallCode=500`, C2
+does not inline a method that has two or more `MemorySegment` accesses once it has compiled it, and
+two such methods were called per row.
+
+CPU was scarce (load average 30 to 110 on 32 cores), so these figures are not from a cluster. One
+process with the options of a 256 MiB worker ran on one shared core, and alternated the old and new
+classes. Each figure is the median thread CPU time of 6 runs of one task's search and sums, without
+decoding. Identical code differed by up to 6%; different rows were measured under different loads.
+Every change leaves the output identical.
+
+| Change | Task | Before, ms | After, ms |
+|---|---|---|---|
+| No call per distance in the list scan | 2-D `weigh`: 625,000 rows, 31,000 candidates | 373 | 321 |
+| | Geographic `weigh`: 390,000 rows | 490 | 386 |
+| No call per addition in `BinnedSums` | 2-D `lloyd`: 830,000 rows, k = 5,000 | 89 | 63 |
+| | Geographic `lloyd`: 780,000 rows | 150 | 99 |
+| | 32-D `lloyd`: 125,000 rows, k = 500 | 156 | 128 |
+| `Long.expand` for Morton codes | 2-D `measure`: 5M rows | 171 | 156 |
+| | Geographic `measure`: 3.1M rows | 237 | 244 |
+| Sampled rows in batches of 512 instead of 64 | 32-D `weigh`: 15,600 rows, 2,300 candidates | 176 | 67 |
+| | 2-D `weigh` | 168-181 | 144-159 |
+| One short loop per random access in `ListScanner` | 2-D `weigh` | 266 | 234 |
+| | Geographic `weigh` | 371 | 345 |
+| Four exact distances interleaved | 32-D `measure` | 115 | 102 |
+| Two centers per pass of the dense loop | 32-D `measure` | 102 | 85 |
+| No lists for cells that miss the sphere | Geographic `weigh` | 265 | 221 |
+| | Geographic `measure` | 143 | 131 |
+
+All changes together, in one process, with full batches on both sides except in 32-D `weigh`:
+
+| Input | `weigh`, ms | `lloyd`, ms | `measure`, ms |
+|---|---|---|---|
+| 2-D | 278 to 242 | 84 to 55 | 226 to 158 |
+| Geographic | 487 to 277 | 175 to 102 | 293 to 210 |
+| 32-D | 199 to 56 | 149 to 99 | 119 to 93 |
+
+Rejected:
+
+- **The Vector API again**, with 4 centers x 2 vectors of rows: 95 ms for 32-D `measure`, against
+  111 ms for the plain loop with two centers. It added 7 MiB of resident memory and 0.5 s of start-up
+  CPU time to the process.
+- **Four centers per plain loop** took 502 ms, presumably because C2 did not vectorize it.
+- **Dot products** instead of differences: 52 against 39 comparisons per ns with AVX-512, and 32 to
+  38 against 31 with AVX2. They would need a new error bound.
+- **No measurable gain:** separate loops for the loads in `descendLevel`, `openLists` and
+  `CellFilter`; splitting cells after 3 or 24 queries per child instead of 8; a smaller top table;
+  a tighter cube around the sphere; no calls in `KeyedIndexes.swapEntries`.
+
+`weigh` still takes 400 to 700 ns per sampled row, because each task builds a grid over 31,000
+candidates for only 13 to 20 rows each.
