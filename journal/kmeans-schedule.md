@@ -66,8 +66,43 @@ A third seeding round was not measured.
 | An eighth in `weigh` | 2.769e10 | 1.329e11 | 94,594 | 749 |
 | Also a sixth in `lloyd` | 2.772e10 | not measured | 95,951 | 668 |
 
-We accept 2.8% on Cauchy data for 40% less work. In 32 dimensions, 45 rows per candidate cost
+We first accepted 2.8% on Cauchy data for 40% less work. In 32 dimensions, 45 rows per candidate cost
 nothing (9.732e12 against 9.745e12).
+
+### Against sequential k-means++
+
+2,252,800 rows, with (dimensions, k) of (1, 100), (2, 10), (2, 100), (2, 400) and (8, 100). `weigh`
+used one row in 3 to 8, and `lloyd` one in 1 to 8. The reference is the median of 3 seeds of k-means++
+with up to 40 Lloyd iterations, stopped at a gain below 0.01%. The ratio is our worst of 15 runs.
+
+| Input | Cost ratio |
+|---|---|
+| Single outliers up to 1e30 away | 0.925 |
+| Generator's outliers | 0.963 |
+| Cauchy | 0.966 |
+| Pareto tails | 0.968 |
+| Log-normal | 1.001 |
+| Offset of 1e14 | 1.001 |
+| Integer lattice | 1.031; the cost is 0 with fewer than k distinct points |
+
+Sampling missed on **repeated outliers**: cities plus far points that each occur a few times. A
+single outlier is a candidate of weight exactly 1, but one that occurs 5 times weighs 1 or 9. Now
+`seed 2` estimates how many rows account for the cost, from its 64 points of highest priority, and
+later rounds sample only if there are many. Worst ratio of 3 seeds:
+
+| Far points | Copies of each | Dimensions | k | Always sampling | With the estimate |
+|---|---|---|---|---|---|
+| 30 | 1-30 | 2 | 10 | 1.336 | 0.821 |
+| 30 | 1-8 | 2 | 10 | 1.106 | 0.905 |
+| 150 | 1-8 | 2 | 100 | 1.057 | 0.643 |
+| 150 | 1-8 | 8 | 100 | 1.094 | 0.760 |
+| 1,000 | 1-8 | 8 | 100 | 1.117 | 0.913 |
+
+These inputs have under 4 effective rows per candidate. The first 13M rows of the night's 80M-row
+and 50M-row inputs have 18 and 16, and the count should grow with the rows. The limit is 15. The
+estimate counts a far point once however often it occurs, which errs toward using every row. It uses
+the distances to the first round's candidates, so a large cluster that this round missed can mask
+the outliers.
 
 ## Misses
 

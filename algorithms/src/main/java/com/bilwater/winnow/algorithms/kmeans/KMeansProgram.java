@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class KMeansProgram implements JobProgram {
   private List<Run> centers;
   private int roundIndex;
   private long candidateCount;
+  private boolean samplingAllowed;
 
   KMeansProgram(
       Schedule schedule,
@@ -62,7 +64,7 @@ final class KMeansProgram implements JobProgram {
       // The position among all rounds would depend on the cluster.
       long hashKey =
           Hashing.deriveKey(seed, ((long) round.phase().ordinal() << Integer.SIZE) + round.index());
-      int rowStride = schedule.getRowStride(round.phase(), round.index());
+      int rowStride = getRowStride(round);
       // A RowSampler holds a second batch.
       long batchCount = rowStride > 1 ? 2 : 1;
       KMeansTask task =
@@ -83,6 +85,10 @@ final class KMeansProgram implements JobProgram {
       }
     }
     return new Step.Round(round.bound().name(), tasks, centers, List.of());
+  }
+
+  private int getRowStride(RoundLayout round) {
+    return samplingAllowed ? schedule.getRowStride(round.phase(), round.index()) : 1;
   }
 
   private int getPartitionSize(RoundLayout round) {
@@ -106,6 +112,7 @@ final class KMeansProgram implements JobProgram {
               schedule.space(),
               schedule.sampleSizes().get(round.index()),
               round.shuffleBufferBytes(),
+              schedule.decidesSampling(round.index()),
               mapOutput,
               inputs);
       return List.of(planStateTask(task, inputs, round.reduceBytes()));
@@ -135,7 +142,7 @@ final class KMeansProgram implements JobProgram {
     if (round.phase() == Phase.MEASURE) {
       return new ReportTask(range, centerCount);
     }
-    int rowStride = schedule.getRowStride(round.phase(), round.index());
+    int rowStride = getRowStride(round);
     if (round.phase() == Phase.LLOYD) {
       return new LloydTask(range, schedule.getStepLength(round.index()), rowStride > 1);
     }
@@ -154,6 +161,11 @@ final class KMeansProgram implements JobProgram {
     centers = (phase == Phase.RECLUSTER ? mapOutput : reduceOutput).runs();
     if (phase == Phase.SEED) {
       candidateCount = Runs.countRecords(centers);
+      if (schedule.decidesSampling(rounds.get(roundIndex).index())) {
+        samplingAllowed =
+            schedule.allowsSampling(
+                ByteBuffer.wrap(reduceOutput.summaries().getFirst()).getDouble());
+      }
     }
     roundIndex++;
     return planRound();

@@ -33,6 +33,9 @@ record Schedule(
   /** The mean number of rows per center that sampling must leave in a Lloyd round. */
   private static final int MIN_LLOYD_ROWS = 2500;
 
+  /** With fewer effective rows per candidate, outliers dominate and need exact weights. */
+  private static final double MIN_EFFECTIVE_ROWS = 15;
+
   /** Bounds the factor by which the weight of a few outliers can be wrong. */
   private static final int MAX_ROW_STRIDE = 8;
 
@@ -110,7 +113,18 @@ record Schedule(
     return sampleSizes.isEmpty() || endsOnCentroids ? 1 : LONG_STEP_LENGTH;
   }
 
-  /** Returns s if round {@code index} of {@code phase} uses one row in s. */
+  /** Returns whether seeding round {@code index} is the last before rounds that may sample rows. */
+  boolean decidesSampling(int index) {
+    return index == sampleSizes.size() - 1
+        && (getRowStride(Phase.WEIGH, 0) > 1 || getRowStride(Phase.LLOYD, 0) > 1);
+  }
+
+  /** Returns whether rows may be sampled, given the estimate of {@link CostConcentration}. */
+  boolean allowsSampling(double effectiveRowCount) {
+    return effectiveRowCount >= MIN_EFFECTIVE_ROWS * getMaxCandidateCount(sampleSizes.size());
+  }
+
+  /** Returns s if round {@code index} of {@code phase} may use one row in s. */
   int getRowStride(Phase phase, int index) {
     if (space.weighted() || lloydRoundCount == 0) {
       return 1;

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.List;
  * did not fill the sample. The first has about 1.5 times the sample size for any number of map
  * tasks; the others are needed only when many tasks sampled the same points.
  *
+ * @param estimatesConcentration whether to return the {@link CostConcentration} as a double
  * @param threshold the highest priority that a map task dropped
  * @param tierEnds the input index at which each tier ends
  * @param cutoffs for each tier, a bound on the priorities of the later tiers
@@ -25,6 +27,7 @@ record SelectTask(
     PointSpace space,
     int sampleSize,
     int bufferBytes,
+    boolean estimatesConcentration,
     double threshold,
     int[] tierEnds,
     double[] cutoffs)
@@ -34,7 +37,12 @@ record SelectTask(
 
   /** Creates the task for the output of {@link SampleTask}s, and appends its {@code inputs}. */
   static SelectTask create(
-      PointSpace space, int sampleSize, int bufferBytes, StageOutput samples, List<Run> inputs) {
+      PointSpace space,
+      int sampleSize,
+      int bufferBytes,
+      boolean estimatesConcentration,
+      StageOutput samples,
+      List<Run> inputs) {
     List<SampleSummary> summaries = new ArrayList<>();
     double threshold = 0;
     for (byte[] summary : samples.summaries()) {
@@ -60,7 +68,8 @@ record SelectTask(
       }
       tierEnds[tier] = inputs.size();
     }
-    return new SelectTask(space, sampleSize, bufferBytes, threshold, tierEnds, cutoffs);
+    return new SelectTask(
+        space, sampleSize, bufferBytes, estimatesConcentration, threshold, tierEnds, cutoffs);
   }
 
   @Override
@@ -77,12 +86,16 @@ record SelectTask(
       sample.trimPoints();
     }
     KeyedIndexes order = sample.sortPoints();
+    ByteBuffer summary = ByteBuffer.allocate(estimatesConcentration ? Double.BYTES : 0);
+    if (estimatesConcentration) {
+      summary.putDouble(CostConcentration.estimateRowCount(candidates, sample.getPoints(), order));
+    }
     for (int position = 0; position < sample.getPoints().getCount(); position++) {
       candidates.addPoint(sample.getPoints().getPoint(order.getIndex(position), point), 1);
     }
     context.getMemory().releaseTo(allocatedBytes);
     CenterRuns.writeInSpatialOrder(context, candidates);
-    return new byte[0];
+    return summary.array();
   }
 
   private void readTier(TaskContext context, int tier, DistinctSample sample, double[] point) {

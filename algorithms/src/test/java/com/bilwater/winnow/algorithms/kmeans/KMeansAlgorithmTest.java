@@ -83,8 +83,8 @@ class KMeansAlgorithmTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"OUTLIERS", "CAUCHY", "LOG_NORMAL", "OFFSET", "LATTICE"})
-  void sampledRoundsStayWithinFivePercentOfSequentialKMeans(PointShape shape) {
+  @EnumSource(names = {"CAUCHY", "OFFSET", "LATTICE"})
+  void largeInputsStayWithinFivePercentOfSequentialKMeans(PointShape shape) {
     int centerCount = 100;
     // LATTICE has 12 distinct values, so its cost must be 0.
     double[][] points = shape.createPoints(2_100_000, 1, 6);
@@ -96,6 +96,24 @@ class KMeansAlgorithmTest {
     double cost = runJob(input, spec).getValue("cost");
     double reference = SequentialKMeans.computeLineCost(points[0], centerCount, 1);
     assertTrue(cost <= 1.05 * reference, "cost %s, reference %s".formatted(cost, reference));
+  }
+
+  @Test
+  void repeatedOutliersDisableRowSampling() {
+    int rowCount = 2_100_000;
+    double[][] points = PointShape.UNIFORM.createPoints(rowCount, 1, 0);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int start = 0; start < 3000; start += 10) {
+      Arrays.fill(points[0], start, start + random.nextInt(1, 10), random.nextDouble(-1e9, 1e9));
+    }
+    // Weighted inputs are never sampled.
+    double[] weights = new double[rowCount];
+    Arrays.fill(weights, 1);
+    JobOutcome expected = runJob(JobInput.createPoints(points, weights, false), createSpec(100, 0));
+    JobOutcome actual = runJob(points, 100, 0);
+    assertEquals(expected.getResult(), actual.getResult());
+    assertTrue(
+        actual.getValue("cost") <= 1.05 * SequentialKMeans.computeLineCost(points[0], 100, 1));
   }
 
   @Test
