@@ -1,0 +1,16 @@
+# First deployment on separate machines
+
+The archive was installed as docs/operations.md says on 3 coordinator and 5 worker machines, with TLS, as the user `winnow`. The
+machines did not run systemd, so the unit file was not exercised. A ninth machine, with only `client.token` and `ca.pem`, uploaded
+a 1 GB night with `python/examples/nightly.py`.
+
+| Step | Outcome |
+|---|---|
+| No faults | 25 s |
+| A worker drained, stopped and removed, and a coordinator restarted, during a night | Identical results, all 40 valid. The drain took 29 s |
+| All 7 remaining nodes restarted 7 s apart during two concurrent nights | Identical results. By mistake a second script restarted 5 of them again, so restarts overlapped |
+| Every node frozen about 0.1 s after a job's acceptance, then unsynced writes dropped | The job resumed before round 1 and succeeded |
+| The same, under 0.7 s after its publication | All 281 results of the trial downloaded with the expected bytes |
+
+The docs failed once. They said to wait for 0 under-replicated blocks between restarts, but that count includes blocks just written, so a
+script that followed them stalled while a night ran. A restart keeps the disk, so they now say to wait only for `UP`.

@@ -1,0 +1,77 @@
+# From 16 workers on loopback to 1,000 on a network
+
+The target was the `fleet` night (46 GB, seed 11) on 1,000 workers of 256 MiB at input fraction 0.02, with TLS. The
+machines were 125 virtual machines of 4 cores with 8 workers each. Their network runs in user space on the same cores,
+with a round trip of 2 ms or more, and their processors differ by up to 2x. Every figure is one run. A run took about
+3 minutes, so changes were measured in groups; where one change has its own symptom, its gain is given below.
+
+| Build | Makespan | Reruns | What limited it |
+|---|---|---|---|
+| 1. First attempt | 21 of 40 jobs after 124 s; stopped | 26,347 | Drivers overloaded by their own calls |
+| 2. Bounded calls, scattered drivers, plans that count remote blocks | 134.6 s | 2,421 | Handshakes at the leader; listing; merges of tiny pages |
+| 3. Scaled coordinator timeouts, grouped listing, early slot release | 80.1 s, then 70.5 s | 726, 364 | Full collections on the drivers' hosts |
+| 4. Less heap per connection, fewer tasks | 46.3 s, then 48.7 s | 79, 31 | Handshakes at the drivers |
+
+All completed runs had the same 40 digests.
+
+## A late worker was left out of the input
+
+The first run, on 128 workers, refused 3 jobs with `INPUT_NOT_FOUND`. With `min_records` set, the listing skipped any worker
+whose reply was about a second overdue. With a loose `min_records` that would have been a wrong answer. Now only a
+worker that is declared down is skipped. A part whose every holder is down is still caught only by `min_records`.
+
+## Drivers
+
+A driver sent 1,000 updates at once. They queued behind its own TLS handshakes, timed out, and it reran their tasks. It now
+has at most 48 updates, 32 inventories and 16 deletions in flight, not counting those to suspect workers. Reruns fell from
+26,347 to 2,421. Drivers were also placed in registration order, which put 7 on one machine; the choice is now hashed.
+
+Listing worker-local parts took two connections per job and worker, and 11 s to over 46 s. One worker per group of 32 now
+collects the lists. Loading the 200,000-edge job went from 32 s to 5 s, together with the next change.
+
+## TLS handshakes
+
+The same 5.4 GB night on 128 workers took 47.8 s and 40.0 s with TLS, and 26.2 s and 22.4 s without. A handshake cost the leader about 5 ms, and
+more in a JVM that has not compiled it.
+
+| Option | Result |
+|---|---|
+| Coordinator timeouts of 8 heartbeat intervals, not 1 s. A timeout closes the connection, so an overloaded leader got more handshakes | Handshakes at the leader: 10,490 from its start to 50 s into the night; afterwards 1,012 to 2,331 per night. Kept |
+| Keep 1,024 idle and 1,024 accepted connections, not 128 and 384. A driver polls cyclically, which defeats a smaller LRU pool | Kept. With 1,800 connections, 26 to 31 MB of a driver's 35 MiB heap were live: 163 full collections of 130 ms in one night |
+| A new virtual thread for each wait (parked stacks were 4.4 MB), no session tickets, and 4 MiB moved from the reserve to the heap | At most 11 full collections. Peak VmHWM after three nights rose from 246 to 249 MiB. Kept |
+| One key share, handshakes in the warm-up, plain C1 code for `sun.security.ssl` | Kept; not measured separately |
+| Native cryptography (Amazon Corretto Crypto Provider 2.5.0) | CPU per handshake for both ends in a new JVM, handshakes 301 to 400: 14.6 ms against 23.5 ms, compilation included. Not worth a native library. Dropped |
+| Own record encryption, keyed by the HMAC handshake | Not built: it would replace TLS with unreviewed cryptography |
+
+## The input-fraction cap makes small jobs slow
+
+I expected the 1B-edge jobs to finish last. On 128 workers the last was a forest of 256,000 edges, at 18 s even without TLS. At
+fraction f a task may buffer f/2 of the input, so the number of requests depends on f and not on the input's size. At 0.02, one copy is
+600 blocks, and a single merge has over 100 runs with about 30,000 pages in all.
+
+| Change | Gain |
+|---|---|
+| A reader with one slot fetches its next page when the last is decoded, not when the next is needed | The 700,000-edge matching: 96 s of rounds before, under 29 s with loading after |
+| Planners count remote blocks and small pages, and so choose more map tasks, a two-level merge or more rank windows | Rounds of the 2M-edge forest: over 100 s, then 21 s. Of the 4M-edge grid: 111 s, then 28 s |
+| Overflow blocks fill one ring successor after another; blocks grow into capacity that plans do not need (340 per copy) | Not measured separately |
+
+## Task overhead
+
+The planners assumed 0.2 ms per task. A round of 833 tasks took 7 to 11 s with no task over 3 to 7 s. With higher costs the large
+matching takes 4 rounds, not 5, and k-means half the map tasks. A block allocation timed out after 1 s, and each retry was another
+handshake at the busy driver: 757 load attempts failed in one run. The timeout is now 5 s.
+
+## Faults
+
+With a rack lost, three more machines paused, slowed and cut off, and the leader killed, build 3 took 80.2 s and build 4 took 59.2 s. A new
+leader was elected in 1.6 s, but commits resumed only about 15 s later, because they wait behind 1,000 workers' handshakes.
+
+## What remains
+
+1. A night opens 237,000 connections, and a large job's driver does 4,000 handshakes. Loading 1,000 parts takes 9 to 37 s
+   whatever their size. Sending a worker's requests back over the driver's connection would halve that.
+2. The leader failover above. Drivers' hosts should reconnect first.
+3. A task that writes a whole forest makes about 1,400 sequential requests at fraction 0.02, which takes 10 to 16 s. Allocation and
+   remote writes could be pipelined.
+4. The last merges of a forest are serial and grow with the vertex count, which limits weak scaling.
+5. While a rack is down, a job that publishes often gets a repair driver at once, which inventories every worker.
