@@ -30,7 +30,7 @@ public record MemoryBudget(
     long surplus = Math.max(0, total - BASE_MEBIBYTES);
     long heap = (tlsEnabled ? 36 : 32) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
     long reserve =
-        (tlsEnabled ? 128 : 120) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
+        (tlsEnabled ? 134 : 120) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
     long shortLane = 6 + surplus / 128;
     long taskMemory = total - heap - reserve - shortLane;
     if (coreCount < 1 || taskMemory < MIN_TASK_MEBIBYTES) {
@@ -83,7 +83,7 @@ public record MemoryBudget(
         "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1",
         // Bounds the compiler's native memory. A method that exceeds it keeps its C1 code, and its
         // callees are compiled separately.
-        "-XX:CompileCommand=MemLimit,*.*," + (3 + heapBytes / MEBIBYTE / 4) + "m~stop",
+        "-XX:CompileCommand=MemLimit,*.*," + Math.max(12, 2 + heapBytes / MEBIBYTE / 4) + "m~stop",
         "-XX:MaxRecursiveInlineLevel=0",
         "-XX:TrimNativeHeapInterval=1000",
         // A ticket takes heap for each open connection, and few connections are opened twice.

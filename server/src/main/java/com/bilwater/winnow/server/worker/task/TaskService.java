@@ -38,6 +38,10 @@ public final class TaskService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
   private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
   private static final long MAX_POPULATED_BYTES = 1 << 30;
+
+  /** Room for the compiler memory that the warm-up has not yet returned to the kernel. */
+  private static final long UNPOPULATED_BYTES = 16 << 20;
+
   private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
@@ -68,7 +72,8 @@ public final class TaskService implements AutoCloseable {
 
   /** Takes the page faults of task memory now. Call it before the first attempt. */
   public void populateMemory() {
-    pool.populatePages(MAX_POPULATED_BYTES);
+    pool.populatePages(
+        Math.clamp(pool.getCapacityBytes() - UNPOPULATED_BYTES, 0, MAX_POPULATED_BYTES));
   }
 
   /** Applies {@code request} and returns the status of each attempt that it names. */
