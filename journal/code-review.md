@@ -23,6 +23,27 @@ Deleting an unreadable replica would have been simpler, but a passing controller
 A compact or paged listing would allow 100,000 files on small workers. It was not built, because the driver also keeps
 objects for each file.
 
+## Second review: algorithms and readers
+
+Another model read the algorithms, the input statistics, the CSV scanner and the Parquet reader. It looked only for wrong
+answers, dependence on splitting or cluster size, 32-bit overflow and bounds that an accepted job can exceed. Each defect
+has a test that failed before its fix.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| The index that pandas stores in Parquet became the weight or a coordinate | `a, b, __index_level_0__` gave a weighted edge | Skipped unless selected |
+| Parquet dates, times and timestamps were read as integers | Accepted as a weight, in four types | Refused when selected |
+| A row id became the weight | `id,source,target` was accepted | Refused as ambiguous |
+| A repeated header became an edge in unweighted input with string ids | Two concatenated files were accepted | Refused by both text parsers |
+| Equal Parquet numbers gave different string ids | `10000000` and `1.0E7` | One plain decimal form |
+| A Parquet row count below the value count dropped rows | A footer changed from 10 rows to 8 was accepted | The counts are compared |
+| The disk bound of string ids came from the file size, which compression shrinks | Reading; in the simulation, admission got 1 byte for each row stored in 8 | Admission uses the loaded size if it is larger |
+
+Signed and unsigned integers, `DECIMAL` and `UUID` match the format's `LogicalTypes.md`. Nulls and page checksums match
+quotations of its README and `parquet.thrift`. The encodings were not compared with their specification. Reading found no
+wrong answer or overflow in the forest, matching, k-means or the statistics; no job was run for this. The time of the
+repeated-header check was not measured.
+
 ## 100 small nights
 
 `examples/night.json` 100 times in three minutes, on 3 workers with `retention=15s`, before these fixes. Each cell is the
@@ -45,3 +66,5 @@ metric reservoirs, and no class of the catalog.
 - Listings are limited for each job, not in total: many concurrent jobs near the limit share one driver heap.
 - The queue is limited in jobs, not bytes. Thousands of jobs with options near 64 KiB would not fit a 256 MiB coordinator.
 - `worker://` parts with one path and one size count as copies, without a comparison of their content.
+- The reservation for loading is 3 times the source size, which a compressed input can exceed before it is planned.
+- A repeated header between string ids is still an edge if its names are unknown or plausible ids, such as `u,v`.

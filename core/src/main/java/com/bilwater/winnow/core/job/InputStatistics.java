@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * What loading learns about an input. It is independent of how the input was split.
  *
- * @param byteCount the size of the source files
+ * @param byteCount the size of the source files; for admission, that of the loaded blocks if it is
+ *     larger
  * @param minId the smallest value of the INT64 columns, or 0 if there is none
  * @param maxId the largest value of the INT64 columns, or 0 if there is none
  * @param maxVertexCount an upper bound on the distinct values of the INT64 and STRING columns,

@@ -67,15 +67,21 @@ final class Acceptance implements CommitQueue.Commit {
             current.maxInputFraction());
     engine.context.logEvent("loaded " + statistics.recordCount() + " records");
     ClusterLimits share = fullLimits.withMaxSlotCount(loader.getMaxSlotCount());
-    limits = Admission.isAccepted(algorithm, spec, statistics, share) ? share : fullLimits;
-    plan = Admission.admitJob(algorithm, spec, statistics, limits);
+    // String ids are stored uncompressed, so the size of compressed files does not bound them.
+    InputStatistics loadedStatistics =
+        collector.getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()));
+    limits = Admission.isAccepted(algorithm, spec, loadedStatistics, share) ? share : fullLimits;
+    plan = Admission.admitJob(algorithm, spec, loadedStatistics, limits);
+  }
+
+  private long countLoadedBytes() {
+    return loadStage.getBlocks(_ -> true).stream().mapToLong(block -> block.info.byteCount()).sum();
   }
 
   /** Returns the job's peak disk use, either in its rounds or while its upload is still stored. */
   long getPlannedDiskBytes() {
-    long loadedBytes =
-        loadStage.getBlocks(_ -> true).stream().mapToLong(block -> block.info.byteCount()).sum();
-    return Math.max(plan.diskBytes(), uploadBytes + Replicator.MIN_DURABLE_REPLICAS * loadedBytes);
+    return Math.max(
+        plan.diskBytes(), uploadBytes + Replicator.MIN_DURABLE_REPLICAS * countLoadedBytes());
   }
 
   Phase createComputePhase() {

@@ -30,6 +30,24 @@ class DriverScenarioTest {
   }
 
   @Test
+  void plansACompressedInputFromItsLoadedSize() {
+    SimulatedJob job =
+        cluster.submitJob(
+            SHAPE,
+            new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 1000, 1, /* rowBytes= */ 1),
+            1,
+            0);
+    assertTrue(
+        loop.runUntil(
+            () ->
+                cluster.catalog.getLastJobId() == 1
+                    && cluster.catalog.getJob(1).execution().acceptance() != null,
+            30_000));
+    assertEquals(job.getPlan().diskBytes(), cluster.catalog.getJob(1).driver().diskBytes());
+    cluster.checker.checkTermination();
+  }
+
+  @Test
   void queuesAJobUntilAnotherReleasesItsDiskSpace() {
     submitJob(60);
     assertTrue(

@@ -28,8 +28,13 @@ final class SimulatedInput {
   private final Map<String, Part> parts = new LinkedHashMap<>();
 
   SimulatedInput(SimulatedCluster cluster, Location location, long rowCount, int fileCount) {
+    this(cluster, location, rowCount, fileCount, cluster.loop.drawLogUniform(6, 32));
+  }
+
+  SimulatedInput(
+      SimulatedCluster cluster, Location location, long rowCount, int fileCount, int rowBytes) {
     this.location = location;
-    rowBytes = cluster.loop.drawLogUniform(6, 32);
+    this.rowBytes = rowBytes;
     rows = new RecordRange(cluster.loop.random.nextLong(), 0, rowCount);
     for (int index = 0; index < fileCount; index++) {
       long start = rowCount * index / fileCount * rowBytes;

@@ -40,7 +40,13 @@ final class SyntheticAlgorithm implements Algorithm {
 
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-    return planJob(JobShape.parseShape(spec), statistics.recordCount());
+    JobPlan plan = planJob(JobShape.parseShape(spec), statistics.recordCount());
+    // The record size is derived from byteCount, as in NamedVertexAlgorithm.
+    long recordBytes =
+        Math.min(
+            SimulatedAttempt.STORED_RECORD_BYTES,
+            statistics.byteCount() / Math.max(1, statistics.recordCount()));
+    return new JobPlan(plan.rounds(), plan.storedRecords(), plan.storedRecords() * recordBytes);
   }
 
   /** Returns the input size at which the plan of {@code shape} needs {@code diskBytes}. */
