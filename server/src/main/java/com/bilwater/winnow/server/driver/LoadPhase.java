@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -73,6 +74,7 @@ final class LoadPhase implements Phase {
       Stage loaded = advanceLoad();
       updateCap();
       if (loaded == null) {
+        checkCapacity();
         return this;
       }
       acceptance =
@@ -102,6 +104,9 @@ final class LoadPhase implements Phase {
     List<Upload> uploads = getUploads();
     if (!uploads.isEmpty()
         && !(engine.commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
+      if (!engine.commits.isEmpty()) {
+        checkCapacity();
+      }
       return this;
     }
     return computePhase;
@@ -186,6 +191,30 @@ final class LoadPhase implements Phase {
             engine.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
     Upload upload = mainLoader.getUpload();
     engine.placement.setCap(upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
+  }
+
+  /**
+   * Refuses a blocked job whose input replicas exceed the cap even with every machine up. A load
+   * that can finish is left to admission, which names the exact remedy.
+   */
+  private void checkCapacity() {
+    RecordCap cap = engine.placement.getCap();
+    boolean uploaded = mainLoader.getUpload() != null;
+    // Uploaded chunks reduce storedRecords only. Fragmentation can waste 1/8 of the remainder.
+    double capacity =
+        uploaded ? 0.875 * cap.storedRecords() * machineCount : (double) cap.clusterStoredRecords();
+    if (engine.context.getWaitMillis() > 0
+        && Replicator.MIN_DURABLE_REPLICAS * provenRecordCount > capacity) {
+      throw new WinnowException(
+          ErrorCode.INPUT_FRACTION_EXCEEDED,
+          ("%d machines cannot store %d replicas of the input%s at input fraction %s."
+                  + " Raise --max-input-fraction or add machines; see 'winnow plan'")
+              .formatted(
+                  machineCount,
+                  Replicator.MIN_DURABLE_REPLICAS,
+                  uploaded ? " and its uploaded files" : "",
+                  engine.context.assignment.maxInputFraction()));
+    }
   }
 
   @Override

@@ -8,6 +8,8 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripted runs on the simulated cluster. */
 class DriverScenarioTest {
@@ -27,6 +29,28 @@ class DriverScenarioTest {
     assertEquals(JobState.REFUSED, cluster.catalog.getJob(1).getState());
     assertEquals(ErrorCode.INSUFFICIENT_DISK, cluster.catalog.getJob(1).getReason().code());
     cluster.checker.checkTermination();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SHARED, 0.05",
+    "SHARED, 0.2",
+    "SHARED, 0.3",
+    "SHARED, 0.32",
+    "WORKERS, 0.05",
+    "CLIENT, 0.2",
+    "CLIENT, 0.32",
+    "CLIENT, 0.4"
+  })
+  void refusesAnInputThatExceedsTheFractionBeforeTheWaitTimeout(
+      SimulatedInput.Location location, double fraction) {
+    cluster
+        .submitJob(SHAPE, new SimulatedInput(cluster, location, 1_000_000, 4), fraction, 0)
+        .allowedRefusals
+        .add(ErrorCode.INPUT_FRACTION_EXCEEDED);
+
+    assertTrue(loop.runUntil(cluster::isQuiescent, 30_000));
+    assertEquals(ErrorCode.INPUT_FRACTION_EXCEEDED, cluster.catalog.getJob(1).getReason().code());
   }
 
   @Test
