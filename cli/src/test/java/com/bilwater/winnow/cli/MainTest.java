@@ -3,14 +3,21 @@ package com.bilwater.winnow.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.formats.result.ResultWriter;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,6 +214,39 @@ class MainTest {
     writeFile("pairs.unmatched.csv", lines.replace(' ', '\n'));
     assertThat(runCommand(expectedStatus, VERIFY_UNMATCHED + " --max-weight 5"))
         .contains(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INT64, integer, 3, 0", "STRING, string, 3, 0", "INT64, integer, 4, 1"})
+  void verifyReadsAParquetUnmatchedList(
+      ColumnType type, String idType, String listedId, int expectedStatus) throws IOException {
+    writeFile("edges.csv", "source,target\n1,2\n2,3\n");
+    writeParquetRow("pairs.parquet", type, List.of("source", "target"), "1", "2");
+    writeParquetRow("pairs.unmatched.parquet", type, List.of("vertex"), listedId);
+    String arguments = VERIFY_UNMATCHED.replace("pairs.csv", "pairs.parquet");
+    assertThat(runCommand(expectedStatus, arguments + " --id-type " + idType))
+        .contains(expectedStatus == 0 ? "valid" : "omits");
+  }
+
+  private void writeParquetRow(
+      String fileName, ColumnType type, List<String> columnNames, String... ids)
+      throws IOException {
+    List<Column> columns = columnNames.stream().map(name -> new Column(name, type)).toList();
+    RecordBatch batch = new RecordBatch(columns.stream().map(Column::type).toList());
+    for (int column = 0; column < ids.length; column++) {
+      if (type == ColumnType.STRING) {
+        byte[] bytes = ids[column].getBytes(UTF_8);
+        batch.getStrings(column).setValue(0, bytes, 0, bytes.length);
+      } else {
+        batch.getLongs(column)[0] = Long.parseLong(ids[column]);
+      }
+    }
+    batch.setRowCount(1);
+    try (OutputStream output = Files.newOutputStream(directory.resolve(fileName))) {
+      ResultWriter writer = ResultFormat.PARQUET.openWriter(columns, output);
+      writer.writeBatch(batch);
+      writer.finish();
+    }
   }
 
   @Test

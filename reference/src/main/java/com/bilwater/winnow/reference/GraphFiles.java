@@ -108,7 +108,7 @@ final class GraphFiles {
     }
   }
 
-  private static String getName(RecordBatch batch, int column, int row) {
+  static String getName(RecordBatch batch, int column, int row) {
     StringColumn values = batch.getStrings(column);
     return new String(values.getBytes(), values.getOffset(row), values.getLength(row), UTF_8);
   }

@@ -57,7 +57,10 @@ public final class ResultVerifier {
     FileInput input = new FileInput(store, job.input(), InputShape.EDGES, job.inputOptions());
     GraphFiles files = new GraphFiles(store, job, input, resultLocation);
     long[] listedIds =
-        VertexListFile.readVertices(listFile).stream().mapToLong(files::registerVertex).toArray();
+        VertexListFile.readVertices(store, listFile, input.getSchema().getTypes().getFirst())
+            .stream()
+            .mapToLong(files::registerVertex)
+            .toArray();
     UnmatchedListChecker.checkList(files.getAllRows(), files.getResult(), listedIds);
   }
 

@@ -1,5 +1,13 @@
 package com.bilwater.winnow.reference;
 
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.InputLayout;
+import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.source.FileSignature;
+import com.bilwater.winnow.formats.source.InputStore;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -8,12 +16,38 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads a CSV table whose only column is {@code vertex}. */
+/** Reads a CSV or Parquet table whose only column is {@code vertex}. */
 final class VertexListFile {
   private VertexListFile() {}
 
+  /** Returns the ids of {@code file} as text; {@code idType} is the type of the input's ids. */
+  static List<String> readVertices(InputStore store, Path file, ColumnType idType) {
+    return file.toString().endsWith(".parquet") ? readParquet(store, file, idType) : readCsv(file);
+  }
+
+  private static List<String> readParquet(InputStore store, Path file, ColumnType idType) {
+    // The reader produces edges, so the only field is selected as both endpoints.
+    Column vertex = new Column("vertex", idType);
+    InputSchema schema = new InputSchema(List.of(vertex, vertex), false, false, 0);
+    ColumnSelection selection = new ColumnSelection(schema, List.of(0, 0), List.of("vertex"));
+    List<String> values = new ArrayList<>();
+    new InputReader(store)
+        .readFiles(
+            new InputLayout(selection, null, FileSignature.PARQUET, true),
+            store.listFiles(file.toAbsolutePath().toString()),
+            batch -> {
+              for (int row = 0; row < batch.getRowCount(); row++) {
+                values.add(
+                    idType == ColumnType.STRING
+                        ? GraphFiles.getName(batch, 0, row)
+                        : Long.toString(batch.getLongs(0)[row]));
+              }
+            });
+    return values;
+  }
+
   /** Returns the unquoted values after the header. */
-  static List<String> readVertices(Path file) {
+  private static List<String> readCsv(Path file) {
     List<String> values = new ArrayList<>();
     try (Reader reader = Files.newBufferedReader(file)) {
       StringBuilder value = new StringBuilder();
