@@ -60,14 +60,15 @@ final class JobText {
               + " loading, "
               + Units.formatSeconds(job.computeSeconds())
               + " computing");
-      appendLine(
-          text,
-          "  Held      at most %s records on one machine; input fraction limit %s"
-              .formatted(
-                  Units.formatCount(job.peakHeldRecords()),
-                  job.maxInputFraction() < 1
-                      ? Units.formatDecimal(job.maxInputFraction(), 3)
-                      : "none"));
+      // Without a cap the count is a loose bound, from the sizes of the tasks' buffers.
+      if (job.maxInputFraction() < 1) {
+        appendLine(
+            text,
+            "  Held      at most %s records on one machine; input fraction limit %s"
+                .formatted(
+                    Units.formatCount(job.peakHeldRecords()),
+                    Units.formatDecimal(job.maxInputFraction(), 3)));
+      }
     }
     if (job.result() != null) {
       appendLine(text, "  Result    " + formatResult(job.result()));
