@@ -66,6 +66,22 @@ handshake at the busy driver: 757 load attempts failed in one run. The timeout i
 With a rack lost, three more machines paused, slowed and cut off, and the leader killed, build 3 took 80.2 s and build 4 took 59.2 s. A new
 leader was elected in 1.6 s, but commits resumed only about 15 s later, because they wait behind 1,000 workers' handshakes.
 
+## Memory
+
+Taking 4 MiB from the reserve was wrong. With 8 workers on 4 cores the compiler fell behind, which probably hid its memory. With one worker per
+2-core machine, VmHWM reached 259 MiB. On 64 machines, every peak above 256 MiB came at start, when the task pool was populated right after the warm-up; nights
+reached 255 MiB. The last 16 MiB of the pool are now left unpopulated, and with TLS 6 MiB move from tasks to the reserve. The peak on 250 machines
+is then 247 MiB. 72 MiB of task memory still admits 4.3M sparse ids.
+
+That build took 82.2 s and 91.9 s with 1,000 workers on 250 machines of 2 cores. A driver uses up to 2 cores, so I suspect the smaller machines, but other
+changes landed in between and I did not separate the two.
+
+## Weak scaling
+
+Efficiency from 16 to 250 machines is 29%. Mean CPU use at 250 was under 40%. The large forest takes 25 s even alone: 8 s to load, 10 s for
+a first round that shuffles every edge, 9 s of merges that overlap it in part, and 2 s to download. Not tried: filtering with the forest of a
+sample, which lost on 16 workers (see msf-plans.md) but would remove most of that shuffle.
+
 ## What remains
 
 1. A night opens 237,000 connections, and a large job's driver does 4,000 handshakes. Loading 1,000 parts takes 9 to 37 s
