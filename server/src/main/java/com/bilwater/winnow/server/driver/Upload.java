@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.api.UploadChunk;
@@ -28,6 +29,9 @@ final class Upload {
 
   /** The chunks are one copy of the input beside the two in blocks, and are spread less evenly. */
   private static final int CAP_PERCENT = 38;
+
+  /** The text size of the cap's floor with the shortest rows: one digit and a line break. */
+  private static final double MIN_FLOOR_BYTES = 2.0 * RecordCap.FLOOR_RECORDS;
 
   private static final int MAX_LISTED_CHUNKS = 256;
   private static final int MAX_FAILED_LISTINGS = 2;
@@ -79,6 +83,13 @@ final class Upload {
     // records.
     maxMachineBytes =
         shareBytes >= evenBytes ? shareBytes : evenBytes + totalBytes / machineCount / 2;
+    if (fraction < 1 && maxMachineBytes > Math.max(capBytes, MIN_FLOOR_BYTES)) {
+      throw new WinnowException(
+          ErrorCode.INPUT_FRACTION_EXCEEDED,
+          ("An upload to %d machines would exceed input fraction %s. Raise --max-input-fraction,"
+                  + " add machines, or put the input where the workers can read it")
+              .formatted(machineCount, fraction));
+    }
     for (InputFile file : files) {
       List<Chunk> fileChunks = new ArrayList<>();
       for (long offset = 0; offset < file.sizeBytes(); offset += chunkBytes) {

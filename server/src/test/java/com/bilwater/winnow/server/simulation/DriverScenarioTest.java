@@ -38,6 +38,7 @@ class DriverScenarioTest {
     "SHARED, 0.3",
     "SHARED, 0.32",
     "WORKERS, 0.05",
+    "CLIENT, 0.05",
     "CLIENT, 0.2",
     "CLIENT, 0.32",
     "CLIENT, 0.4"
