@@ -14,3 +14,9 @@ a 1 GB night with `python/examples/nightly.py`.
 
 The docs failed once. They said to wait for 0 under-replicated blocks between restarts, but that count includes blocks just written, so a
 script that followed them stalled while a night ran. A restart keeps the disk, so they now say to wait only for `UP`.
+
+## Recorded nights under faults
+
+At commit a9953c6, `bench/faults observe` ran for 130 s against 3 coordinator and 16 worker machines, with TLS and 256 MiB per node. The
+night was 2.6 GB of worker-local parts, and its expected results were verified. Random faults hit one machine at a time: 7 power losses, 7
+pauses and 2 partitions. The 16 nights had 11,829 client operations and no violation. The largest VmHWM at the end was 250 MiB.
