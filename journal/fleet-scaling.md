@@ -73,8 +73,20 @@ Taking 4 MiB from the reserve was wrong. With 8 workers on 4 cores the compiler 
 reached 255 MiB. The last 16 MiB of the pool are now left unpopulated, and with TLS 6 MiB move from tasks to the reserve. The peak on 250 machines
 is then 247 MiB. 72 MiB of task memory still admits 4.3M sparse ids.
 
-That build took 82.2 s and 91.9 s with 1,000 workers on 250 machines of 2 cores. A driver uses up to 2 cores, so I suspect the smaller machines, but other
-changes landed in between and I did not separate the two.
+That build took 82.2 s and 91.9 s with 1,000 workers on 250 machines of 2 cores. Both the code and the machines had changed,
+so I repeated the run on 125 new machines of 4 cores, with commit bc34d6f.
+
+| Build, on 125 machines of 4 cores | Makespan | Reruns (speculative) | Peak VmHWM: worker, coordinator |
+|---|---|---|---|
+| 4 | 46.3 s, then 48.7 s | 79 (76), 31 (31) | 245 MiB, 236 MiB after one night |
+| bc34d6f, with 72 MiB of task memory | 49.7 s, then 42.3 s | 567 (561), 34 (34) | 234 MiB, 241 MiB after two nights |
+
+There is no regression on 4 cores. A driver's process used up to 2.2 cores, more than a 2-core machine can supply, which probably explains
+the slower run. Build 4 never ran 1,000 workers on 2-core machines, so a regression that appears only there is not excluded. I did not
+find the cause of the first night's speculative attempts.
+
+Both nights had the same 40 digests, and 38 equal those of build 4. `kmeans-bitrates` and `kmeans-traffic` differ, by at most 0.11% in cost,
+probably because k-means now uses every row when outliers dominate the cost. The streaming verifier accepts both results.
 
 ## Weak scaling
 
