@@ -53,3 +53,15 @@ One cluster's clients saw no leader for 3 minutes. With a session per node, as `
 - A worker that is cut off from only some nodes, or only for requests, can stretch a night of 2 to 6 s to 17 to 25 s.
 - If the leader hears every worker but can send to none, jobs wait for a driver until their `--timeout`. This follows
   from the code and was not run.
+
+## The repeat after the last features
+
+The campaign was repeated with new seeds at commit bc34d6f. 91 schedules passed, and two lasting partial partitions stalled a job.
+Neither gave a wrong answer or lost data.
+
+| Seed | Fault | Effect | Fix |
+|---|---|---|---|
+| 8012, 15 workers at fraction 0.5 | The leader lost 6 workers but kept its quorum | It declared them down. The other 9 could not hold a sparse forest, which failed after 300 s | A worker whose call to the leader timed out has a follower relay its requests |
+| 6054 | A driver reached the leader and one other worker | It waited for a third result replica, and the leader saw nothing wrong | A driver that has waited 15 s and cannot reach most healthy workers stops, and is replaced |
+
+Moving the leadership would also have cured the first, but the leader cannot tell a partition from 6 dead workers.

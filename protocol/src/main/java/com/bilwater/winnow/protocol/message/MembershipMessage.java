@@ -8,6 +8,9 @@ public sealed interface MembershipMessage extends Message {
   /** The reply of a coordinator that does not lead, to any request. */
   record NotLeader(@Nullable String leaderAddress) implements MembershipMessage {}
 
+  /** Asks a follower to forward an encoded request to the leader, and to return its reply. */
+  record Relay(byte[] request) implements MembershipMessage {}
+
   /** Logs a worker's incarnation, and reassigns the drivers of its previous one. */
   record RegisterWorker(
       WorkerInfo worker, String version, long memoryBytes, long pid, String dataDirectory)

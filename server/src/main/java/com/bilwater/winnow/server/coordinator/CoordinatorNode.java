@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.memory.ProcessMemory;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
@@ -56,6 +57,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final RatisLog log;
   private final CoordinatorService service;
   private final PeerDirectory peers;
+  private final RequestRelay relay;
 
   private CoordinatorNode(
       CoordinatorConfiguration configuration, AlgorithmRegistry algorithms, ResourceStack resources)
@@ -96,6 +98,7 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.add(RpcClient.create(PeerMessage.class, credentials, options));
     RpcClient<Message> workerClient =
         resources.add(RpcClient.create(Message.class, credentials, options));
+    relay = new RequestRelay(workerClient);
     RaftNetwork network =
         (target, request, timeout) ->
             ((PeerMessage.RaftFrame)
@@ -190,6 +193,17 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private Message handleWorkerRequest(Message request) throws InterruptedException {
+    if (!(request instanceof MembershipMessage.Relay(byte[] bytes))) {
+      return handleLocally(request);
+    }
+    Message relayed = RecordCodec.decode(Message.class, bytes);
+    Message reply = handleLocally(relayed);
+    return reply instanceof MembershipMessage.NotLeader redirect && redirect.leaderAddress() != null
+        ? relay.forwardRequest(redirect.leaderAddress(), relayed)
+        : reply;
+  }
+
+  private Message handleLocally(Message request) throws InterruptedException {
     try {
       if (request instanceof CatalogMessage.GetResult
           ? log.confirmLeadership()

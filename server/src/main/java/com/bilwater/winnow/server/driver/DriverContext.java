@@ -180,7 +180,8 @@ final class DriverContext {
                 }));
   }
 
-  private void stopDriver(Message cause) {
+  /** Stops without ending the job; the leader assigns a successor unless it already has. */
+  void stopDriver(Object cause) {
     logEvent("driver stops after " + cause);
     ending = true;
     environment.stopDriver();

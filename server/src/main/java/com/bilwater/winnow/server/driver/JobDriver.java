@@ -25,6 +25,8 @@ public final class JobDriver {
   /** A pass scans the workers, blocks and active tasks, so larger jobs make fewer passes. */
   private static final long SCANNED_ENTRIES_PER_MILLI = 2000;
 
+  private static final long MAX_ISOLATED_WAIT_MILLIS = 15_000;
+
   private final DriverContext context;
   private final AlgorithmRegistry algorithms;
   private final Engine engine;
@@ -52,6 +54,11 @@ public final class JobDriver {
   }
 
   private void runTick() {
+    if (context.getWaitMillis() > MAX_ISOLATED_WAIT_MILLIS
+        && engine.workers.isMajorityUnreachable()) {
+      context.stopDriver("losing contact with most healthy workers");
+      return;
+    }
     context.scheduleAction(TICK_MILLIS, this::runTick);
     context.requestAdvance();
     Stage stage = phase == null ? new Stage("starting", false) : phase.getCurrentStage();

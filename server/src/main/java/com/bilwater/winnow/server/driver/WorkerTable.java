@@ -109,6 +109,17 @@ final class WorkerTable {
         : Integer.MAX_VALUE;
   }
 
+  /** Returns whether this driver cannot reach most of the workers that the leader finds healthy. */
+  boolean isMajorityUnreachable() {
+    int unreachableSurplus = 0;
+    for (WorkerState worker : ring) {
+      if (!worker.isDown() && !worker.suspect) {
+        unreachableSurplus += worker.unreachable ? 1 : -1;
+      }
+    }
+    return unreachableSurplus > 0;
+  }
+
   int getUpMachineCount() {
     return upMachineCount;
   }

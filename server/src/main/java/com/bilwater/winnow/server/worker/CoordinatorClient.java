@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -8,6 +9,8 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,9 @@ public final class CoordinatorClient {
   private static final long MIN_BACKOFF_NANOS = 10_000_000;
   private static final long MAX_BACKOFF_NANOS = 500_000_000;
 
+  private static final Duration RELAY_PERIOD = Duration.ofSeconds(30);
+
+  private final Map<String, Long> timeoutNanosByAddress = new ConcurrentHashMap<>();
   private final RpcClient<Message> client;
   private final List<String> addresses;
   private volatile String leaderAddress;
@@ -71,7 +77,7 @@ public final class CoordinatorClient {
       try {
         // The timeout starts short to get past a paused leader, and grows for a slow one.
         Message reply =
-            client.call(
+            callCoordinator(
                 address, request, timeout.plusSeconds(extraSeconds).plusNanos(elapsedNanos / 2));
         if (!(reply instanceof MembershipMessage.NotLeader notLeader)) {
           leaderAddress = address;
@@ -99,6 +105,30 @@ public final class CoordinatorClient {
     leaderAddress = address;
     extraTimeoutSeconds = Math.min(MAX_EXTRA_TIMEOUT_SECONDS, 2 * extraSeconds + 2);
     return new Message.Unreachable(true);
+  }
+
+  /** Calls one coordinator, and has it relay the request to a leader that timed out recently. */
+  private Message callCoordinator(String address, Message request, Duration timeout)
+      throws TransportException {
+    Message reply;
+    try {
+      reply = client.call(address, request, timeout);
+      timeoutNanosByAddress.remove(address);
+    } catch (TransportException e) {
+      if (e.getKind() == TransportException.Kind.TIMEOUT) {
+        timeoutNanosByAddress.put(address, System.nanoTime());
+      }
+      throw e;
+    }
+    Long timeoutNanos =
+        reply instanceof MembershipMessage.NotLeader redirect && redirect.leaderAddress() != null
+            ? timeoutNanosByAddress.get(redirect.leaderAddress())
+            : null;
+    if (timeoutNanos == null || System.nanoTime() - timeoutNanos > RELAY_PERIOD.toNanos()) {
+      return reply;
+    }
+    return client.call(
+        address, new MembershipMessage.Relay(RecordCodec.encode(Message.class, request)), timeout);
   }
 
   /** Returns {@code reply} as the expected type, or throws the failure that it stands for. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputFile;
@@ -68,6 +69,11 @@ class CoordinatorNodeTest {
       assertEquals(
           new MembershipMessage.NotLeader(cluster.nodes.get(oldLeader).getNodeAddress()),
           cluster.callNodePort(follower, new CatalogMessage.GetResult(1)));
+      byte[] query =
+          RecordCodec.encode(Message.class, new MembershipMessage.ResolveJobs(List.of(1L)));
+      assertEquals(
+          new MembershipMessage.RetiredJobs(List.of()),
+          cluster.callNodePort(follower, new MembershipMessage.Relay(query)));
 
       cluster.nodes.remove(oldLeader).close();
       assertEquals(

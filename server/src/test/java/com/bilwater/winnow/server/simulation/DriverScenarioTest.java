@@ -7,6 +7,8 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +22,33 @@ class DriverScenarioTest {
   private final EventLoop loop = new EventLoop(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(loop, new SimulatedCluster.Topology(WORKER_COUNT, 1, 0, 1, DISK_BYTES));
+
+  @Test
+  void replacesADriverThatReachesOnlyTheLeader() {
+    cluster.submitJob(
+        SHAPE, new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 100_000, 4), 1, 0);
+    assertTrue(
+        loop.runUntil(
+            () ->
+                cluster.catalog.getLastJobId() == 1
+                    && cluster.catalog.getJob(1).execution().acceptance() != null,
+            30_000));
+    String host =
+        cluster
+            .catalog
+            .getWorkers()
+            .findLiveWorker(cluster.catalog.getJob(1).driver().host())
+            .getInfo()
+            .address();
+    Set<String> others = new HashSet<>(cluster.addresses);
+    others.removeAll(Set.of(host, SimulatedLeader.ADDRESS));
+    cluster.network.partitions.add(new SimulatedNetwork.Partition(Set.of(host), others));
+    cluster.network.partitions.add(new SimulatedNetwork.Partition(others, Set.of(host)));
+
+    assertTrue(loop.runUntil(() -> cluster.catalog.getJob(1).isFinished(), 600_000));
+    assertEquals(JobState.SUCCEEDED, cluster.catalog.getJob(1).getState());
+    assertTrue(cluster.catalog.getJob(1).getLease().epoch() > 1);
+  }
 
   @Test
   void refusesAJobThatCanNeverFitTheDisks() {
