@@ -30,8 +30,8 @@ final class Upload {
   /** The chunks are one copy of the input beside the two in blocks, and are spread less evenly. */
   private static final int CAP_PERCENT = 38;
 
-  /** The text size of the cap's floor with the shortest rows: one digit and a line break. */
-  private static final double MIN_FLOOR_BYTES = 2.0 * RecordCap.FLOOR_RECORDS;
+  /** The text size of the cap's floor with rows of 16 bytes; the real length is unknown. */
+  private static final double FLOOR_BYTES = 16.0 * RecordCap.FLOOR_RECORDS;
 
   private static final int MAX_LISTED_CHUNKS = 256;
   private static final int MAX_FAILED_LISTINGS = 2;
@@ -83,7 +83,7 @@ final class Upload {
     // records.
     maxMachineBytes =
         shareBytes >= evenBytes ? shareBytes : evenBytes + totalBytes / machineCount / 2;
-    if (fraction < 1 && maxMachineBytes > Math.max(capBytes, MIN_FLOOR_BYTES)) {
+    if (fraction < 1 && maxMachineBytes > Math.max(capBytes, FLOOR_BYTES)) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
           ("An upload to %d machines would exceed input fraction %s. Raise --max-input-fraction,"
