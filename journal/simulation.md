@@ -81,3 +81,10 @@ Remaining limits: choosing a worker scans the fleet for each task, and a stage i
 event, which blocks the other drivers of that host. Before hash lookups were removed from that scan, 10,000
 workers with 30B records and 1M runs per stage did not finish in 10 minutes; that size was not run again.
 A result's manifest is still a single message.
+
+## The repeat after the last features
+
+48 of seeds 0-9,999 failed, none of them among the 500 in CI. 47 came from a new refusal of uploads that cannot fit the
+input fraction: it assumed rows of 2 bytes, and so refused small jobs that fit the cap's floor. It now assumes 16. In seed
+5766, uploads too large for the disks each waited 300 s for their refusal, one after another. A blocked load is now refused
+as soon as its upload and two replicas of its loaded part exceed the disks. All 10,000 seeds then passed.

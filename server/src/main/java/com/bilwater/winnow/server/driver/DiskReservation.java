@@ -28,6 +28,14 @@ final class DiskReservation {
   DiskReservation(Engine engine, long requiredBytes, long diskBytes) {
     context = engine.context;
     request = new CatalogMessage.ReserveDisk(context.lease, requiredBytes, diskBytes);
+    long capacityBytes = requireCapacity(engine, requiredBytes);
+    if (diskBytes <= capacityBytes / engine.workers.getRing().size() / SMALL_JOB_DIVISOR) {
+      lastReply = new Message.Ack();
+    }
+  }
+
+  /** Returns the cluster's disk space for jobs, or refuses a job that needs more. */
+  static long requireCapacity(Engine engine, long requiredBytes) {
     List<WorkerState> workers = engine.workers.getRing();
     long capacityBytes =
         workers.stream().mapToLong(worker -> worker.info.getReservableDiskBytes()).sum();
@@ -37,9 +45,7 @@ final class DiskReservation {
           "Job stores up to %d bytes with replicas, but %d workers have %d bytes for jobs; add workers or disk space"
               .formatted(requiredBytes, workers.size(), capacityBytes));
     }
-    if (diskBytes <= capacityBytes / workers.size() / SMALL_JOB_DIVISOR) {
-      lastReply = new Message.Ack();
-    }
+    return capacityBytes;
   }
 
   /** Returns whether the space is reserved, and otherwise asks for it. */

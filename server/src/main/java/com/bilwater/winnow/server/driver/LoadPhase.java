@@ -75,6 +75,7 @@ final class LoadPhase implements Phase {
       updateCap();
       if (loaded == null) {
         checkCapacity();
+        checkDiskSpace();
         return this;
       }
       acceptance =
@@ -147,6 +148,25 @@ final class LoadPhase implements Phase {
     }
     loadAdmitted = loadAdmitted || (reservation != null && reservation.ensureGranted());
     return loadAdmitted;
+  }
+
+  /** Refuses a blocked job whose upload and loaded part already need more than all disks. */
+  private void checkDiskSpace() {
+    if (loadStage == null || engine.context.getWaitMillis() == 0) {
+      return;
+    }
+    long loadedBytes = 0;
+    for (Task task : loadStage.tasks) {
+      var streams =
+          task.output != null || task.attempts.isEmpty()
+              ? task.streams
+              : task.attempts.getFirst().streams;
+      for (Block block : streams.getOrDefault(OutputKind.ROUND_RECORDS, List.of())) {
+        loadedBytes += block.info.byteCount();
+      }
+    }
+    DiskReservation.requireCapacity(
+        engine, mainLoader.getUploadBytes() + Replicator.MIN_DURABLE_REPLICAS * loadedBytes);
   }
 
   private boolean prepareSideInput() {
