@@ -74,7 +74,8 @@ final class MemoryInput {
             options.containsKey("columns") ? List.of(options.get("columns").split(",")) : null,
             options.get("weight-column"),
             options.get("id-type"),
-            options.get("metric"));
+            options.get("metric"),
+            null);
     InputLayout layout = reader.inspectInput(List.copyOf(parts.keySet()), shape, inputOptions);
     return RecordCodec.decode(InputLayout.class, RecordCodec.encode(InputLayout.class, layout));
   }

@@ -38,7 +38,8 @@ final class GraphFiles {
     maxWeight = Double.parseDouble(job.parameters().getOrDefault("max_weight", "Infinity"));
     stringIds = input.getSchema().getTypes().getFirst() == ColumnType.STRING;
     InputOptions resultOptions =
-        new InputOptions(null, null, null, null, null, stringIds ? "string" : "integer", null);
+        new InputOptions(
+            null, null, null, null, null, stringIds ? "string" : "integer", null, null);
     new FileInput(store, resultLocation, InputShape.EDGES, resultOptions)
         .readRecords(this::addResultEdges);
   }

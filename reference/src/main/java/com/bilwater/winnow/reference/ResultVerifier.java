@@ -90,7 +90,8 @@ public final class ResultVerifier {
       InputStore store, String resultLocation, int dimensionCount) {
     List<String> columns =
         IntStream.rangeClosed(1, dimensionCount + 2).mapToObj(Integer::toString).toList();
-    InputOptions options = new InputOptions(null, null, null, columns, null, null, "euclidean");
+    InputOptions options =
+        new InputOptions(null, null, null, columns, null, null, "euclidean", null);
     List<ClusteringChecker.Center> centers = new ArrayList<>();
     new FileInput(store, resultLocation, InputShape.POINTS, options)
         .readRecords(

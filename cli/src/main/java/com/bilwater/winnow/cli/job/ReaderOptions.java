@@ -52,6 +52,14 @@ public final class ReaderOptions {
       description = "Whether each file has a header row. Default: detected.")
   private @Nullable Boolean header;
 
+  @Option(
+      names = "--worker-parts",
+      paramLabel = "MODE",
+      description =
+          "For a worker:// path on several machines: verify (default) compares the files, distinct"
+              + " reads each, and copies reads one.")
+  private @Nullable String workerParts;
+
   public InputOptions toInputOptions() {
     return new InputOptions(
         format,
@@ -60,6 +68,7 @@ public final class ReaderOptions {
         columns == null ? null : columns.stream().map(String::strip).toList(),
         weightColumn,
         idType,
-        metric);
+        metric,
+        workerParts);
   }
 }

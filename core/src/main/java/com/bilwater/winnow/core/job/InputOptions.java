@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns names or 1-based indexes
  * @param idType {@code integer} or {@code string}
  * @param metric {@code euclidean} or {@code geographic}
+ * @param workerParts the name of a {@link WorkerPartMode}; null selects {@code verify}
  */
 public record InputOptions(
     @Nullable String format,
@@ -17,7 +18,8 @@ public record InputOptions(
     @Nullable List<String> columns,
     @Nullable String weightColumn,
     @Nullable String idType,
-    @Nullable String metric) {
+    @Nullable String metric,
+    @Nullable String workerParts) {
   public static final InputOptions DEFAULTS =
-      new InputOptions(null, null, null, null, null, null, null);
+      new InputOptions(null, null, null, null, null, null, null, null);
 }

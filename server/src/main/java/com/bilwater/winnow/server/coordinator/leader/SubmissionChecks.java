@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -129,6 +130,7 @@ final class SubmissionChecks {
         "max_input_fraction",
         fraction,
         "above 0 and at most the cluster's fraction of " + clusterFraction);
+    WorkerPartMode.parseMode(spec.inputOptions());
     algorithm.validateSpec(spec);
   }
 }
