@@ -35,10 +35,13 @@ record VertexGroups(VertexDomain domain, long hashKey, int groupCount) {
   void computePartitions(long[] sources, long[] targets, int count, int[] partitions) {
     boolean dense = domain.isDense();
     for (int index = 0; index < count; index++) {
-      int first = getGroup(sources[index], dense);
-      int second = getGroup(targets[index], dense);
-      partitions[index] = Math.max(first, second) * MAX_GROUP_COUNT + Math.min(first, second);
+      partitions[index] =
+          getPartition(getGroup(sources[index], dense), getGroup(targets[index], dense));
     }
+  }
+
+  private static int getPartition(int firstGroup, int secondGroup) {
+    return Math.max(firstGroup, secondGroup) * MAX_GROUP_COUNT + Math.min(firstGroup, secondGroup);
   }
 
   private int getGroup(long id, boolean dense) {
@@ -47,7 +50,8 @@ record VertexGroups(VertexDomain domain, long hashKey, int groupCount) {
 
   /** Returns the partition that contains {@code finerPartition}, of a larger group count. */
   int getEnclosingPartition(int finerPartition) {
-    return finerPartition & ((groupCount - 1) * (MAX_GROUP_COUNT + 1));
+    int mask = groupCount - 1;
+    return getPartition((finerPartition / MAX_GROUP_COUNT) & mask, finerPartition & mask);
   }
 
   /**

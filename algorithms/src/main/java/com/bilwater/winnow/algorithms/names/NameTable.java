@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -14,7 +15,9 @@ import java.util.function.LongConsumer;
  * An off-heap multimap from id to name with a fixed capacity. Its methods return false when it is
  * full, and callers then work in several passes, so no bound on the total name length is needed.
  *
- * <p>It uses linear probing on the high bits of the id, so ids with one prefix are adjacent.
+ * <p>It uses linear probing on the high bits of a key. {@link #addName} takes a name's hash as the
+ * key, so hashes with one prefix are adjacent. The methods for resolving ids hash them again: a
+ * slice of a result that is sorted by id has a narrow range of them, which would form one cluster.
  */
 final class NameTable {
   /** The dimensions of a table: 2^{@code slotBits} slots, of which half can be used. */
@@ -105,18 +108,28 @@ final class NameTable {
 
   /** Adds {@code id} without a name, unless it is present. */
   boolean addId(long id) {
-    long slot = findSlot(id);
-    return getTextOffset(slot) != EMPTY || occupySlot(slot, id);
+    long slot = findIdSlot(id);
+    return getTextOffset(slot) != EMPTY || occupySlot(slot, getIdKey(id));
   }
 
-  /** Stores the name in {@code row} if {@code id} is present without a name. */
-  boolean resolveId(long id, StringColumn names, int row) {
-    long slot = findSlot(id);
+  /** Returns the key under which {@link #addId} stores {@code id}. */
+  static long getIdKey(long id) {
+    return Hashing.mixBits(id);
+  }
+
+  /** Returns the slot of an id that {@link #addId} has added. */
+  long findIdSlot(long id) {
+    return findSlot(getIdKey(id));
+  }
+
+  /** Stores the name in {@code row} if the id with {@code idKey} is present without a name. */
+  boolean resolveId(long idKey, StringColumn names, int row) {
+    long slot = findSlot(idKey);
     return getTextOffset(slot) != UNNAMED || storeName(slot, names, row);
   }
 
   /** Returns the first slot with {@code id}, or the empty slot where it belongs. */
-  long findSlot(long id) {
+  private long findSlot(long id) {
     return probeSlots(getHome(id), id);
   }
 
@@ -166,7 +179,7 @@ final class NameTable {
     long offset = getTextOffset(slot);
     if (offset <= UNNAMED) {
       throw new IllegalStateException(
-          "Vertex id %d has no name in the dictionary".formatted(getId(slot)));
+          "The vertex with key %d has no name in the dictionary".formatted(getId(slot)));
     }
     int length = text.get(JAVA_INT_UNALIGNED, offset);
     if (nameBuffer.length < length) {

@@ -91,19 +91,20 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
   private boolean resolveIds(TaskContext context, NameIds ids, NameTable table) {
     RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
     StringColumn names = batch.getStrings(0);
-    PrefetchedIds nameIds = new PrefetchedIds(table, batch, row -> ids.getId(names, row));
+    PrefetchedIds idKeys =
+        new PrefetchedIds(table, batch, row -> NameTable.getIdKey(ids.getId(names, row)));
     return plan.scanRows(
         context,
         sliceRunCount,
         context.getInputs().size(),
         batch,
-        row -> table.resolveId(nameIds.getId(row), names, row));
+        row -> table.resolveId(idKeys.getId(row), names, row));
   }
 
   private void copyRow(RecordBatch rows, int row, NameTable table, NamePageWriter writer) {
     for (int column = 0; column < types.size(); column++) {
       if (types.get(column) == ColumnType.INT64) {
-        writer.setName(column, table.findSlot(rows.getLongs(column)[row]));
+        writer.setName(column, table.findIdSlot(rows.getLongs(column)[row]));
       } else {
         writer.setNumber(column, rows.getDoubles(column)[row]);
       }

@@ -49,12 +49,12 @@ public final class LoadingBenchmark {
   }
 
   private void printRates() {
-    InputStatisticsCollector expected = new InputStatisticsCollector(layout.schema());
+    InputStatisticsCollector expected = new InputStatisticsCollector(layout.schema(), 0);
     double coldSeconds = timePass(expected::addBatch);
     double[] parseSeconds = new double[PASS_COUNT];
     double[] loadSeconds = new double[PASS_COUNT];
     for (int pass = 0; pass < PASS_COUNT; pass++) {
-      InputStatisticsCollector actual = new InputStatisticsCollector(layout.schema());
+      InputStatisticsCollector actual = new InputStatisticsCollector(layout.schema(), 0);
       parseSeconds[pass] = timePass(_ -> {});
       loadSeconds[pass] = timePass(actual::addBatch);
       if (!Arrays.equals(actual.encodeState(), expected.encodeState())) {

@@ -107,7 +107,7 @@ public final class TaskBenchmark {
     InputReader reader = new InputReader(LocalInputStore.createUnrestricted());
     InputLayout layout =
         reader.inspectInput(List.of(file), algorithm.getInputShape(), InputOptions.DEFAULTS);
-    InputStatisticsCollector statistics = new InputStatisticsCollector(layout.schema());
+    InputStatisticsCollector statistics = new InputStatisticsCollector(layout.schema(), 0);
     MemoryStream input = getStream(new MemoryStream.Key(0, 0, OutputKind.ROUND_RECORDS));
     timer.switchPhase("parse");
     timer.addWork(file.sizeBytes());

@@ -7,22 +7,27 @@ import java.nio.ByteBuffer;
 /**
  * A HyperLogLog sketch of 2^14 registers with Ertl's improved estimator, which needs no bias table.
  *
- * <p>The state depends only on the set of values. The relative standard error is at most 0.82%, so
- * the 6% margin of {@link #getUpperBound} is 6.9 standard errors: under the normal approximation,
- * for values that are independent of the hash, the bound fails with probability below 1e-11. The
- * additive margin covers register collisions in small sets.
+ * <p>The state depends only on the seed and the set of values. The relative standard error is at
+ * most 0.82%, so the 6% margin of {@link #getUpperBound} is 6.9 standard errors: under the normal
+ * approximation, for values that are independent of the seed, the bound fails with probability
+ * below 1e-11. The additive margin covers register collisions in small sets.
  */
 final class DistinctCountSketch {
   private static final int INDEX_BITS = 14;
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
   private static final int SPARSE_ENTRY_BYTES = Short.BYTES + 1;
-  private static final long HASH_KEY = 0x5be0cd19137e2179L;
+  private static final long HASH_PURPOSE = 2000;
   private static final int HASH_GROUP_SIZE = 512;
   private static final double RELATIVE_MARGIN = 1.06;
   private static final int ADDITIVE_MARGIN = 16;
 
   private final byte[] registers = new byte[REGISTER_COUNT];
   private final long[] hashes = new long[HASH_GROUP_SIZE];
+  private final long hashKey;
+
+  DistinctCountSketch(long seed) {
+    hashKey = Hashing.deriveKey(seed, HASH_PURPOSE);
+  }
 
   /** Hashes in a loop of its own, which the compiler vectorizes. */
   void addLongs(long[] values, int count) {
@@ -35,8 +40,9 @@ final class DistinctCountSketch {
   }
 
   private void hashGroup(int count) {
+    long key = hashKey;
     for (int index = 0; index < count; index++) {
-      hashes[index] = Hashing.hashLong(HASH_KEY, hashes[index]);
+      hashes[index] = Hashing.hashLong(key, hashes[index]);
     }
   }
 
@@ -50,7 +56,7 @@ final class DistinctCountSketch {
     for (int row = 0; row < count; row++) {
       addHash(
           Hashing.hashBytes(
-              HASH_KEY, values.getBytes(), values.getOffset(row), values.getLength(row)));
+              hashKey, values.getBytes(), values.getOffset(row), values.getLength(row)));
     }
   }
 

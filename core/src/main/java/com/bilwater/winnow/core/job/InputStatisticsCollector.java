@@ -19,14 +19,16 @@ public final class InputStatisticsCollector {
 
   private final InputSchema schema;
   private final List<ColumnType> types;
-  private final DistinctCountSketch vertexSketch = new DistinctCountSketch();
+  private final DistinctCountSketch vertexSketch;
   private final double[] minValues;
   private final double[] maxValues;
   private long recordCount;
   private long minId = Long.MAX_VALUE;
   private long maxId = Long.MIN_VALUE;
 
-  public InputStatisticsCollector(InputSchema schema) {
+  /** Creates a collector. Those whose states are merged must have the same job {@code seed}. */
+  public InputStatisticsCollector(InputSchema schema, long seed) {
+    vertexSketch = new DistinctCountSketch(seed);
     this.schema = schema;
     types = schema.getTypes();
     minValues = new double[Collections.frequency(types, ColumnType.FLOAT64)];

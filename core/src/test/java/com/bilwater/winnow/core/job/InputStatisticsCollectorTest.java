@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -28,13 +29,17 @@ class InputStatisticsCollectorTest {
 
   /** Adds a self-loop for each id, with the id as its weight. */
   private static InputStatisticsCollector collectIds(long... ids) {
+    return collectSeededIds(0, ids);
+  }
+
+  private static InputStatisticsCollector collectSeededIds(int seed, long[] ids) {
     InputSchema schema = createSchema(ColumnType.INT64);
     RecordBatch batch = new RecordBatch(schema.getTypes(), ids.length);
     Arrays.setAll(batch.getLongs(0), row -> ids[row]);
     Arrays.setAll(batch.getLongs(1), row -> ids[row]);
     Arrays.setAll(batch.getDoubles(2), row -> ids[row]);
     batch.setRowCount(ids.length);
-    InputStatisticsCollector collector = new InputStatisticsCollector(schema);
+    InputStatisticsCollector collector = new InputStatisticsCollector(schema, seed);
     collector.addBatch(batch);
     return collector;
   }
@@ -81,7 +86,7 @@ class InputStatisticsCollectorTest {
   @Test
   void boundsDistinctStringIds() {
     InputSchema schema = createSchema(ColumnType.STRING);
-    InputStatisticsCollector collector = new InputStatisticsCollector(schema);
+    InputStatisticsCollector collector = new InputStatisticsCollector(schema, 0);
     RecordBatch batch = new RecordBatch(schema.getTypes(), 1);
     batch.setRowCount(1);
     for (int row = 0; row < 30_000; row++) {
@@ -91,5 +96,21 @@ class InputStatisticsCollectorTest {
       collector.addBatch(batch);
     }
     assertThat(collector.getStatistics(0).maxVertexCount()).isBetween(10_000L, 11_000L);
+  }
+
+  @Test
+  void boundsIdsThatWereSelectedByTheHashOfAnotherSeed() {
+    long key = Hashing.deriveKey(1, 2000);
+    long[] ids =
+        LongStream.iterate(0, id -> id + 1000)
+            .filter(id -> Hashing.hashLong(key, id) < 0)
+            .limit(50_000)
+            .toArray();
+
+    assertThat(collectSeededIds(1, ids).getStatistics(0).maxVertexCount()).isLessThan(50_000);
+    for (int seed : new int[] {0, 2, 3}) {
+      assertThat(collectSeededIds(seed, ids).getStatistics(0).maxVertexCount())
+          .isBetween(50_000L, 55_000L);
+    }
   }
 }

@@ -59,9 +59,9 @@ public sealed interface TaskWork {
 
   /**
    * Parses {@code splits} in order into one run of {@code kind}. The summary is the state of an
-   * {@code InputStatisticsCollector}. The output needs no digest.
+   * {@code InputStatisticsCollector} with {@code seed}. The output needs no digest.
    */
-  record LoadInput(Inspection inspection, List<SourceSplit> splits, OutputKind kind)
+  record LoadInput(Inspection inspection, List<SourceSplit> splits, OutputKind kind, long seed)
       implements TaskWork {}
 
   /** A run and the block ranges that hold it. */

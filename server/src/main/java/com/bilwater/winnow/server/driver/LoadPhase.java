@@ -157,7 +157,7 @@ final class LoadPhase implements Phase {
 
   private void startLoad() {
     Stage stage = new Stage("loading", true);
-    collector = new InputStatisticsCollector(mainLoader.getSchema());
+    collector = new InputStatisticsCollector(mainLoader.getSchema(), spec.seed());
     mainLoader.addLoadTasks(stage, collector::mergeState);
     if (sideLoader != null) {
       sideLoader.addLoadTasks(stage, _ -> {});

@@ -203,7 +203,12 @@ final class SourceLoader {
               loadStage,
               engine.placement,
               getSources().describeRanges(group, Long.MAX_VALUE),
-              () -> new TaskWork.LoadInput(found, getSources().locateSplits(group), kind),
+              () ->
+                  new TaskWork.LoadInput(
+                      found,
+                      getSources().locateSplits(group),
+                      kind,
+                      engine.context.assignment.spec().seed()),
               statisticsConsumer));
     }
   }

@@ -18,7 +18,8 @@ import java.util.Set;
 final class WorkEvaluator {
   static final InputSchema SCHEMA =
       new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
-  private static final byte[] EMPTY_STATISTICS = new InputStatisticsCollector(SCHEMA).encodeState();
+  private static final byte[] EMPTY_STATISTICS =
+      new InputStatisticsCollector(SCHEMA, 0).encodeState();
   private static final int STATISTICS_RECORD_COUNT_OFFSET = 1;
 
   final Set<ReplicaFailure> failures = new LinkedHashSet<>();

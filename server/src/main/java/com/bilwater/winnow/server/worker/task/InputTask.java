@@ -101,7 +101,8 @@ final class InputTask {
   }
 
   byte[] loadInput(TaskWork.LoadInput work, RecordWriter writer) {
-    InputStatisticsCollector statistics = new InputStatisticsCollector(work.inspection().schema());
+    InputStatisticsCollector statistics =
+        new InputStatisticsCollector(work.inspection().schema(), work.seed());
     readSplits(
         work.inspection(),
         work.splits(),
