@@ -3,26 +3,32 @@ package com.bilwater.winnow.algorithms.names;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
-import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.DelegatingTaskContext;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /** Presents a job's input to the wrapped algorithm with {@link NameIds} instead of names. */
-final class IntegerIdContext implements TaskContext {
-  private final TaskContext context;
+final class IntegerIdContext extends DelegatingTaskContext {
   private final List<ColumnType> inputTypes;
   private final List<Run> broadcast;
   private final NameIds ids;
 
   IntegerIdContext(TaskContext context, DictionaryPlan plan, int broadcastRunCount) {
-    this.context = context;
-    inputTypes = plan.inputTypes();
-    broadcast = context.getBroadcast().subList(0, broadcastRunCount);
-    ids = new NameIds(plan.hash(), context, broadcastRunCount);
+    this(
+        context,
+        plan.inputTypes(),
+        context.getBroadcast().subList(0, broadcastRunCount),
+        new NameIds(plan.hash(), context, broadcastRunCount));
+  }
+
+  private IntegerIdContext(
+      TaskContext context, List<ColumnType> inputTypes, List<Run> broadcast, NameIds ids) {
+    super(context);
+    this.inputTypes = inputTypes;
+    this.broadcast = broadcast;
+    this.ids = ids;
   }
 
   @Override
@@ -30,7 +36,7 @@ final class IntegerIdContext implements TaskContext {
       int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
     List<Run> runs = getInputs().subList(fromIndex, toIndex);
     if (runs.stream().allMatch(run -> run.stage() > 0)) {
-      return context.openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords);
+      return super.openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords);
     }
     if (runs.stream().anyMatch(run -> run.stage() > 0)) {
       throw new IllegalArgumentException(
@@ -38,48 +44,18 @@ final class IntegerIdContext implements TaskContext {
               .formatted(fromIndex, toIndex));
     }
     return new IdReader(
-        context.openInputs(
+        super.openInputs(
             fromIndex, toIndex, Math.max(bufferBytes, MIN_READ_BUFFER_BYTES), maxBufferedRecords));
   }
 
   @Override
-  public TaskMemory getMemory() {
-    return context.getMemory();
-  }
-
-  @Override
-  public List<Run> getInputs() {
-    return context.getInputs();
+  public TaskContext withMemory(TaskMemory memory) {
+    return new IntegerIdContext(getDelegate().withMemory(memory), inputTypes, broadcast, ids);
   }
 
   @Override
   public List<Run> getBroadcast() {
     return broadcast;
-  }
-
-  @Override
-  public RecordReader openBroadcast(int fromIndex, int toIndex, int bufferBytes) {
-    return context.openBroadcast(fromIndex, toIndex, bufferBytes);
-  }
-
-  @Override
-  public RecordWriter startRun(OutputKind kind, int partition) {
-    return context.startRun(kind, partition);
-  }
-
-  @Override
-  public int getThreadCount() {
-    return context.getThreadCount();
-  }
-
-  @Override
-  public void runInParallel(int count, IntConsumer body) {
-    context.runInParallel(count, body);
-  }
-
-  @Override
-  public void checkCancellation() {
-    context.checkCancellation();
   }
 
   private final class IdReader implements RecordReader {

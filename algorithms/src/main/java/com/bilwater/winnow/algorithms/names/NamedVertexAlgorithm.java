@@ -26,8 +26,9 @@ import java.util.List;
  *
  * <p>The first round shuffles the distinct names by hash and compares those with equal hashes byte
  * by byte, so that {@link NameIds} is one-to-one for every seed. The wrapped algorithm reads the
- * input through that map, as sparse ids, with one input reader open at a time. The last round
- * replaces the values of each INT64 result column with their names.
+ * input through that map, as sparse ids, with one input reader open at a time, unless each has a
+ * buffer of {@link TaskContext#MIN_READ_BUFFER_BYTES}. The last round replaces the values of each
+ * INT64 result column with their names.
  *
  * <p>Names are vertex state. Memory is a worst-case bound: names that do not fit take more passes
  * within a task, never more rounds.

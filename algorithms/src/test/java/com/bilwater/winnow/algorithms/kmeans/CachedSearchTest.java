@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.kmeans;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.bilwater.winnow.algorithms.testing.CheckedTaskContext;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -57,8 +58,8 @@ class CachedSearchTest {
                 searched.squaredDistances[row]);
           }
         };
-    try (MemoryOnlyContext context = new MemoryOnlyContext(1 << 20)) {
-      PointSet centerSet = context.createPoints(centers);
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(1 << 20, 1)) {
+      PointSet centerSet = PointShape.copyPoints(context, centers);
       CachedSearch search =
           new CachedSearch(
               context, centerSet, new CenterIndex(context, centerSet, false), BATCH_ROWS, checker);

@@ -4,6 +4,7 @@ import static com.bilwater.winnow.algorithms.kmeans.PointShape.sliceRows;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.bilwater.winnow.algorithms.testing.CheckedTaskContext;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -54,8 +55,8 @@ class CenterIndexTest {
             + optionalBytes;
     String label =
         "%d centers, %d dimensions, %d bytes".formatted(centerCount, centers.length, byteCount);
-    try (MemoryOnlyContext context = new MemoryOnlyContext(byteCount)) {
-      CenterIndex index = new CenterIndex(context, context.createPoints(centers), false);
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(byteCount, 1)) {
+      CenterIndex index = new CenterIndex(context, PointShape.copyPoints(context, centers), false);
       // Repeated queries refine a grid down to its smallest cells.
       int repeatCount =
           optionalBytes > 0 && centers.length <= CenterGrid.MAX_DIMENSION_COUNT
@@ -107,8 +108,8 @@ class CenterIndexTest {
     double[][] points = new double[Sphere.DIMENSION_COUNT][rowCount];
     Sphere.convertToVectors(positions[0], positions[1], rowCount, points);
     double[][] centers = sliceRows(points, 0, centerCount);
-    try (MemoryOnlyContext context = new MemoryOnlyContext(4 << 20)) {
-      CenterIndex index = new CenterIndex(context, context.createPoints(centers), true);
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(4 << 20, 1)) {
+      CenterIndex index = new CenterIndex(context, PointShape.copyPoints(context, centers), true);
       for (int start = centerCount; start < rowCount; start += QUERY_COUNT) {
         PointBatch batch =
             new PointBatch(

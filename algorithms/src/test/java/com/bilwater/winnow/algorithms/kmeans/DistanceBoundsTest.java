@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.kmeans;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.algorithms.testing.CheckedTaskContext;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -51,8 +52,8 @@ class DistanceBoundsTest {
   private static int assertValidBounds(double[][] points, double[][] positions, double threshold) {
     boolean geographic = points.length != positions.length;
     int lowCount = 0;
-    try (MemoryOnlyContext context = new MemoryOnlyContext(1 << 20)) {
-      PointSet candidates = context.createPoints(PointShape.sliceRows(points, 0, 100));
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(1 << 20, 1)) {
+      PointSet candidates = PointShape.copyPoints(context, PointShape.sliceRows(points, 0, 100));
       DistinctSample sample =
           new DistinctSample(context.getMemory(), points.length, 1, threshold, false);
       DistanceBounds bounds =

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -19,6 +20,16 @@ enum PointShape {
   MULTISCALE;
 
   private static final int CITY_COUNT = 40;
+
+  /** Copies coordinates that are indexed by dimension first; all weights are 1. */
+  static PointSet copyPoints(TaskContext context, double[][] coordinates) {
+    PointBatch batch = new PointBatch(coordinates, new double[coordinates[0].length]);
+    PointSet points = new PointSet(context.getMemory(), coordinates.length, coordinates[0].length);
+    for (int row = 0; row < coordinates[0].length; row++) {
+      points.addPoint(batch.getPoint(row, new double[coordinates.length]), 1);
+    }
+    return points;
+  }
 
   static double[][] sliceRows(double[][] points, int start, int count) {
     return Arrays.stream(points)

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.kmeans;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.bilwater.winnow.algorithms.testing.CheckedTaskContext;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,10 +14,10 @@ class WardMergingTest {
   @ParameterizedTest
   @CsvSource({"1,1", "2,17", "3,199", "6,2", "20,40"})
   void equalsExhaustiveAgglomeration(int dimensionCount, int clusterCount) {
-    try (MemoryOnlyContext context = new MemoryOnlyContext(1 << 20)) {
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(1 << 20, 1)) {
       PointSet points =
-          context.createPoints(
-              PointShape.CAUCHY.createPoints(POINT_COUNT, dimensionCount, clusterCount));
+          PointShape.copyPoints(
+              context, PointShape.CAUCHY.createPoints(POINT_COUNT, dimensionCount, clusterCount));
       for (int index = 0; index < POINT_COUNT; index++) {
         points.setWeight(index, 1 << (index % 11));
       }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.round.DelegatingTaskContext;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
@@ -19,11 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
-/** One task attempt: it checks reader buffers and buffered records, and varies batch boundaries. */
-final class CheckedTaskContext implements TaskContext, AutoCloseable {
+/**
+ * One task attempt: it checks reader buffers, buffered records and that no two threads write at
+ * once, and varies batch boundaries and the thread count.
+ */
+public final class CheckedTaskContext implements TaskContext, AutoCloseable {
   private final TaskPlan plan;
   private final List<Run> broadcast;
   private final Map<StoredStream.Key, StoredStream> streams;
@@ -32,10 +39,10 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
   private final int threadCount;
   private final CheckedTaskMemory memory;
   private final Map<OutputKind, StoredStream> outputs = new java.util.EnumMap<>(OutputKind.class);
-  private final Thread taskThread = Thread.currentThread();
-  private long prefetchRecords;
-  private int openReaderCount;
-  private long readStateBytes;
+  private final ReentrantLock writerLock = new ReentrantLock();
+  private final AtomicLong prefetchRecords = new AtomicLong();
+  private final AtomicInteger openReaderCount = new AtomicInteger();
+  private final AtomicLong readStateBytes = new AtomicLong();
 
   CheckedTaskContext(
       TaskPlan plan,
@@ -59,9 +66,19 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
     }
   }
 
+  /** Returns a context without records, for components that need only task memory. */
+  public static CheckedTaskContext createWithoutInputs(long memoryBytes, int maxThreadCount) {
+    return new CheckedTaskContext(
+        new TaskPlan(new byte[0], List.of(), memoryBytes, 0, maxThreadCount),
+        List.of(),
+        Map.of(),
+        RecordCap.UNLIMITED,
+        new SplittableRandom(memoryBytes));
+  }
+
   /** Returns the encoded size of the {@code SHUFFLE_STATE} pages that the task has read. */
   long getReadStateBytes() {
-    return readStateBytes;
+    return readStateBytes.get();
   }
 
   StoredStream getOutput(OutputKind kind) {
@@ -74,6 +91,11 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
   }
 
   @Override
+  public TaskContext withMemory(TaskMemory otherMemory) {
+    return new ThreadContext(otherMemory);
+  }
+
+  @Override
   public List<Run> getInputs() {
     return plan.inputs();
   }
@@ -81,8 +103,7 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
   @Override
   public RecordReader openInputs(
       int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
-    return new CheckedReader(
-        plan.inputs().subList(fromIndex, toIndex), bufferBytes, maxBufferedRecords);
+    return withMemory(memory).openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords);
   }
 
   @Override
@@ -92,21 +113,21 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
 
   @Override
   public RecordReader openBroadcast(int fromIndex, int toIndex, int bufferBytes) {
-    return new CheckedReader(broadcast.subList(fromIndex, toIndex), bufferBytes, 0);
+    return withMemory(memory).openBroadcast(fromIndex, toIndex, bufferBytes);
   }
 
   @Override
   public RecordWriter startRun(OutputKind kind, int partition) {
-    checkTaskThread();
+
     RecordWriter writer = getOutput(kind).startRun(partition);
     return batch -> {
-      checkTaskThread();
-      writer.writeBatch(batch);
+      assertTrue(writerLock.tryLock(), "two threads write at once");
+      try {
+        writer.writeBatch(batch);
+      } finally {
+        writerLock.unlock();
+      }
     };
-  }
-
-  private void checkTaskThread() {
-    assertEquals(taskThread, Thread.currentThread(), "thread that uses the task context");
   }
 
   @Override
@@ -132,7 +153,7 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
   }
 
   void checkReadersClosed() {
-    assertEquals(0, openReaderCount, "readers that the task left open");
+    assertEquals(0, openReaderCount.get(), "readers that the task left open");
   }
 
   @Override
@@ -140,7 +161,40 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
     memory.close();
   }
 
+  private final class ThreadContext extends DelegatingTaskContext {
+    private final TaskMemory threadMemory;
+
+    ThreadContext(TaskMemory threadMemory) {
+      super(CheckedTaskContext.this);
+      this.threadMemory = threadMemory;
+    }
+
+    @Override
+    public TaskMemory getMemory() {
+      return threadMemory;
+    }
+
+    @Override
+    public TaskContext withMemory(TaskMemory otherMemory) {
+      return new ThreadContext(otherMemory);
+    }
+
+    @Override
+    public RecordReader openInputs(
+        int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
+      return new CheckedReader(
+          plan.inputs().subList(fromIndex, toIndex), threadMemory, bufferBytes, maxBufferedRecords);
+    }
+
+    @Override
+    public RecordReader openBroadcast(int fromIndex, int toIndex, int bufferBytes) {
+      return new CheckedReader(broadcast.subList(fromIndex, toIndex), threadMemory, bufferBytes, 0);
+    }
+  }
+
   private final class CheckedReader implements RecordReader {
+    private final TaskMemory bufferMemory;
+    private final SplittableRandom batchRandom;
     private final List<Run> runs;
     private final int bufferBytes;
     private final long stackTopBytes;
@@ -150,34 +204,40 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
     private long batchOffset;
     private boolean closed;
 
-    CheckedReader(List<Run> runs, int bufferBytes, long maxBufferedRecords) {
-      checkTaskThread();
+    CheckedReader(
+        List<Run> runs, TaskMemory bufferMemory, int bufferBytes, long maxBufferedRecords) {
+      this.bufferMemory = bufferMemory;
+      synchronized (random) {
+        batchRandom = random.split();
+      }
+
       this.runs = runs;
       this.bufferBytes = bufferBytes;
-      memory.allocateBytes("reader buffer", bufferBytes);
-      stackTopBytes = memory.getAllocatedBytes();
-      openReaderCount++;
+      bufferMemory.allocateBytes("reader buffer", bufferBytes);
+      stackTopBytes = bufferMemory.getAllocatedBytes();
+      openReaderCount.incrementAndGet();
       List<Run> cappedRuns = runs.stream().filter(run -> run.kind().isCapped()).toList();
       reserveRecords(Math.min(maxBufferedRecords, Runs.countRecords(cappedRuns)));
     }
 
     private void reserveRecords(long recordCount) {
       if (recordCount > bufferedRecords && !cap.equals(RecordCap.UNLIMITED)) {
-        prefetchRecords += recordCount - bufferedRecords;
+        long totalRecords = prefetchRecords.addAndGet(recordCount - bufferedRecords);
         bufferedRecords = recordCount;
         InProcessEngine.checkBound(
             "records in open readers (TaskPlan.bufferedRecords)",
-            prefetchRecords,
+            totalRecords,
             plan.bufferedRecords());
       }
     }
 
     @Override
     public boolean readBatch(RecordBatch batch) {
-      checkTaskThread();
+
       assertFalse(closed, "reader is closed");
       assertTrue(
-          memory.getAllocatedBytes() >= stackTopBytes, "buffer of an open reader was released");
+          bufferMemory.getAllocatedBytes() >= stackTopBytes,
+          "buffer of an open reader was released");
       while (runIndex < runs.size() && runPosition == runs.get(runIndex).recordCount()) {
         runIndex++;
         runPosition = 0;
@@ -194,15 +254,16 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
         InProcessEngine.checkBound(
             "page bytes (reader bufferBytes)", page.getMaxBytes(), bufferBytes);
         reserveRecords(run.kind().isCapped() ? page.rowCount() : 0);
-        readStateBytes += run.kind() == OutputKind.SHUFFLE_STATE ? page.computeEncodedBytes() : 0;
+        readStateBytes.addAndGet(
+            run.kind() == OutputKind.SHUFFLE_STATE ? page.computeEncodedBytes() : 0);
       }
       int rowCount =
           (int)
               Math.min(
                   Math.min(batch.getCapacity(), page.rowCount() - pagePosition),
                   run.recordCount() - runPosition);
-      if (random.nextInt(3) == 0) {
-        rowCount = 1 + random.nextInt(rowCount);
+      if (batchRandom.nextInt(3) == 0) {
+        rowCount = 1 + batchRandom.nextInt(rowCount);
       }
       page.table().copyRows(page.firstRow() + pagePosition, rowCount, batch);
       runPosition += rowCount;
@@ -218,8 +279,8 @@ final class CheckedTaskContext implements TaskContext, AutoCloseable {
     public void close() {
       if (!closed) {
         closed = true;
-        openReaderCount--;
-        prefetchRecords -= bufferedRecords;
+        openReaderCount.decrementAndGet();
+        prefetchRecords.addAndGet(-bufferedRecords);
       }
     }
   }

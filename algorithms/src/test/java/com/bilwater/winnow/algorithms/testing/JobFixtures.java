@@ -22,7 +22,18 @@ public final class JobFixtures {
   /** Returns the limits of one-core workers, each on its own machine. */
   public static ClusterLimits createLimits(
       int workerCount, long taskMemoryBytes, double maxInputFraction) {
+    return createMulticoreLimits(workerCount, 1, taskMemoryBytes, maxInputFraction);
+  }
+
+  /** Returns the limits of workers with {@code coreCount} cores, each on its own machine. */
+  public static ClusterLimits createMulticoreLimits(
+      int workerCount, int coreCount, long taskMemoryBytes, double maxInputFraction) {
     return new ClusterLimits(
-        workerCount, workerCount, workerCount, taskMemoryBytes, taskMemoryBytes, maxInputFraction);
+        workerCount,
+        workerCount,
+        workerCount * coreCount,
+        taskMemoryBytes,
+        taskMemoryBytes / coreCount,
+        maxInputFraction);
   }
 }

@@ -19,7 +19,7 @@ final class MemoryTaskContext implements TaskContext {
   private final int taskIndex;
   private final List<Run> inputs;
   private final TaskMemory memory;
-  private final List<Run> writtenRuns = new ArrayList<>();
+  private final List<Run> writtenRuns;
 
   /** What the tasks of one stage share. */
   record Stage(
@@ -29,6 +29,12 @@ final class MemoryTaskContext implements TaskContext {
       PhaseTimer timer) {}
 
   MemoryTaskContext(Stage stage, int taskIndex, List<Run> inputs, TaskMemory memory) {
+    this(stage, taskIndex, inputs, memory, new ArrayList<>());
+  }
+
+  private MemoryTaskContext(
+      Stage stage, int taskIndex, List<Run> inputs, TaskMemory memory, List<Run> writtenRuns) {
+    this.writtenRuns = writtenRuns;
     this.stage = stage;
     this.taskIndex = taskIndex;
     this.inputs = inputs;
@@ -42,6 +48,11 @@ final class MemoryTaskContext implements TaskContext {
   @Override
   public TaskMemory getMemory() {
     return memory;
+  }
+
+  @Override
+  public TaskContext withMemory(TaskMemory otherMemory) {
+    return new MemoryTaskContext(stage, taskIndex, inputs, otherMemory, writtenRuns);
   }
 
   @Override

@@ -19,6 +19,11 @@ public record ClusterLimits(
     return RecordCap.create(maxInputFraction, recordCount, machineCount);
   }
 
+  /** Returns the threads of a task that has a worker to itself. */
+  public int getWorkerSlotCount() {
+    return Math.max(1, slotCount / workerCount);
+  }
+
   /** Returns these limits with another task memory budget. */
   public ClusterLimits withTaskMemory(long bytes) {
     long slotBytes = slotMemoryBytes == taskMemoryBytes ? bytes : Math.min(bytes, slotMemoryBytes);

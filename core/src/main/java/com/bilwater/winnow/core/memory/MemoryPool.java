@@ -20,7 +20,7 @@ public final class MemoryPool implements AutoCloseable {
 
   /** Maps {@code capacityBytes} bytes, which become resident when they are first used. */
   public MemoryPool(long capacityBytes) {
-    arena = NativeMemory.allocatePages(alignSize(capacityBytes));
+    arena = NativeMemory.allocatePages(TaskMemory.alignSize(capacityBytes));
     NativeMemory.requestHugePages(arena);
   }
 
@@ -48,7 +48,7 @@ public final class MemoryPool implements AutoCloseable {
     if (byteCount == 0) {
       return new MemoryReservation(this, arena.asSlice(arena.byteSize()));
     }
-    long size = alignSize(byteCount);
+    long size = TaskMemory.alignSize(byteCount);
     long offset = startOffset;
     for (Map.Entry<Long, Long> reserved : sizesByOffset.entrySet()) {
       if (reserved.getKey() - offset >= size) {
@@ -74,9 +74,5 @@ public final class MemoryPool implements AutoCloseable {
   synchronized void releaseSegment(MemorySegment segment) {
     sizesByOffset.remove(segment.address() - arena.address());
     reservedBytes -= segment.byteSize();
-  }
-
-  static long alignSize(long byteCount) {
-    return Math.addExact(byteCount, TaskMemory.ALIGNMENT_BYTES - 1) & -TaskMemory.ALIGNMENT_BYTES;
   }
 }

@@ -96,4 +96,20 @@ public final class Runs {
     }
     return partitions;
   }
+
+  /**
+   * Splits the concatenation of {@code runs} into {@code groupCount} consecutive groups whose
+   * record counts differ by at most 1.
+   */
+  public static List<List<Run>> splitInOrder(List<Run> runs, int groupCount) {
+    LocalRuns remaining = new LocalRuns(0);
+    runs.forEach(remaining::addRun);
+    List<List<Run>> groups = new ArrayList<>();
+    for (int index = 0; index < groupCount; index++) {
+      groups.add(new ArrayList<>());
+      remaining.moveRecords(
+          Math.ceilDiv(remaining.recordCount, groupCount - index), groups.getLast());
+    }
+    return groups;
+  }
 }

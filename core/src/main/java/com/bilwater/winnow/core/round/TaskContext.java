@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * Everything that a task can use. Besides its reservation, a task may use about 2 MiB of heap.
+ * Everything that a task can use. Besides its reservation, a task may use about 2 MiB of heap for
+ * each of its {@link TaskPlan#maxThreadCount} threads.
  *
- * <p>Only the task's own thread may call these methods, except {@link #checkCancellation}.
+ * <p>Within {@link #runInParallel}, one thread at a time may use each reader, each {@link
+ * TaskMemory}, and all writers together. Opening a reader uses the context's memory, so threads
+ * open theirs through {@link #reserveMemory} or {@link TaskSplits}.
  */
 public interface TaskContext {
   /** A reader buffer that holds any page. */
@@ -23,6 +26,16 @@ public interface TaskContext {
   }
 
   TaskMemory getMemory();
+
+  /** Returns this context with another {@link #getMemory}, which also provides reader buffers. */
+  TaskContext withMemory(TaskMemory memory);
+
+  /** Allocates {@code byteCount} bytes as the memory of a context for another thread. */
+  default TaskContext reserveMemory(long byteCount) {
+    return withMemory(
+        new StackMemory(
+            getMemory().allocateBytes("thread memory", TaskMemory.alignSize(byteCount))));
+  }
 
   /** Returns the task's {@link TaskPlan#inputs}. */
   List<Run> getInputs();

@@ -7,6 +7,11 @@ public interface TaskMemory {
   /** The alignment of allocations; each size is rounded up to a multiple of it. */
   int ALIGNMENT_BYTES = 64;
 
+  /** Returns the bytes that an allocation of {@code byteCount} takes. */
+  static long alignSize(long byteCount) {
+    return Math.addExact(byteCount, ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
+  }
+
   /**
    * Allocates {@code byteCount} bytes with undefined contents.
    *

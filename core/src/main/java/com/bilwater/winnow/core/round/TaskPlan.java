@@ -9,7 +9,8 @@ import java.util.List;
  * @param memoryBytes the reservation that bounds all of the task's allocations and reader buffers
  * @param bufferedRecords the most capped records that the task holds at once, reader buffers
  *     included; at most {@code RecordCap.bufferedRecords}
- * @param maxThreadCount how many cores {@link TaskContext#runInParallel} can use; usually 1
+ * @param maxThreadCount how many cores {@link TaskContext#runInParallel} can use. A stage of
+ *     multithreaded tasks should have at most one per worker.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record TaskPlan(

@@ -30,6 +30,12 @@ record ComputeContext(
   }
 
   @Override
+  public TaskContext withMemory(TaskMemory otherMemory) {
+    return new ComputeContext(
+        attempt, work, otherMemory, session, output, loops, inputRuns, broadcastRuns);
+  }
+
+  @Override
   public List<Run> getInputs() {
     return inputRuns;
   }
@@ -37,10 +43,13 @@ record ComputeContext(
   @Override
   public RecordReader openInputs(
       int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
-    return session.openRuns(
-        work.inputs().subList(fromIndex, toIndex),
-        memory.allocateBytes("input buffer", bufferBytes),
-        maxBufferedRecords);
+    // The readers of all threads share the session's prefetch limit.
+    synchronized (session) {
+      return session.openRuns(
+          work.inputs().subList(fromIndex, toIndex),
+          memory.allocateBytes("input buffer", bufferBytes),
+          maxBufferedRecords);
+    }
   }
 
   @Override
