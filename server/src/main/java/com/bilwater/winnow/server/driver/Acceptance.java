@@ -13,6 +13,7 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,26 +57,33 @@ final class Acceptance implements CommitQueue.Commit {
           "%s has %d records in %d files, but --min-records is %d"
               .formatted(spec.input(), statistics.recordCount(), fileCount, spec.minRecords()));
     }
-    ClusterLimits current = engine.workers.getClusterLimits();
-    ClusterLimits fullLimits =
-        new ClusterLimits(
-            current.workerCount(),
-            machineCount,
-            current.slotCount(),
-            current.taskMemoryBytes(),
-            current.slotMemoryBytes(),
-            current.maxInputFraction());
     engine.context.logEvent("loaded " + statistics.recordCount() + " records");
     // Worker parts are loaded where they are; with fewer tasks, each round would read them
     // remotely.
     int writerCount =
         (int) loadStage.tasks.stream().mapToInt(task -> task.localityGroup).distinct().count();
-    ClusterLimits share =
-        fullLimits.withMaxSlotCount(Math.max(writerCount, loader.getMaxSlotCount()));
+    int maxSlotCount = Math.max(writerCount, loader.getMaxSlotCount());
+    List<ClusterLimits> candidates = new ArrayList<>();
+    for (ClusterLimits tier : engine.workers.listMemoryTiers()) {
+      ClusterLimits fullLimits =
+          new ClusterLimits(
+              tier.workerCount(),
+              machineCount,
+              tier.slotCount(),
+              tier.taskMemoryBytes(),
+              tier.slotMemoryBytes(),
+              tier.maxInputFraction());
+      candidates.add(fullLimits.withMaxSlotCount(maxSlotCount));
+      candidates.add(fullLimits);
+    }
     // String ids are stored uncompressed, so the size of compressed files does not bound them.
     InputStatistics loadedStatistics =
         collector.getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()));
-    limits = Admission.isAccepted(algorithm, spec, loadedStatistics, share) ? share : fullLimits;
+    limits =
+        candidates.stream()
+            .filter(candidate -> Admission.isAccepted(algorithm, spec, loadedStatistics, candidate))
+            .findFirst()
+            .orElse(candidates.getLast());
     plan = Admission.admitJob(algorithm, spec, loadedStatistics, limits);
   }
 

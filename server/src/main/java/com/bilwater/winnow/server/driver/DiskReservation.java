@@ -54,7 +54,7 @@ final class DiskReservation {
       return true;
     }
     String subject = request.diskBytes() + " bytes of disk space";
-    if (isQueued()) {
+    if (lastReply instanceof CatalogMessage.DiskQueued) {
       // The jobs ahead have their own timeouts.
       context.recordProgress();
       context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject + " that other jobs have reserved");
@@ -74,8 +74,10 @@ final class DiskReservation {
     return false;
   }
 
-  /** Returns whether the job has to wait for other jobs, and so may store nothing. */
+  /** Returns whether the job has to wait for space, and so may store nothing. */
   boolean isQueued() {
-    return lastReply instanceof CatalogMessage.DiskQueued;
+    return lastReply instanceof CatalogMessage.DiskQueued
+        || (lastReply instanceof Message.Failure(Reason reason)
+            && reason.code() == ErrorCode.INSUFFICIENT_DISK);
   }
 }

@@ -160,7 +160,8 @@ final class TaskScheduler {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
           ids.isEmpty()
-              ? "a worker that is up"
+              ? "a worker that is up and has %d bytes of task memory"
+                  .formatted(task.getResources().memoryBytes())
               : "one of the workers " + ids + ", whose local input parts no other worker can read");
     }
   }

@@ -56,7 +56,8 @@ final class WorkerSelector {
 
   private static boolean isEligible(Task task, WorkerState worker) {
     // Parts on a draining worker's own disk can be read nowhere else.
-    return task.getRequiredWorkers().isEmpty() ? worker.isUsable() : worker.isResponsive();
+    return (task.getRequiredWorkers().isEmpty() ? worker.isUsable() : worker.isResponsive())
+        && task.getResources().memoryBytes() <= worker.info.taskMemoryBytes();
   }
 
   /** Returns whether any worker could run {@code task}, now or after its other attempts. */

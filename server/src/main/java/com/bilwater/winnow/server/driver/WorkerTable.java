@@ -171,36 +171,16 @@ final class WorkerTable {
     worker.unreadableUntilMillis = context.getTimeMillis() + UNREADABLE_MILLIS;
   }
 
-  /**
-   * Returns the limits for planning. Machines that are down still count, so that a passing failure
-   * delays a job instead of refusing it.
-   */
+  /** Returns the limits of the widest memory tier. */
   ClusterLimits getClusterLimits() {
-    Set<String> machineIds = new HashSet<>();
-    int workerCount = 0;
-    int slotCount = 0;
-    long taskBytes =
-        Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE);
-    long slotBytes = taskBytes;
-    for (WorkerState worker : ring) {
-      WorkerInfo info = worker.info;
-      if (info.state() == WorkerInfo.State.DRAINING || !isMember(worker)) {
-        continue;
-      }
-      machineIds.add(info.machineId());
-      taskBytes = Math.min(taskBytes, info.taskMemoryBytes());
-      slotBytes = Math.min(slotBytes, info.taskMemoryBytes() / info.slotCount());
-      if (worker.isRetainingReplicas()) {
-        workerCount++;
-        slotCount += info.slotCount();
-      }
-    }
-    return new ClusterLimits(
-        Math.max(1, workerCount),
-        Math.max(1, machineIds.size()),
-        Math.max(1, slotCount),
-        taskBytes,
-        slotBytes,
+    return listMemoryTiers().getFirst();
+  }
+
+  /** Returns the limits that a plan may choose from; see {@link MemoryTiers}. */
+  List<ClusterLimits> listMemoryTiers() {
+    return MemoryTiers.listLimits(
+        membership.values(),
+        Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE),
         context.assignment.maxInputFraction());
   }
 }

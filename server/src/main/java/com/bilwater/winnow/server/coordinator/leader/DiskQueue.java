@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -22,8 +23,8 @@ import java.util.function.Consumer;
  * Grants disk reservations by priority and age, while they fit beside the retained results.
  *
  * <p>Reservations are logged; the queue is soft state that waiting drivers refresh. A job that has
- * to queue loses what it had reserved, so no job holds space while it waits, and jobs cannot
- * deadlock.
+ * to queue, or does not fit at all, loses what it had reserved, so no job holds space while it
+ * waits, and jobs cannot deadlock.
  */
 final class DiskQueue {
   private static final long WAITER_TIMEOUT_MILLIS = 2000;
@@ -52,6 +53,7 @@ final class DiskQueue {
         .removeIf(waiter -> nowMillis - waiter.requestMillis() > WAITER_TIMEOUT_MILLIS);
     long capacityBytes = getCapacityBytes();
     if (request.requiredBytes() > capacityBytes) {
+      releaseReservation(job);
       throw new WinnowException(
           ErrorCode.INSUFFICIENT_DISK,
           "the workers that are up have %d bytes for replicas on distinct machines beside retained results; delete finished jobs or add workers"
@@ -75,12 +77,17 @@ final class DiskQueue {
       return;
     }
     waitersByJobId.put(job.id(), new Waiter(diskBytes, nowMillis));
-    if (job.driver().diskBytes() > 0) {
+    releaseReservation(job);
+    onReply.accept(new CatalogMessage.DiskQueued());
+  }
+
+  /** Takes the reservation from a LOADING job, whose driver discards what it has stored. */
+  void releaseReservation(JobEntry job) {
+    if (job.getState() == JobState.LOADING && job.driver().diskBytes() > 0) {
       appender.proposeRecord(
           new CatalogRecord.ApplyDriverRequest(
-              new CatalogMessage.ReserveDisk(request.lease(), 0, 0)));
+              new CatalogMessage.ReserveDisk(job.getLease(), 0, 0)));
     }
-    onReply.accept(new CatalogMessage.DiskQueued());
   }
 
   /** Returns the space beside retained results in which every block can be on two machines. */

@@ -45,6 +45,17 @@ class DiskQueueTest {
         harness.sendRequest(new CatalogMessage.ReserveDisk(second, 0, 1L << 31)));
   }
 
+  @Test
+  void jobThatCannotFitHoldsUpNoOther() {
+    JobLease first = harness.getLease(harness.submitJob(""));
+    JobLease second = harness.getLease(harness.submitJob(""));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(first, 0, 1L << 40));
+    assertEquals(
+        ErrorCode.INSUFFICIENT_DISK,
+        harness.sendRejected(new CatalogMessage.ReserveDisk(first, 1L << 40, 1L << 40)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(second, 0, 1L << 30));
+  }
+
   private void publishResult(long byteCount) {
     JobLease lease = harness.getLease(harness.submitJob(""));
     CatalogMessage.PublishResult template = CoordinatorFixtures.createPublication(lease);
