@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Limits of one client or server.
  *
- * @param tlsEnabled whether connections use mutual TLS; both ends must agree
+ * @param tlsEnabled whether connections use TLS; both ends must agree
  * @param maxMessageBytes the largest encoded message; bodies are streamed and have no limit
  * @param maxIdleConnections how many idle connections a client keeps, over all peers
  * @param maxServerConnections a server closes its longest-idle connection to stay within this count
@@ -18,10 +18,24 @@ public record TransportOptions(
     int maxServerConnections,
     Duration stallTimeout) {
 
+  private static final long BASE_HEAP_BYTES = 40 << 20;
+
+  /** Keeps the sockets of a worker within a limit of 65,536 file descriptors. */
+  private static final int MAX_CONNECTION_FACTOR = 16;
+
   /** Returns limits that suit a worker with a 256 MiB budget. */
   public static TransportOptions createDefault(boolean tlsEnabled) {
     return new TransportOptions(
         tlsEnabled, 8 << 20, 1024, tlsEnabled ? 1024 : 2048, Duration.ofSeconds(20));
+  }
+
+  /**
+   * Returns a copy whose connection limits grow with {@code heapBytes}, so that a large worker
+   * keeps a connection to each peer.
+   */
+  public TransportOptions scaleToHeap(long heapBytes) {
+    int factor = Math.clamp(heapBytes / BASE_HEAP_BYTES, 1, MAX_CONNECTION_FACTOR);
+    return withConnectionLimits(factor * maxIdleConnections, factor * maxServerConnections);
   }
 
   /** Returns a copy with other connection limits. */

@@ -129,6 +129,7 @@ final class Acceptance implements CommitQueue.Commit {
   @Override
   public void finishCommit() {
     loadStage.discardRunTables();
+    loadStage.getBlocks(_ -> true).forEach(block -> block.accepted = true);
     engine.reloader.enableReloads(loadStage);
     if (uploadBytes > 0) {
       // The uploaded chunks are deleted next.

@@ -20,15 +20,6 @@ final class AttemptDispatcher {
   private static final long POLL_MILLIS_PER_WORKER = 5;
   private static final long MAX_POLL_MILLIS = 10_000;
 
-  /** Bounds the heap that unanswered starts occupy, at about 200 bytes per run. */
-  private static final int MAX_PENDING_RUNS = 16_384;
-
-  /**
-   * More concurrent calls would queue on the driver's own core, and make healthy workers seem
-   * overdue.
-   */
-  private static final int MAX_PENDING_UPDATES = 96;
-
   /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
   private static final long NARROW_STAGE_URGENCY = 1L << 56;
 
@@ -49,6 +40,7 @@ final class AttemptDispatcher {
   }
 
   void sendUpdates() {
+    RequestLimits limits = context.settings.requestLimits();
     long now = context.getTimeMillis();
     int runCount = 0;
     int activeWorkerCount = 0;
@@ -74,7 +66,7 @@ final class AttemptDispatcher {
           && worker.updateSentMillis < 0
           && (worker.updateRequired
               || now - worker.lastPollMillis >= getPollMillis(worker, activeWorkerCount))
-          && updateCount < MAX_PENDING_UPDATES) {
+          && updateCount < limits.updateCount()) {
         dueWorkers.add(worker);
       }
     }
@@ -82,7 +74,7 @@ final class AttemptDispatcher {
         Comparator.comparingLong(
             worker -> worker.lastPollMillis + (worker.updateRequired ? 0 : UPDATE_TIMEOUT_MILLIS)));
     for (WorkerState worker : dueWorkers) {
-      if (runCount < MAX_PENDING_RUNS && updateCount++ < MAX_PENDING_UPDATES) {
+      if (runCount < limits.getRunCount() && updateCount++ < limits.updateCount()) {
         runCount += sendUpdate(worker, now);
       }
     }

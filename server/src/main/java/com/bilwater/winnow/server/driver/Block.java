@@ -19,6 +19,12 @@ final class Block {
   int failedCopyCount;
   long nextCopyMillis;
 
+  /** Whether the block is committed input, so that no commit waits for its further replicas. */
+  boolean accepted;
+
+  /** Whether a deletion waits for the verification of the replicas that are kept. */
+  boolean verificationPending;
+
   Block(BlockInfo info, boolean complete) {
     this.info = info;
     this.complete = complete;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The job's blocks and replicas. Every change to them also updates the machines' ledgers. */
 final class BlockTable {
-  private static final int MAX_PENDING_DELETIONS = 16;
+
   private static final long DELETE_TIMEOUT_MILLIS = 10_000;
   private static final int MIN_DEFERRING_WORKERS = 64;
   private static final long MAX_DEFERRED_BYTES = 1 << 20;
@@ -180,7 +180,7 @@ final class BlockTable {
     boolean deferring = deletionDeferrable && deletions.size() >= MIN_DEFERRING_WORKERS;
     for (Map.Entry<WorkerState, List<Block>> entry : deletions.entrySet()) {
       WorkerState worker = entry.getKey();
-      if (pendingCount < MAX_PENDING_DELETIONS
+      if (pendingCount < context.settings.requestLimits().getDeletionCount()
           && !worker.deletionPending
           && worker.isResponsive()
           && !(deferring && isNegligible(entry.getValue()))) {

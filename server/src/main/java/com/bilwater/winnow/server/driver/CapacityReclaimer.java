@@ -120,13 +120,15 @@ final class CapacityReclaimer {
         keptReplicas.putIfAbsent(replicas.get(index).worker.machine, replicas.get(index));
       }
       if (keptReplicas.size() == block.targetReplicaCount) {
-        for (Replica replica : block.replicas) {
-          if (replica.state == Replica.State.PRESENT
-              && replica.worker.isUsable()
-              && !keptReplicas.containsValue(replica)) {
-            engine.blocks.deleteReplica(block, replica);
-          }
-        }
+        engine.replicator.deleteSurplus(
+            block,
+            block.replicas.stream()
+                .filter(
+                    replica ->
+                        replica.state == Replica.State.PRESENT
+                            && replica.worker.isUsable()
+                            && !keptReplicas.containsValue(replica))
+                .toList());
       }
     }
   }

@@ -79,7 +79,7 @@ final class DiskRebalancer {
     for (Move move : moves) {
       Block block = move.block();
       if (!move.target().requestPending && isSettled(block, block.targetReplicaCount + 1)) {
-        engine.blocks.deleteReplica(block, move.source());
+        engine.replicator.deleteSurplus(block, List.of(move.source()));
       }
     }
     moves.removeIf(move -> !move.target().requestPending);

@@ -16,7 +16,6 @@ import java.util.Set;
 final class Inventory {
   private static final long TIMEOUT_MILLIS = 5000;
   private static final long RETRY_MILLIS = 200;
-  private static final int MAX_PENDING_REQUESTS = 32;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -56,7 +55,7 @@ final class Inventory {
           && !worker.inventoryPending
           && !worker.isDown()
           && now >= worker.nextInventoryMillis
-          && requestCount++ < MAX_PENDING_REQUESTS) {
+          && requestCount++ < context.settings.requestLimits().getInventoryCount()) {
         sendRequest(worker);
       }
     }

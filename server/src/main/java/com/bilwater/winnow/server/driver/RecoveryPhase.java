@@ -105,6 +105,7 @@ final class RecoveryPhase implements Phase {
       roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));
     }
     retainBlocks(loadStage.getBlocks(_ -> true), true);
+    loadStage.getBlocks(_ -> true).forEach(block -> block.accepted = true);
     retainBlocks(roundBlocks, false);
     engine.inventory.retainOnly(referencedBlocks);
     engine.context.logEvent("resumes after round " + (manifests.size() - 1));

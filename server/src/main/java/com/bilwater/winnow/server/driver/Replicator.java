@@ -19,13 +19,21 @@ final class Replicator {
 
   private static final long STORE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_COPIES_PER_WORKER = 16;
-  private static final int MIN_REQUEST_LIMIT = 256;
+
+  /** Leaves a worker's network and disk to tasks and to the copies that a commit waits for. */
+  private static final int MAX_REPAIR_COPIES_PER_WORKER = 4;
+
+  /** The input's third replicas are copied to one in this many machines at a time. */
+  private static final int MACHINES_PER_OPTIONAL_COPY = 16;
+
+  private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
 
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
   private final Placement placement;
+  private final SurplusDeleter surplusDeleter;
   private final BitSet retainingWorkers = new BitSet();
   private int pendingRequestCount;
   private int reachableReplicaCount;
@@ -36,6 +44,7 @@ final class Replicator {
     this.workers = workers;
     this.blocks = blocks;
     this.placement = placement;
+    surplusDeleter = new SurplusDeleter(context, blocks);
   }
 
   /** Returns whether {@code block} may be referenced by a log entry. */
@@ -46,6 +55,11 @@ final class Replicator {
   private int getRequiredCount(Block block) {
     int minCount = Math.min(block.targetReplicaCount, MIN_DURABLE_REPLICAS);
     return Math.max(minCount, Math.min(block.targetReplicaCount, workers.getUpMachineCount()));
+  }
+
+  /** Deletes {@code surplusReplicas} of {@code block} once its other replicas prove intact. */
+  void deleteSurplus(Block block, List<Replica> surplusReplicas) {
+    surplusDeleter.deleteReplicas(block, surplusReplicas);
   }
 
   /** Returns whether the last pass found no machine for a replica. */
@@ -97,7 +111,7 @@ final class Replicator {
           && replica.state == Replica.State.WRITING
           && !replica.requestPending
           && !needsReplica(block)) {
-        blocks.deleteReplica(block, replica);
+        surplusDeleter.deleteReplicas(block, List.of(replica));
       }
     }
   }
@@ -106,8 +120,14 @@ final class Replicator {
     return !block.retired && block.complete && block.targetReplicaCount > 1 && !isReplicated(block);
   }
 
+  private int getRequestLimit(Block block) {
+    return block.accepted && block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS
+        ? Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY)
+        : context.settings.requestLimits().storeCount();
+  }
+
   private void replicateBlock(Block block) {
-    if (pendingRequestCount >= Math.max(MIN_REQUEST_LIMIT, workers.getUpMachineCount() / 4)
+    if (pendingRequestCount >= getRequestLimit(block)
         || !block.isAvailable()
         || context.getTimeMillis() < block.nextCopyMillis) {
       return;
@@ -121,7 +141,7 @@ final class Replicator {
       } else if (replica.state != Replica.State.DELETING
           && worker.isRetainingReplicas()
           && worker.isResponsive()) {
-        if (!replica.requestPending) {
+        if (!replica.requestPending && worker.pendingStoreCount < 2 * MAX_COPIES_PER_WORKER) {
           sendRequest(block, replica);
         }
         if (worker.suspect) {
@@ -140,7 +160,8 @@ final class Replicator {
       shortOfCapacity |= worker == null && !hedge;
       if (worker == null
           || (hedge && worker.suspect)
-          || worker.pendingCopyCount >= MAX_COPIES_PER_WORKER) {
+          || worker.pendingCopyCount
+              >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)) {
         return;
       }
       copyBlock(block, worker);
@@ -152,7 +173,7 @@ final class Replicator {
     return blocks.getChangedBlocks().stream()
         .filter(block -> needsReplica(block) && block.isAvailable())
         .filter(block -> block.replicas.stream().noneMatch(replica -> replica.requestPending))
-        .limit(MIN_REQUEST_LIMIT)
+        .limit(MAX_UNPLACEABLE_BLOCKS)
         .filter(
             block -> {
               WorkerState worker = placement.chooseReplicaWorker(block);

@@ -32,7 +32,8 @@ public final class BlockDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(BlockDirectory.class);
   private static final long MIN_EVICTED_BYTES = 1 << 20;
   private static final String SUFFIX = ".block";
-  private static final Pattern FILE_NAME = Pattern.compile("job.+-(\\d{1,18})\\.block");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("job(-?\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})\\.block");
 
   /**
    * Eviction cuts the CPU time of writing from 3.7 to 0.6 s per GB in a virtual machine whose host
@@ -61,21 +62,36 @@ public final class BlockDirectory {
 
   /** Lists the complete block files in {@code directory}, which a worker may be using. */
   public static List<BlockFile> listBlockFiles(Path directory) throws IOException {
-    return scanFiles(directory, _ -> {});
+    return scanFiles(directory, _ -> {}, _ -> {});
   }
 
-  /** Returns the blocks of an earlier process, and deletes incomplete and misnamed files. */
-  List<StoredBlock> recoverBlocks() throws IOException {
+  /**
+   * Returns the blocks of an earlier process, and deletes incomplete and misnamed files.
+   *
+   * @param unreadableBlockConsumer receives the blocks whose file the operating system fails to
+   *     read
+   */
+  List<StoredBlock> recoverBlocks(Consumer<StoredBlock> unreadableBlockConsumer)
+      throws IOException {
     List<StoredBlock> blocks = new ArrayList<>();
     List<Path> invalidFiles = new ArrayList<>();
-    for (BlockFile file : scanFiles(path, invalidFiles::add)) {
+    Consumer<Path> unreadableFileConsumer =
+        file -> {
+          Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+          if (name.matches()) {
+            BlockInfo info =
+                new BlockInfo(
+                    Long.parseUnsignedLong(name.group(2), 16), 0, file.toFile().length(), false);
+            unreadableBlockConsumer.accept(
+                registerFile(Long.parseLong(name.group(1)), info, Long.parseLong(name.group(3))));
+          }
+        };
+    for (BlockFile file : scanFiles(path, invalidFiles::add, unreadableFileConsumer)) {
       Matcher name = FILE_NAME.matcher(String.valueOf(file.path().getFileName()));
-      long fileNumber = name.matches() ? Long.parseLong(name.group(1)) : 0;
+      long fileNumber = name.matches() ? Long.parseLong(name.group(3)) : 0;
       BlockKey key = new BlockKey(file.jobId(), file.info().blockId());
       if (getFilePath(key, fileNumber).equals(file.path())) {
-        blocks.add(new StoredBlock(file.jobId(), file.info(), fileNumber, false, false));
-        usedBytes.addAndGet(file.info().byteCount());
-        lastFileNumber.accumulateAndGet(fileNumber, Math::max);
+        blocks.add(registerFile(file.jobId(), file.info(), fileNumber));
       } else {
         invalidFiles.add(file.path());
       }
@@ -85,6 +101,12 @@ public final class BlockDirectory {
       Files.deleteIfExists(file);
     }
     return blocks;
+  }
+
+  private StoredBlock registerFile(long jobId, BlockInfo info, long fileNumber) {
+    usedBytes.addAndGet(info.byteCount());
+    lastFileNumber.accumulateAndGet(fileNumber, Math::max);
+    return new StoredBlock(jobId, info, fileNumber, false, false);
   }
 
   long allocateFileNumber() {
@@ -157,7 +179,8 @@ public final class BlockDirectory {
         cause);
   }
 
-  private static List<BlockFile> scanFiles(Path directory, Consumer<Path> invalidFileConsumer)
+  private static List<BlockFile> scanFiles(
+      Path directory, Consumer<Path> invalidFileConsumer, Consumer<Path> unreadableFileConsumer)
       throws IOException {
     List<BlockFile> files = new ArrayList<>();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
@@ -167,6 +190,10 @@ public final class BlockDirectory {
           files.add(new BlockFile(file, trailer.getKey().jobId(), trailer.getInfo()));
         } catch (CorruptBlockException | NoSuchFileException e) {
           invalidFileConsumer.accept(file);
+        } catch (IOException e) {
+          Waits.checkInterrupt(e);
+          LOG.warn("Skipping the unreadable block file {}: {}", file, e.toString());
+          unreadableFileConsumer.accept(file);
         }
       }
     }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.JobLease;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,7 +62,7 @@ final class BlockStore {
   BlockStore(BlockDirectory directory, StorageEnvironment environment) throws IOException {
     this.directory = directory;
     this.environment = environment;
-    for (StoredBlock block : directory.recoverBlocks()) {
+    for (StoredBlock block : directory.recoverBlocks(this::addUnreadableBlock)) {
       BlockKey key = block.getKey();
       Map<Long, StoredBlock> blocks = getJob(key.jobId()).blocks;
       StoredBlock duplicate = blocks.put(key.blockId(), block);
@@ -72,6 +73,11 @@ final class BlockStore {
         directory.deleteFile(newer ? duplicate : block);
       }
     }
+  }
+
+  private synchronized void addUnreadableBlock(StoredBlock block) {
+    getJob(block.getKey().jobId()).unreadableBlocksByFileNumber.put(block.getFileNumber(), block);
+    damagedJobIds.add(block.getKey().jobId());
   }
 
   BlockDirectory getDirectory() {
@@ -107,6 +113,8 @@ final class BlockStore {
       }
     } catch (UnreadableBlockException | CorruptBlockException | NoSuchFileException e) {
       throw discardBlock(block, e);
+    } catch (AccessDeniedException e) {
+      throw discardBlock(block, new UnreadableBlockException(e));
     }
   }
 
@@ -134,7 +142,7 @@ final class BlockStore {
       }
       damagedJobIds.add(key.jobId());
       if (unreadable) {
-        job.unreadableBlocksByFileNumber.put(block.getFileNumber(), block);
+        addUnreadableBlock(block);
       }
     }
     LOG.warn("Discarding damaged {}: {}", key, cause.toString());

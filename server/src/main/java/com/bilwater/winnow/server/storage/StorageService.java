@@ -57,7 +57,7 @@ public final class StorageService implements AutoCloseable {
       throws IOException {
     this.environment = environment;
     this.rpcClient = rpcClient;
-    int threadCount = Math.clamp(2L * slotCount, 4, 16);
+    int threadCount = Math.min(3 * slotCount + 1, 32);
     BufferPool requestBuffers = new BufferPool(PageFormat.MAX_PAGE_BYTES, REQUEST_BUFFER_COUNT);
     peerHealth = new PeerHealth(environment);
     store = new BlockStore(new BlockDirectory(blockDirectory, maxDiskBytes), environment);

@@ -20,6 +20,7 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.driver.DriverSettings;
+import com.bilwater.winnow.server.driver.RequestLimits;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.node.DataDirectory;
@@ -72,7 +73,8 @@ public final class WorkerNode implements AutoCloseable {
     Path directory = configuration.dataDirectory();
     resources.add(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
 
-    TransportOptions options = TransportOptions.createDefault(configuration.tlsEnabled());
+    TransportOptions options =
+        TransportOptions.createDefault(configuration.tlsEnabled()).scaleToHeap(budget.heapBytes());
     String nodeAddress = Addresses.formatAddress(configuration.bindHost(), configuration.port());
     String httpAddress =
         Addresses.formatAddress(configuration.bindHost(), configuration.httpPort());
@@ -120,7 +122,8 @@ public final class WorkerNode implements AutoCloseable {
     DriverSettings settings =
         new DriverSettings(
             configuration.waitTimeout().toMillis(),
-            DriverSettings.DEFAULTS.thirdReplicaDelayMillis());
+            DriverSettings.DEFAULTS.thirdReplicaDelayMillis(),
+            RequestLimits.create(budget.heapBytes(), coreCount));
     drivers =
         resources.add(
             new DriverHost(

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The real {@link JobDriver} on a simulated worker. Once stopped, the driver is unreachable. */
 final class HostedDriver implements DriverEnvironment {
-  static final DriverSettings SETTINGS = new DriverSettings(120_000, 1500);
+  static final DriverSettings SETTINGS =
+      new DriverSettings(120_000, 1500, DriverSettings.DEFAULTS.requestLimits());
 
   private final SimulatedWorker host;
   private final JobAssignment assignment;

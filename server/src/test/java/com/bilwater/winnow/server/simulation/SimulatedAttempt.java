@@ -104,7 +104,11 @@ final class SimulatedAttempt {
         attempt.work() instanceof TaskWork.DigestTable
             ? DIGEST_BYTES_PER_MILLI
             : WORK_BYTES_PER_MILLI;
-    long workMillis = 10 + worker.loop.random.nextInt(30) + attempt.workBytes() / bytesPerMilli;
+    long workMillis =
+        10
+            + worker.loop.random.nextInt(30)
+            + attempt.workBytes() / bytesPerMilli
+            + worker.cluster.attemptDelayMillis.applyAsLong(attempt);
     readInputs(() -> worker.scheduleWork(workMillis, () -> runStep(this::writeNextBlock)));
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** The nodes and jobs of one simulation. A worker's id is also its address. */
 final class SimulatedCluster {
@@ -29,6 +30,9 @@ final class SimulatedCluster {
 
   /** Sees each attempt when a driver sends its start request. */
   BiConsumer<JobLease, Attempt> launchListener = (_, _) -> {};
+
+  /** Returns the extra run time of an attempt. */
+  ToLongFunction<Attempt> attemptDelayMillis = _ -> 0;
 
   /** Runs each event of a driver; a benchmark times them. */
   Consumer<Runnable> driverExecutor = Runnable::run;

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 /** A worker's data directory, which outlives its processes. */
 final class SimulatedDisk {
   final String machineId;
-  final long capacityBytes;
+  long capacityBytes;
 
   /** The number of active faults that make every write fail. */
   int fullFaultCount;

@@ -65,6 +65,10 @@ final class SimulatedInput {
     }
   }
 
+  void setHolders(List<String> addresses) {
+    parts.replaceAll((_, part) -> new Part(part.file(), part.byteOffset(), addresses));
+  }
+
   long getUploadBytes() {
     return location == Location.CLIENT ? rows.recordCount() * rowBytes : 0;
   }

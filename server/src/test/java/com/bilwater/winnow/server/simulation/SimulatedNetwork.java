@@ -29,9 +29,15 @@ final class SimulatedNetwork {
     Message interceptMessage(String source, String target, Message message);
   }
 
+  /** Returns the extra delay of a message. */
+  interface DelayRule {
+    long getDelayMillis(String source, String target, Message message);
+  }
+
   final List<Partition> partitions = new ArrayList<>();
   Degradation degradation = Degradation.NONE;
   Interceptor interceptor = (_, _, message) -> message;
+  DelayRule delayRule = (_, _, _) -> 0;
   private final EventLoop loop;
   private final Map<String, SimulatedProcess> processes = new HashMap<>();
 
@@ -101,7 +107,9 @@ final class SimulatedNetwork {
             loop.drawBoolean(probability)
                 ? loop.drawLogUniform(1, degradation.maxDelayMillis())
                 : 1 + loop.random.nextInt(2);
-        loop.scheduleAction(delayMillis, () -> receiver.accept(delivered));
+        loop.scheduleAction(
+            delayMillis + delayRule.getDelayMillis(source, target, message),
+            () -> receiver.accept(delivered));
       } else if (loop.drawBoolean(0.8)) {
         resetConnection();
       }

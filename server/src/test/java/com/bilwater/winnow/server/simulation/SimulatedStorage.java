@@ -68,6 +68,10 @@ final class SimulatedStorage {
                 ? new BlockMessage.RawBlock(block.manifestBytes)
                 : createUnavailableFailure(block));
       }
+      case BlockMessage.VerifyBlock verify -> {
+        SimulatedBlock block = cluster.getJob(verify.jobId()).blocks.get(verify.blockId());
+        onReply.accept(verifyReplica(block) ? new Message.Ack() : createUnavailableFailure(block));
+      }
       default -> throw new AssertionError("The model does not handle " + request);
     }
   }

@@ -155,6 +155,22 @@ class CorruptionTest extends StorageFixture {
     assertReplicaDiscarded();
   }
 
+  @Test
+  void restartSkipsAnUnreadableFileAndDeletesItWithItsJob() throws IOException {
+    Path file = damaged.listFiles().getFirst();
+    Files.delete(file);
+    Path entry = Files.createDirectories(file.resolve("x".repeat(100)));
+    damaged.restartStorage(Long.MAX_VALUE);
+
+    assertThat(damaged.listBlocks()).isEmpty();
+    assertThat(storeBlock(damaged, blocks.getFirst(), intact).stored()).isTrue();
+    assertThat(file).exists();
+
+    Files.delete(entry);
+    damaged.getStorage().retireJob(LEASE.jobId(), List.of());
+    assertReplicaDiscarded();
+  }
+
   private void assertReplicaDiscarded() throws IOException {
     assertThat(damaged.listBlocks()).isEmpty();
     assertThat(damaged.listFiles()).isEmpty();

@@ -1,0 +1,232 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Accepted jobs finish at the input-fraction cap and on full disks. */
+class StorageShortageTest extends ScriptedScenario {
+  @Test
+  void extendsNoPrefetchOnASmallCluster() {
+    startCluster(10, 1, LARGE_DISK_BYTES);
+    submitJob(new JobShape(1, 10, 1, 100, false, 8), 200_000, 0.8);
+    assertJobSucceeds();
+
+    TaskWork.Compute reduce =
+        (TaskWork.Compute) getStartedAttempts(SyntheticTask::isReduceTask).getFirst().work();
+    assertThat(reduce.inputs().stream().mapToLong(input -> input.run().recordCount()).sum())
+        .as("records of the reduce task")
+        .isGreaterThan(RecordCap.create(0.8, 200_000, 10).storedRecords());
+    assertThat(job.maxPrefetchRecords).isZero();
+    assertThat(getEntry().execution().counters().rerunTaskCount()).isZero();
+  }
+
+  @Test
+  void movesReplicasToAReturnedWorkerThatHasAllFreeSpace() {
+    long diskBytes = 64 << 20;
+    startCluster(4, 1, diskBytes);
+    JobShape shape = new JobShape(1, 16, 8, 30, false, 8);
+    delayTasks(_ -> true, 1000);
+    submitJob(shape, SyntheticAlgorithm.getRowCount(shape, 4 * diskBytes * 88 / 100), 1);
+    waitForAcceptance();
+    SimulatedWorker lost =
+        cluster.getWorkers().stream()
+            .filter(worker -> !worker.equals(getDriverHost()))
+            .findFirst()
+            .orElseThrow();
+    faults.destroyWorker(lost);
+    waitUntil("the input is repaired", () -> haveReplicaCount(job.essentialBlocks, 2));
+    cluster
+        .getWorkers()
+        .forEach(
+            worker ->
+                worker.disk.capacityBytes =
+                    worker.isAlive() ? worker.disk.getStoredBytes() : 2 * diskBytes);
+    waitUntil(
+        "the job waits for disk space",
+        () ->
+            String.valueOf(cluster.coordinator.leader.getJobStatus(getEntry()).progress())
+                .contains("disk space"));
+    assertTrue(haveReplicaCount(job.essentialBlocks, 2));
+
+    cluster.restartWorker(lost);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void deletesThirdInputReplicasWhenOtherJobsFillTheDisks() {
+    fillDisksDuringSecondRound(8, block -> block.info.recordCount() > 0);
+  }
+
+  @Test
+  void deletesThirdManifestReplicasWhenOtherJobsFillTheDisks() {
+    fillDisksDuringSecondRound(100_000, block -> block.manifestBytes.length > 0);
+  }
+
+  private void fillDisksDuringSecondRound(int summaryBytes, Predicate<SimulatedBlock> filter) {
+    startSecondRoundWithThirdReplicas(summaryBytes);
+    List<SimulatedBlock> blocks = job.essentialBlocks.stream().filter(filter).toList();
+    assertTrue(haveReplicaCount(blocks, 3));
+
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount++);
+    waitUntil("the third replicas are deleted", () -> haveReplicaCount(blocks, 2));
+    assertThat(getMessages(Message.Failure.class)).as("failed writes").isEmpty();
+    assertThat(getWrittenBlocks(getStartedAttempts(task -> task.roundIndex() == 1))).isEmpty();
+    assertThat(getMessages(DriverMessage.AttemptFinished.class))
+        .allMatch(finished -> finished.status().failure() == null);
+
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
+    assertJobSucceeds();
+  }
+
+  private void startSecondRoundWithThirdReplicas(int summaryBytes) {
+    startCluster(6, 1, LARGE_DISK_BYTES);
+    delayTasks(task -> task.roundIndex() == 1 && !task.isReduceTask(), 30_000);
+    submitJob(new JobShape(2, 6, 2, 10, true, summaryBytes), 6_000_000, 1);
+    waitUntil(
+        "the committed blocks have 3 replicas", () -> haveReplicaCount(job.essentialBlocks, 3));
+    assertThat(getEntry().execution().rounds()).hasSize(1);
+  }
+
+  @Test
+  void keepsASurplusReplicaIfTheOthersAreCorrupt() {
+    startSecondRoundWithThirdReplicas(8);
+    List<SimulatedBlock> blocks = List.copyOf(job.essentialBlocks);
+    for (int index = 0; index < blocks.size(); index++) {
+      SimulatedBlock block = blocks.get(index);
+      List<SimulatedWorker> holders = new ArrayList<>(getHolders(block));
+      holders.remove(index % holders.size());
+      holders.forEach(holder -> block.corruptReplica(holder.disk));
+    }
+
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount++);
+    waitUntil(
+        "each block has lost a file",
+        () -> blocks.stream().allMatch(block -> block.replicas.size() < 3));
+    assertThat(blocks).allMatch(block -> getHolders(block).size() == 1);
+
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void recoveringDriverDeletesNoReplicaAsSurplus() {
+    startCluster(5, 1, 16 << 20);
+    delayTasks(_ -> true, 2000);
+    submitJob(new JobShape(1, 5, 1, 1, false, 8), 3_200_000, 1);
+    waitForAcceptance();
+    assertThat(cluster.getWorkers())
+        .filteredOn(worker -> worker.disk.getFreeBytes() < 8 << 20)
+        .hasSizeGreaterThanOrEqualTo(4);
+
+    cluster.network.delayRule =
+        (source, _, message) ->
+            message instanceof BlockMessage.BlockList && source.equals("worker-0") ? 4000 : 0;
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    waitUntil(
+        "the successor has the other inventories",
+        () -> getMessages(BlockMessage.BlockList.class).count() == 5);
+    loop.advanceTime(3500);
+    assertThat(getDriverHost().drivers.get(getEntry().getLease()).getProgress().phase())
+        .isEqualTo("recovering");
+    assertThat(job.essentialBlocks).allMatch(block -> getHolders(block).size() >= 2);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void commitCancelsTheRerunsOfItsRound() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    submitJob(new JobShape(2, 8, 1, 10, true, 8), 8_000_000, 1);
+    Predicate<SyntheticTask> firstMap = task -> task.roundIndex() == 0 && !task.isReduceTask();
+    delayTasks(SyntheticTask::isReduceTask, 500);
+    waitUntil(
+        "the reduce task starts", () -> !getStartedAttempts(SyntheticTask::isReduceTask).isEmpty());
+    long reduceId = getStartedAttempts(SyntheticTask::isReduceTask).getFirst().attemptId();
+    Set<String> delayedAddresses = new HashSet<>();
+    cluster.network.delayRule =
+        (source, _, message) -> {
+          if (message instanceof DriverMessage.AttemptFinished finished
+              && finished.status().attemptId() == reduceId) {
+            delayedAddresses.add(source);
+          }
+          return delayedAddresses.contains(source)
+                  && (message instanceof DriverMessage.AttemptFinished
+                      || message instanceof TaskMessage.AttemptStatuses)
+              ? 8000
+              : 0;
+        };
+    waitUntil("the reduce task has read its input", () -> !delayedAddresses.isEmpty());
+
+    // The driver duplicates the reduce task, whose input is lost by then.
+    delayTasks(task -> !task.isReduceTask(), 60_000);
+    faults.destroyWorker(
+        getWrittenBlocks(getStartedAttempts(firstMap)).stream()
+            .map(block -> getHolders(block).getFirst())
+            .filter(
+                holder ->
+                    !holder.equals(getDriverHost()) && !delayedAddresses.contains(holder.address))
+            .findFirst()
+            .orElseThrow());
+    waitUntil("a map task is rerun", () -> getStartedAttempts(firstMap).size() > 8);
+    long rerunId = getStartedAttempts(firstMap).get(8).attemptId();
+    cluster.network.delayRule = (_, _, _) -> 0;
+    waitUntil("the first round commits", () -> getEntry().execution().rounds().size() == 1);
+    loop.advanceTime(500);
+
+    assertThat(getWrittenBlocks(getStartedAttempts(firstMap))).as("map outputs").hasSize(8);
+    assertThat(getMessages(TaskMessage.UpdateAttempts.class))
+        .anyMatch(update -> update.cancelledIds().contains(rerunId));
+    delayTasks(_ -> false, 0);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void recomputedResultGetsThirdReplicasOnlyOnceItIsComplete() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 500);
+    submitJob(new JobShape(1, 4, 2, 50, false, 8), 1_000_000, 1);
+    waitForAcceptance();
+    cluster.network.delayRule =
+        (_, _, message) ->
+            message instanceof BlockMessage.StoreBlock store && store.durable() ? 500 : 0;
+    waitUntil(
+        "the result is hashed",
+        () -> getStartedAttempts().getLast().work() instanceof TaskWork.DigestTable);
+    long digestId = getStartedAttempts().getLast().attemptId();
+    waitUntil(
+        "the digest is reported",
+        () ->
+            getMessages(DriverMessage.AttemptFinished.class)
+                .anyMatch(finished -> finished.status().attemptId() == digestId));
+
+    delayTasks(task -> task.isReduceTask() && task.taskIndex() == 1, 30_000);
+    for (SimulatedBlock block : getWrittenBlocks(getStartedAttempts(SyntheticTask::isReduceTask))) {
+      getHolders(block).forEach(holder -> block.corruptReplica(holder.disk));
+    }
+    Supplier<List<SimulatedBlock>> recomputedBlocks =
+        () ->
+            getWrittenBlocks(
+                getStartedAttempts(task -> task.isReduceTask() && task.taskIndex() == 0).stream()
+                    .skip(1)
+                    .toList());
+    waitUntil("the first half is recomputed", () -> !recomputedBlocks.get().isEmpty());
+    loop.advanceTime(10_000);
+
+    assertThat(getEntry().isFinished()).isFalse();
+    assertThat(recomputedBlocks.get()).allMatch(block -> getHolders(block).size() == 2);
+    assertJobSucceeds();
+  }
+}

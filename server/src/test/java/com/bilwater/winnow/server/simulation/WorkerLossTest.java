@@ -1,0 +1,87 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A worker is destroyed at a moment that the test chooses. */
+class WorkerLossTest extends ScriptedScenario {
+  @Test
+  void keepsACopyWhoseReplyWasLost() {
+    startCluster(5, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 5000);
+    submitJob(new JobShape(1, 1, 1, 10, false, 8), 300_000, 1);
+    waitForAcceptance();
+    assertThat(job.essentialBlocks).hasSize(1);
+    SimulatedBlock block = job.essentialBlocks.iterator().next();
+    List<SimulatedWorker> holders = new ArrayList<>(getHolders(block));
+    holders.sort(Comparator.comparing(getDriverHost()::equals));
+
+    cluster.network.delayRule =
+        (_, _, message) -> message instanceof BlockMessage.StoreOutcome ? 1_000_000 : 0;
+    sentMessages.clear();
+    faults.destroyWorker(holders.getFirst());
+    waitUntil(
+        "the repair's reply is lost",
+        () ->
+            getMessages(BlockMessage.StoreOutcome.class)
+                .anyMatch(BlockMessage.StoreOutcome::stored));
+    cluster.network.delayRule = (_, _, _) -> 0;
+    block.corruptReplica(holders.getLast().disk);
+
+    assertThat(getHolders(block)).hasSize(1).doesNotContainAnyElementsOf(holders);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void attemptsOfADestroyedWorkerDoNotBlockItsMachine() {
+    startCluster(8, 2, LARGE_DISK_BYTES);
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 2_000_000, 2, 8);
+    job = cluster.submitJob(new JobShape(1, 2, 1, 10, false, 8), input, 0.8, 0);
+    waitUntil(
+        "the job has a driver",
+        () -> cluster.catalog.getLastJobId() == 1 && getEntry().driver().host() != null);
+    List<String> holders =
+        getDriverHost().disk.machineId.equals("machine-0")
+            ? List.of("worker-2", "worker-3")
+            : List.of("worker-0", "worker-1");
+    input.setHolders(holders);
+    cluster.attemptDelayMillis =
+        attempt -> attempt.work() instanceof TaskWork.InspectInput ? 2000 : 0;
+    waitUntil(
+        "the input is inspected",
+        () -> findWorkers(TaskWork.InspectInput.class).findAny().isPresent());
+    String lost = findWorkers(TaskWork.InspectInput.class).findFirst().orElseThrow();
+    cluster.getWorker(holders.get(1 - holders.indexOf(lost))).pauseProcess(4000);
+
+    // Two counting attempts take the machine's whole share of buffered records.
+    waitUntil(
+        "two splits are counted", () -> findWorkers(TaskWork.CountRecords.class).count() >= 2);
+    assertThat(findWorkers(TaskWork.CountRecords.class)).containsExactly(lost, lost);
+    assertThat(getStartedAttempts().getLast().bufferedRecords())
+        .isEqualTo(RecordCap.create(0.8, 0, 8).bufferedRecords() / 2);
+    faults.destroyWorker(cluster.getWorker(lost));
+    assertJobSucceeds();
+  }
+
+  /** Returns the worker of each attempt whose work has {@code workType}. */
+  private Stream<String> findWorkers(Class<? extends TaskWork> workType) {
+    return sentMessages.stream()
+        .flatMap(
+            sent ->
+                sent.message() instanceof TaskMessage.UpdateAttempts update
+                    ? update.started().stream()
+                        .filter(attempt -> workType.isInstance(attempt.work()))
+                        .map(_ -> sent.target())
+                    : Stream.empty());
+  }
+}
