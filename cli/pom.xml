@@ -96,6 +96,20 @@
               <outputDirectory>${project.build.directory}/picocli-sources</outputDirectory>
             </configuration>
           </execution>
+          <!-- A library that is extracted at run time cannot load from a noexec temporary directory. -->
+          <execution>
+            <id>native-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>aircompressor-v3</includeArtifactIds>
+              <includes>aircompressor/*/libzstd.*</includes>
+              <overWriteReleases>true</overWriteReleases>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
           <execution>
             <id>runtime-jars</id>
             <phase>package</phase>

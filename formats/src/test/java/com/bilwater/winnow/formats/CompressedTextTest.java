@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputShape;
@@ -60,13 +61,28 @@ class CompressedTextTest {
   void reportsTruncationAndLineNumbers(String codec) throws IOException {
     byte[] bytes = compressTexts(codec, TEXT, TEXT);
     for (int length : new int[] {5, 1000, bytes.length / 2 + 3, bytes.length - 1}) {
-      new MemoryInput(InputShape.EDGES, Arrays.copyOf(bytes, length))
-          .assertRefused(ErrorCode.INPUT_MALFORMED, "truncated");
+      MemoryInput input = new MemoryInput(InputShape.EDGES, Arrays.copyOf(bytes, length));
+      input.assertRefused(ErrorCode.INPUT_MALFORMED, "truncated");
+      assertThatThrownBy(input::readRows).hasMessageNotContaining("null");
     }
     bytes[bytes.length / 2] ^= 1;
     new MemoryInput(InputShape.EDGES, bytes).assertRefused(ErrorCode.INPUT_MALFORMED, "corrupt");
     new MemoryInput(InputShape.EDGES, compressTexts(codec, TEXT + "1,2,x\n"))
         .assertRefused(ErrorCode.INPUT_MALFORMED, "line 30001:");
+  }
+
+  @Test
+  void limitsExpansion() throws IOException {
+    byte[] mebibyte = compressTexts("zstd", ("1,2" + " ".repeat(16_380) + "\n").repeat(64));
+    ByteArrayOutputStream frames = new ByteArrayOutputStream();
+    for (int index = 0; index < 256; index++) {
+      frames.write(mebibyte);
+    }
+    assertThat(new MemoryInput(InputShape.EDGES, frames.toByteArray()).readRows())
+        .hasSize(256 * 64);
+    frames.write(compressTexts("zstd", "\n"));
+    new MemoryInput(InputShape.EDGES, frames.toByteArray())
+        .assertRefused(ErrorCode.INPUT_LIMIT_EXCEEDED, "268435456 bytes");
   }
 
   @Test

@@ -1,11 +1,11 @@
 package com.bilwater.winnow.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
-import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.source.ContentFingerprint;
 import com.bilwater.winnow.formats.source.InputStore;
@@ -14,14 +14,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalInputTest {
   @TempDir Path directory;
@@ -35,7 +36,7 @@ class LocalInputTest {
         List.of(
             "b.csv",
             "a.csv",
-            "c.txt",
+            "c.csv.1",
             "day=1/d.csv",
             "_SUCCESS",
             ".a.csv.crc",
@@ -51,12 +52,12 @@ class LocalInputTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "/;a.csv b.csv c.txt day=1/d.csv",
+        "/;a.csv b.csv c.csv.1 day=1/d.csv",
         "/*.csv;a.csv b.csv",
         "/**/*.csv;a.csv b.csv day=1/d.csv",
         "/day=*;day=1/d.csv",
         "/*/?.csv;day=1/d.csv",
-        "/{a,c}.*;a.csv c.txt",
+        "/{a,c}.*;a.csv c.csv.1",
         "/_SUCCESS;_SUCCESS"
       })
   void listsPartsInNameOrder(String suffix, String expectedNames) {
@@ -67,29 +68,12 @@ class LocalInputTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"_delta_log,/", ".hoodie,/", "day=1/_delta_log,/", "day=1/_spark_metadata,/day=*"})
-  void refusesATableUnlessAGlobSelectsItsFiles(String logName, String suffix) throws IOException {
-    Files.createDirectory(root.resolve(logName));
-
-    MemoryInput.assertRefused(
-        () -> store.listFiles(root + suffix), ErrorCode.INPUT_AMBIGUOUS, logName);
-    // An object store lists the log's files instead of its directory.
-    MemoryInput.assertRefused(
-        () -> InputPattern.parseGlob("s3://bucket" + suffix).isSelected(Path.of(logName, "0.json")),
-        ErrorCode.INPUT_AMBIGUOUS,
-        logName);
-    assertThat(store.listFiles(root + "/**/*.csv")).hasSize(3);
-  }
-
   @Test
   void refusesMissingInputsAndInvalidLocations() {
     MemoryInput.assertRefused(
         () -> store.listFiles(root + "/absent.csv"), ErrorCode.INPUT_NOT_FOUND, "absent.csv");
     MemoryInput.assertRefused(
         () -> store.listFiles(root + "/*.parquet"), ErrorCode.INPUT_NOT_FOUND, "*.parquet");
-    MemoryInput.assertRefused(
-        () -> store.listFiles(root + "/[a"), ErrorCode.INVALID_PARAMETER, "glob");
     MemoryInput.assertRefused(
         () -> store.listFiles("hdfs:///a"), ErrorCode.INVALID_PARAMETER, "s3://");
   }
@@ -131,13 +115,58 @@ class LocalInputTest {
   }
 
   @Test
-  void refusesAListingThatExceedsANodeMessage() {
-    InputPattern pattern = InputPattern.forDirectory("/parts");
-    InputFile file = new InputFile("/parts/" + "x".repeat(200), 1, "1");
+  void listsAFileOnceUnderItsPathWithoutLinks() throws IOException {
+    Files.createSymbolicLink(root.resolve("day=0"), Path.of("day=1"));
+    Files.createSymbolicLink(root.resolve("0.csv"), root.resolve("b.csv"));
+    Files.createSymbolicLink(root.resolve("day=1/parent"), Path.of(".."));
+    Path hidden = Files.createDirectory(root.resolve(".store"));
+    Files.writeString(hidden.resolve("f.csv"), "1,2\n");
+    Files.createSymbolicLink(hidden.resolve("loop"), Path.of("../y"));
+    Files.createSymbolicLink(root.resolve("y"), hidden);
+    Files.createSymbolicLink(root.resolve("x"), hidden);
+
+    for (String scheme : List.of("", "worker://")) {
+      assertThat(store.listFiles(scheme + root))
+          .extracting(file -> root.relativize(Path.of(file.location())).toString())
+          .containsExactly("a.csv", "b.csv", "c.csv.1", "day=1/d.csv", "x/f.csv");
+    }
+    assertThat(store.listFiles(root + "/day=0")).hasSize(1);
+    Files.createSymbolicLink(root.resolve("dangling.csv"), Path.of("absent.csv"));
     MemoryInput.assertRefused(
-        () -> Collections.nCopies(40_000, file).forEach(pattern::addFile),
-        ErrorCode.INPUT_LIMIT_EXCEEDED,
-        "larger parts");
+        () -> store.listFiles(root.toString()), ErrorCode.INPUT_UNREADABLE, "dangling.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "../outside",
+        "../outside/*.csv",
+        "../outside/../night [2]/a.csv",
+        "link",
+        "link/a.csv",
+        "l*/a.csv",
+        ""
+      })
+  void refusesAlikeWhetherOrNotAPathOutsideTheRootsExists(String suffix) throws IOException {
+    Path outside = directory.resolve("outside");
+    Files.createSymbolicLink(root.resolve("link"), outside);
+    ThrowingCallable listing = () -> store.listFiles(root + "/" + suffix);
+    String message = catchThrowable(listing).getMessage();
+
+    Files.writeString(Files.createDirectory(outside).resolve("a.csv"), "1,2\n");
+
+    MemoryInput.assertRefused(listing, ErrorCode.INPUT_NOT_ALLOWED, "input roots");
+    assertThat(catchThrowable(listing)).hasMessage(message);
+  }
+
+  @Test
+  void refusesTheS3CredentialsFile() {
+    store =
+        new InputStores(
+            List.of("/"), List.of(), Map.of("AWS_SHARED_CREDENTIALS_FILE", root + "/a.csv"));
+    InputFile file = store.listFiles(root + "/a.csv").getFirst();
+    MemoryInput.assertRefused(
+        () -> store.openFile(file), ErrorCode.INPUT_NOT_ALLOWED, "credential");
   }
 
   @Test

@@ -8,21 +8,16 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.gaul.s3proxy.AuthenticationType;
-import org.gaul.s3proxy.S3Proxy;
-import org.jclouds.ContextBuilder;
-import org.jclouds.blobstore.BlobStore;
-import org.jclouds.blobstore.BlobStoreContext;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,53 +25,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads from an S3Proxy on loopback that verifies Signature Version 4. */
 class S3InputTest {
-  private static final String SECRET_KEY = "test-secret";
+  private static final String SECRET_KEY = S3TestServer.SECRET_KEY;
 
-  private static BlobStore objects;
-  private static S3Proxy server;
-
-  @BeforeAll
-  static void startServer() throws Exception {
-    objects =
-        ContextBuilder.newBuilder("transient")
-            .credentials("local", "local")
-            .build(BlobStoreContext.class)
-            .getBlobStore();
-    objects.createContainerInLocation(null, "bucket");
-    server =
-        S3Proxy.builder()
-            .blobStore(objects)
-            .endpoint(URI.create("http://127.0.0.1:0"))
-            .awsAuthentication(AuthenticationType.AWS_V4, "test-key", SECRET_KEY)
-            .build();
-    server.start();
-  }
-
-  @AfterAll
-  static void stopServer() throws Exception {
-    server.stop();
-    objects.getContext().close();
-  }
+  @AutoClose private static final S3TestServer SERVER = new S3TestServer();
 
   private static InputStore createStore(String root, String secretKey) {
-    return new InputStores(
-        List.of(root),
-        List.of(),
-        Map.of(
-            "AWS_ENDPOINT_URL",
-            "http://127.0.0.1:" + server.getPort(),
-            "AWS_ACCESS_KEY_ID",
-            "test-key",
-            "AWS_SECRET_ACCESS_KEY",
-            secretKey));
-  }
-
-  private static void putObject(String key, byte[] content) {
-    objects.putBlob("bucket", objects.blobBuilder(key).payload(content).build());
-  }
-
-  private static void putObject(String key, String content) {
-    putObject(key, content.getBytes(StandardCharsets.UTF_8));
+    Map<String, String> environment = new HashMap<>(SERVER.getEnvironment());
+    environment.put("AWS_SECRET_ACCESS_KEY", secretKey);
+    return new InputStores(List.of(root), List.of(), environment);
   }
 
   private static List<List<Object>> readRows(String location) {
@@ -92,11 +48,11 @@ class S3InputTest {
 
   @Test
   void readsObjectsPrefixesAndGlobs() {
-    putObject("parts/a b+c~.csv", "source,target\n1,2\n");
-    putObject("parts/day=1/é&(2).csv", "source,target\n3,4\n");
-    putObject("parts/empty.txt", "");
-    putObject("parts/_SUCCESS", "done");
-    putObject("parts-old/a.csv", "source,target\n5,6\n");
+    SERVER.putObject("parts/a b+c~.csv", "source,target\n1,2\n");
+    SERVER.putObject("parts/day=1/é&(2).csv", "source,target\n3,4\n");
+    SERVER.putObject("parts/empty.txt", "");
+    SERVER.putObject("parts/_SUCCESS", "done");
+    SERVER.putObject("parts-old/a.csv", "source,target\n5,6\n");
     for (String location : List.of("parts", "parts/", "parts/**/*.csv")) {
       assertThat(readRows("s3://bucket/" + location))
           .containsExactly(List.of(1L, 2L), List.of(3L, 4L));
@@ -110,7 +66,7 @@ class S3InputTest {
     String query = "SELECT i AS source, (hash(i) >> 1)::BIGINT AS target FROM range(150000) t(i)";
     for (String name : List.of("edges.csv", "edges.parquet", "edges.csv.zst")) {
       DuckDb.runQuery("COPY (%s) TO '%s'".formatted(query, directory.resolve(name)));
-      putObject(name, Files.readAllBytes(directory.resolve(name)));
+      SERVER.putObject(name, Files.readAllBytes(directory.resolve(name)));
       assertThat(
               Arrays.mismatch(
                   readRows("s3://bucket/" + name).toArray(), DuckDb.runQuery(query).toArray()))
@@ -121,19 +77,50 @@ class S3InputTest {
   @Test
   void listsEveryPage() {
     List<String> keys =
-        IntStream.range(0, 1100).mapToObj("many/day=1 a+b/%05d.csv"::formatted).toList();
-    keys.forEach(key -> putObject(key, "1,2\n"));
+        IntStream.range(0, 1100).mapToObj("many/day=1 a+b~*/%05d.csv"::formatted).toList();
+    keys.forEach(key -> SERVER.putObject(key, "1,2\n"));
     assertThat(createStore("s3://bucket/many", SECRET_KEY).listFiles("s3://bucket/many"))
         .extracting(file -> file.location().substring("s3://bucket/".length()))
         .isEqualTo(keys);
   }
 
   @Test
+  void readsRotatedCredentialsFromTheFile(@TempDir Path home) throws IOException {
+    SERVER.putObject("rotated.csv", "1,2\n");
+    Map<String, String> environment =
+        Map.of(
+            "AWS_ENDPOINT_URL",
+            SERVER.getEndpoint(),
+            "HOME",
+            home.toString(),
+            "AWS_PROFILE",
+            "night");
+    InputStore store = InputStores.createUnrestricted(environment);
+    ThrowingCallable listing = () -> store.listFiles("s3://bucket/rotated.csv");
+    Path file = Files.createDirectory(home.resolve(".aws")).resolve("credentials");
+    String text =
+        "[night]\r\n"
+            + "# aws_secret_access_key = old\r\n"
+            + "aws_access_key_id = test-key\r\n"
+            + "AWS_SECRET_ACCESS_KEY=%s\r\n"
+            + "[default]\r\n"
+            + "aws_access_key_id = other\r\n"
+            + "aws_secret_access_key = other\r\n";
+    MemoryInput.assertRefused(listing, ErrorCode.INPUT_NOT_ALLOWED, "[night]", file.toString());
+    Files.writeString(file, text.formatted("stale-secret"));
+    MemoryInput.assertRefused(listing, ErrorCode.INPUT_NOT_ALLOWED, "SignatureDoesNotMatch");
+
+    Files.writeString(file, text.formatted(SECRET_KEY));
+
+    assertThat(store.listFiles("s3://bucket/rotated.csv")).hasSize(1);
+  }
+
+  @Test
   void detectsReplacedObject() {
-    putObject("changing.csv", "1,2\n");
+    SERVER.putObject("changing.csv", "1,2\n");
     InputStore store = createStore("s3://bucket", SECRET_KEY);
     List<InputFile> files = store.listFiles("s3://bucket/changing.csv");
-    putObject("changing.csv", "3,4\n");
+    SERVER.putObject("changing.csv", "3,4\n");
     MemoryInput.assertRefused(
         () -> new InputReader(store).inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS),
         ErrorCode.INPUT_CHANGED,
@@ -148,7 +135,7 @@ class S3InputTest {
     "s3://bucket,s3://bucket/absent,test-secret,INPUT_NOT_FOUND,absent",
     "s3://absent,s3://absent/parts,test-secret,INPUT_NOT_FOUND,NoSuchBucket",
     "s3://bucket,s3://bucket/parts,wrong-secret,INPUT_NOT_ALLOWED,SignatureDoesNotMatch",
-    "s3://bucket,s3://bucket/parts,'',INVALID_PARAMETER,AWS_SECRET_ACCESS_KEY"
+    "s3://bucket,s3://bucket/parts,'',INPUT_NOT_ALLOWED,AWS_SECRET_ACCESS_KEY"
   })
   void explainsRefusals(
       String root, String location, String secretKey, ErrorCode expectedCode, String expectedText) {

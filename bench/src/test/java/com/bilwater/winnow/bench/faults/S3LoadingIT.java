@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.bench.s3.MockS3Server;
 import com.bilwater.winnow.cli.cluster.ClusterSettings;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
@@ -29,11 +30,14 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +91,43 @@ class S3LoadingIT {
     }
   }
 
+  @Test
+  void retriesThrottledTasksUntilTheWaitTimeout() throws Exception {
+    ClusterSettings settings =
+        new ClusterSettings(
+            2,
+            1,
+            256L << 20,
+            1,
+            1,
+            0,
+            false,
+            List.of("warm-up=false", "wait-timeout=8s"),
+            List.of());
+    try (MockS3Server server = new MockS3Server();
+        FaultCluster cluster = new FaultCluster(directory.resolve("cluster"), settings, Set.of())) {
+      server.putObject("edges", "1,2,3\n".getBytes(StandardCharsets.UTF_8));
+      for (NodeProcess worker : cluster.getWorkers()) {
+        worker.setVariables(server.getEnvironment());
+        worker.setVariables(Map.of("AWS_MAX_ATTEMPTS", "1"));
+      }
+      cluster.startNodes();
+      WinnowClient client = cluster.getAccess().createClient(Polling.TIMEOUT);
+      // Another transient error ends a task at its fourth failure.
+      AtomicInteger remainingFaultCount = new AtomicInteger(6);
+      server.setFaultSelector(
+          _ ->
+              remainingFaultCount.getAndDecrement() > 0
+                  ? MockS3Server.Fault.SLOW_DOWN
+                  : MockS3Server.Fault.NONE);
+      assertThat(computeForestDigest(client, "throttled", "s3://bucket/edges")).isNotEmpty();
+
+      remainingFaultCount.set(Integer.MAX_VALUE);
+      assertThat(runForest(client, "refused", "s3://bucket/edges").reason().code())
+          .isEqualTo(ErrorCode.INPUT_THROTTLED);
+    }
+  }
+
   /**
    * Truncates every third response. Of the workers that read beyond the start of the last part,
    * kills the first and pauses the second.
@@ -113,11 +154,16 @@ class S3LoadingIT {
     return requestCount++ % 3 == 0 ? MockS3Server.Fault.TRUNCATED_BODY : MockS3Server.Fault.NONE;
   }
 
-  private static String computeForestDigest(WinnowClient client, String name, String input)
+  private static JobStatus runForest(WinnowClient client, String name, String input)
       throws InterruptedException {
     JobSpec spec = JobSpec.createWithDefaults(name, "msf", input, 0, Map.of());
     String jobId = client.submitJob(name, spec, false, _ -> {}).id();
-    JobStatus status = client.waitForJob(jobId, Polling.TIMEOUT, _ -> {});
+    return client.waitForJob(jobId, Polling.TIMEOUT, _ -> {});
+  }
+
+  private static String computeForestDigest(WinnowClient client, String name, String input)
+      throws InterruptedException {
+    JobStatus status = runForest(client, name, input);
     assertThat(status.state()).as("%s", status).isEqualTo(JobState.SUCCEEDED);
     assertThat(status.taskMemoryBytes())
         .as("task memory of workers that can read from S3")

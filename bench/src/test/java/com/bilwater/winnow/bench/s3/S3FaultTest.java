@@ -7,6 +7,7 @@ import com.bilwater.winnow.bench.s3.MockS3Server.Fault;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
@@ -66,6 +67,15 @@ class S3FaultTest {
     assertThat(readFrom(file, 7)).isEqualTo(Arrays.copyOfRange(content, 7, content.length));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CLOSED_CONNECTION", "TRUNCATED_BODY", "WRONG_RANGE", "SLOW_DOWN"})
+  void retriesAnnouncedRange(Fault fault) throws IOException {
+    InputFile file = listPart();
+    injectFaults(fault, 2);
+    assertThat(readFrom(file, 7, List.of(new ByteRange(7, 50_000), new ByteRange(50_000, 150_000))))
+        .isEqualTo(Arrays.copyOfRange(content, 7, content.length));
+  }
+
   @Test
   void retriesThrottledRequestMoreThanFourTimes() {
     injectFaults(Fault.SLOW_DOWN, 5);
@@ -78,8 +88,10 @@ class S3FaultTest {
     environment.put("AWS_MAX_ATTEMPTS", "2");
     store = InputStores.createUnrestricted(environment);
     injectFaults(Fault.SLOW_DOWN, 2);
-    assertRefused(this::listPart, ErrorCode.INPUT_UNREADABLE, "SlowDown");
+    assertRefused(this::listPart, ErrorCode.INPUT_THROTTLED, "SlowDown");
     assertThat(requestCount).hasValue(2);
+    injectFaults(Fault.INTERNAL_ERROR, 2);
+    assertRefused(this::listPart, ErrorCode.INPUT_UNREADABLE, "InternalError");
   }
 
   @Test
@@ -157,8 +169,14 @@ class S3FaultTest {
   }
 
   private byte[] readFrom(InputFile file, long startByte) throws IOException {
+    return readFrom(file, startByte, List.of());
+  }
+
+  private byte[] readFrom(InputFile file, long startByte, List<ByteRange> announcedRanges)
+      throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate((int) (file.sizeBytes() - startByte));
     try (ByteSource source = store.openFile(file)) {
+      source.announceRanges(announcedRanges);
       while (bytes.hasRemaining()) {
         source.readBytes(startByte + bytes.position(), bytes);
       }

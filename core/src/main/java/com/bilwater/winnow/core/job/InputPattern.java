@@ -3,20 +3,19 @@ package com.bilwater.winnow.core.job;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.PatternSyntaxException;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Selects the part files of a directory or glob, on a file system or in an object store.
  *
- * <p>A path is selected if it or one of its ancestors matches the glob, and no name below the base
- * directory starts with {@code _} or {@code .}.
+ * <p>A path is selected if it or one of its ancestors matches the glob. No wildcard matches a name
+ * that starts with {@code _} or {@code .}.
  */
 public final class InputPattern {
   public static final int MAX_FILE_COUNT = 100_000;
@@ -38,100 +37,80 @@ public final class InputPattern {
   private static final Set<String> TABLE_LOG_NAMES =
       Set.of("_delta_log", ".hoodie", "_spark_metadata");
 
+  private static final int MAX_GLOB_LENGTH = 4096;
+
+  /** The directory in which Hadoop and Spark write the parts of an export until it is complete. */
+  public static final String TEMPORARY_NAME = "_temporary";
+
   private final String location;
   private final String baseDirectory;
-  private final List<PathMatcher> matchers = new ArrayList<>();
+  private final GlobState baseState;
   private final List<InputFile> files = new ArrayList<>();
-  private final long maxListingBytes = getMaxListingBytes(Runtime.getRuntime().maxMemory());
+
+  /** The non-empty files whose extension the glob does not state. */
+  private final List<InputFile> implicitFiles = new ArrayList<>();
+
+  /** The directories with {@code _temporary}, and whether the glob selects files directly there. */
+  private final Map<String, Boolean> temporaryDirectories = new TreeMap<>();
+
+  private final long maxListingBytes;
   private long listingBytes;
 
-  private InputPattern(String location, String baseDirectory) {
-    this.location = location;
-    this.baseDirectory = baseDirectory;
-  }
-
-  /** Selects everything under {@code directory}, whose name may contain glob characters. */
-  public static InputPattern forDirectory(String directory) {
-    return new InputPattern(directory, directory.endsWith("/") ? directory : directory + "/");
-  }
-
-  /** Parses a glob. A location without glob characters is a directory. */
-  public static InputPattern parseGlob(String location) {
-    int literalLength = location.split("[*?\\[{]", 2)[0].length();
-    if (literalLength == location.length()) {
-      return forDirectory(location);
-    }
-    return parseGlob(location, location.lastIndexOf('/', literalLength) + 1);
-  }
-
-  /** Parses a glob whose first {@code baseLength} characters are a literal directory. */
-  static InputPattern parseGlob(String location, int baseLength) {
-    InputPattern pattern = new InputPattern(location, location.substring(0, baseLength));
-    String glob = "glob:" + location.substring(baseLength).replaceAll("/+$", "");
-    try {
-      pattern.matchers.add(FileSystems.getDefault().getPathMatcher(glob));
-      // As in a shell, "**/" also matches zero directories.
-      pattern.matchers.add(FileSystems.getDefault().getPathMatcher(glob.replace("**/", "")));
-    } catch (PatternSyntaxException e) {
+  /**
+   * Creates a pattern.
+   *
+   * @param baseDirectory a literal directory, which may contain glob characters
+   * @param glob relative to {@code baseDirectory}; empty to select all of it
+   * @param maxListingBytes the caller's limit on the listing; the heap size may lower it
+   */
+  public InputPattern(String baseDirectory, String glob, long maxListingBytes) {
+    this.maxListingBytes =
+        Math.min(maxListingBytes, getMaxListingBytes(Runtime.getRuntime().maxMemory()));
+    this.baseDirectory = baseDirectory.endsWith("/") ? baseDirectory : baseDirectory + "/";
+    location = glob.isEmpty() ? baseDirectory : this.baseDirectory + glob;
+    if (glob.length() > MAX_GLOB_LENGTH) {
       throw new WinnowException(
-          ErrorCode.INVALID_PARAMETER,
-          "Input %s is not a valid glob: %s".formatted(location, e.getDescription()),
-          e);
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "The glob under %s has %d characters, but the limit is %d; use wildcards"
+              .formatted(baseDirectory, glob.length(), MAX_GLOB_LENGTH));
     }
-    return pattern;
+    baseState = GlobState.parseGlob(glob);
   }
 
-  /** Returns the directory to list; it is empty or ends with a slash. */
-  public String getBaseDirectory() {
-    return baseDirectory;
+  GlobState getBaseState() {
+    return baseState;
   }
 
-  static boolean isSkipped(Path path) {
-    String name = String.valueOf(path.getFileName());
-    return name.startsWith("_") || name.startsWith(".");
-  }
-
-  /** Returns whether {@code relativePath}, relative to the base directory, is a part. */
-  public boolean isSelected(Path relativePath) {
-    boolean matched = matchers.isEmpty();
-    boolean skipped = false;
-    for (Path path = relativePath; path != null; path = path.getParent()) {
-      checkNotTableLog(path);
-      skipped = skipped || isSkipped(path);
-      for (PathMatcher matcher : matchers) {
-        matched = matched || matcher.matches(path);
+  /** Considers an object of a flat listing. A location that ends in a slash marks a directory. */
+  public void addObject(InputFile object) {
+    String path = object.location();
+    GlobState state = baseState;
+    for (int start = baseDirectory.length(); path.startsWith(baseDirectory); ) {
+      int end = path.indexOf('/', start);
+      String name = path.substring(start, end < 0 ? path.length() : end);
+      checkEntry(path.substring(0, start), state, name);
+      if (end < 0) {
+        if (!name.isEmpty() && state.selectsFile(name)) {
+          addFile(object, state.selectsFileByEnding(name));
+        }
+        return;
       }
+      state = name.isEmpty() ? state : state.enterDirectory(name);
+      start = end + 1;
     }
-    return matched && !skipped;
   }
 
-  /** Refuses a selected directory in which only a transaction log tells which files are current. */
-  private void checkNotTableLog(Path relativePath) {
-    Path table = relativePath.getParent();
-    if (TABLE_LOG_NAMES.contains(String.valueOf(relativePath.getFileName()))
-        && (table == null ? matchers.isEmpty() : isSelected(table))) {
+  /** Notes what the entry {@code name} shows about {@code directory}, which ends in a slash. */
+  void checkEntry(String directory, GlobState state, String name) {
+    if (TABLE_LOG_NAMES.contains(name) && state.selectsWholeDirectory()) {
       throw new WinnowException(
           ErrorCode.INPUT_AMBIGUOUS,
           "Input %s has the transaction log %s, so some of its files may be obsolete. Export the table, or select its files with a glob such as **/*.parquet"
-              .formatted(location, relativePath));
+              .formatted(location, directory + name));
     }
-  }
-
-  /** Returns false if no file under {@code relativeDirectory} can be selected. */
-  boolean mayContainParts(Path relativeDirectory) {
-    checkNotTableLog(relativeDirectory);
-    if (isSkipped(relativeDirectory)) {
-      return false;
+    if (name.equals(TEMPORARY_NAME) && state.hasSegments()) {
+      temporaryDirectories.put(directory, state.selectsFiles());
     }
-    String glob = matchers.isEmpty() ? "**" : location.substring(baseDirectory.length());
-    List<String> segments = List.of(glob.split("/", 0));
-    int depth = relativeDirectory.getNameCount();
-    return glob.contains("**")
-        || glob.contains("{")
-        || depth > segments.size()
-        || FileSystems.getDefault()
-            .getPathMatcher("glob:" + segments.get(depth - 1))
-            .matches(relativeDirectory.getName(depth - 1));
   }
 
   /** Returns the limit on the {@link #getListingBytes(List)} of an input. */
@@ -153,7 +132,7 @@ public final class InputPattern {
   /**
    * Records a selected file, and refuses an input whose file count or listing exceeds its limit.
    */
-  public void addFile(InputFile file) {
+  void addFile(InputFile file, boolean selectedByEnding) {
     listingBytes += getListingBytes(file);
     if (files.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes) {
       throw new WinnowException(
@@ -167,10 +146,32 @@ public final class InputPattern {
                   maxListingBytes < MAX_LISTING_BYTES ? ", or raise the workers' --memory" : ""));
     }
     files.add(file);
+    if (!selectedByEnding && file.sizeBytes() > 0) {
+      implicitFiles.add(file);
+    }
   }
 
-  /** Returns the recorded files in name order, and refuses an input that has none. */
-  public List<InputFile> getFiles() {
+  public boolean hasFiles() {
+    return !files.isEmpty();
+  }
+
+  /**
+   * Returns the recorded files in name order. Refuses an input that has none, an unfinished export,
+   * and files that are not parts.
+   *
+   * @param existenceCheck tells whether the store has a file at a location
+   */
+  public List<InputFile> getFiles(Predicate<String> existenceCheck) {
+    temporaryDirectories.forEach(
+        (directory, selected) -> {
+          if ((selected || files.stream().anyMatch(file -> file.location().startsWith(directory)))
+              && !existenceCheck.test(directory + "_SUCCESS")) {
+            throw new WinnowException(
+                ErrorCode.INPUT_INCOMPLETE,
+                "%s has %s and no _SUCCESS, so its export is running or has failed. Submit the job once the export is complete; if it is, delete %2$s"
+                    .formatted(directory, TEMPORARY_NAME));
+          }
+        });
     if (files.isEmpty()) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
@@ -178,6 +179,9 @@ public final class InputPattern {
               .formatted(location));
     }
     files.sort(Comparator.comparing(InputFile::location));
+    implicitFiles.sort(Comparator.comparing(InputFile::location));
+    PartNames.checkSameKind(location, implicitFiles);
+    PartNames.checkNoCompressedCopy(location, files);
     return List.copyOf(files);
   }
 }

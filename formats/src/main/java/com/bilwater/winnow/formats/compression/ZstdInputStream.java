@@ -3,7 +3,6 @@ package com.bilwater.winnow.formats.compression;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.bilwater.winnow.formats.source.SourceInputStream;
-import io.airlift.compress.v3.internal.NativeLoader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -33,7 +32,7 @@ public final class ZstdInputStream extends BlockInputStream {
   private static final int SIZE = 1;
   private static final int POSITION = 2;
 
-  private static final SymbolLookup LIBRARY = NativeLoader.loadLibrary("zstd");
+  private static final SymbolLookup LIBRARY = ZstdLibrary.loadLibrary();
   private static final MemorySegment ESTIMATE_SIZE =
       LIBRARY.findOrThrow("ZSTD_estimateDStreamSize_fromFrame");
   private static final MemorySegment INITIALIZE = LIBRARY.findOrThrow("ZSTD_initStaticDStream");

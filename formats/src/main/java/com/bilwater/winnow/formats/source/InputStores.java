@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Routes each location to its store, and allows only the locations under the input roots. */
 public final class InputStores implements InputStore {
@@ -28,7 +29,8 @@ public final class InputStores implements InputStore {
                 .filter(root -> !root.startsWith(S3InputStore.SCHEME))
                 .map(Path::of)
                 .toList(),
-            credentialFiles);
+            Stream.concat(credentialFiles.stream(), S3Credentials.findFile(environment).stream())
+                .toList());
     s3Store =
         new S3InputStore(
             roots.stream().filter(root -> root.startsWith(S3InputStore.SCHEME)).toList(),
@@ -40,14 +42,21 @@ public final class InputStores implements InputStore {
     return new InputStores(List.of("/", S3InputStore.SCHEME), List.of(), environment);
   }
 
+  /**
+   * Returns whether {@code environment} names an S3 region or endpoint, without which S3 is off.
+   */
+  public static boolean isS3Configured(Map<String, String> environment) {
+    return S3Settings.hasAddress(environment);
+  }
+
   /** Parts on a worker's own disk get a {@link ContentFingerprint}. */
   @Override
-  public List<InputFile> listFiles(String location) {
+  public List<InputFile> listFiles(String location, long maxListingBytes) {
     InputStore store = getStore(location);
     if (!location.startsWith(WORKER_SCHEME)) {
-      return store.listFiles(location);
+      return store.listFiles(location, maxListingBytes);
     }
-    return store.listFiles(location.substring(WORKER_SCHEME.length())).stream()
+    return store.listFiles(location.substring(WORKER_SCHEME.length()), maxListingBytes).stream()
         .map(file -> ContentFingerprint.addFingerprint(file, store))
         .toList();
   }

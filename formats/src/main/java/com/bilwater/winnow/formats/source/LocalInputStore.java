@@ -12,7 +12,11 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Local files whose paths, with symbolic links resolved, are under one of the input roots.
@@ -20,6 +24,9 @@ import java.util.List;
  * file.
  */
 public final class LocalInputStore implements InputStore {
+  /** The limit of Linux. */
+  private static final int MAX_LINK_COUNT = 40;
+
   private final List<Path> roots;
   private final List<Path> credentialFiles;
 
@@ -34,8 +41,8 @@ public final class LocalInputStore implements InputStore {
   }
 
   @Override
-  public List<InputFile> listFiles(String location) {
-    return LocalInputFiles.listFiles(location, this::resolveAllowedPath);
+  public List<InputFile> listFiles(String location, long maxListingBytes) {
+    return LocalInputFiles.listFiles(location, maxListingBytes, this::resolveAllowedPath);
   }
 
   @Override
@@ -61,25 +68,55 @@ public final class LocalInputStore implements InputStore {
     }
   }
 
+  /** Neither the outcome nor the refusal depends on which paths exist outside the roots. */
   private Path resolveAllowedPath(Path path) {
-    Path realPath = resolveLinks(path);
-    for (Path root : roots) {
-      if (realPath.startsWith(resolveLinks(root))) {
-        return realPath;
-      }
-    }
-    throw InputErrors.createNotAllowed(path.toString(), roots);
+    List<Path> realRoots =
+        roots.stream().map(root -> resolveLinks(root, _ -> true).orElse(root)).toList();
+    // Whether DIRECTORY/.. can be opened shows whether DIRECTORY exists.
+    Predicate<Path> known =
+        directory ->
+            realRoots.stream()
+                .anyMatch(root -> directory.startsWith(root) || root.startsWith(directory));
+    return resolveLinks(path, known)
+        .filter(realPath -> realRoots.stream().anyMatch(realPath::startsWith))
+        .orElseThrow(() -> InputErrors.createNotAllowed(path.toString(), roots));
   }
 
-  /** Resolves the links of the longest prefix of {@code path} that is accessible. */
-  private static Path resolveLinks(Path path) {
+  /**
+   * Resolves links, dangling ones too, and takes absent names literally. Returns no path for a loop
+   * of links, or if ".." follows a directory that {@code parentFilter} rejects.
+   */
+  private static Optional<Path> resolveLinks(Path path, Predicate<Path> parentFilter) {
+    Deque<Path> names = new ArrayDeque<>();
+    path.toAbsolutePath().forEach(names::add);
+    Path resolved = Path.of("/");
+    for (int linkCount = 0; !names.isEmpty(); ) {
+      Path next = resolved.resolve(names.remove());
+      if (next.endsWith("..") && !parentFilter.test(resolved)) {
+        return Optional.empty();
+      }
+      Optional<Path> target = readLink(next);
+      if (target.isEmpty()) {
+        resolved = next.normalize();
+      } else if (++linkCount > MAX_LINK_COUNT) {
+        return Optional.empty();
+      } else {
+        for (int index = target.get().getNameCount() - 1; index >= 0; index--) {
+          names.push(target.get().getName(index));
+        }
+        resolved = target.get().isAbsolute() ? Path.of("/") : resolved;
+      }
+    }
+    return Optional.of(resolved);
+  }
+
+  private static Optional<Path> readLink(Path path) {
     try {
-      return path.toRealPath();
-    } catch (IOException _) {
-      Path parent = path.toAbsolutePath().getParent();
-      return parent == null
-          ? path
-          : resolveLinks(parent).resolve(path.getName(path.getNameCount() - 1));
+      return Files.isSymbolicLink(path)
+          ? Optional.of(Files.readSymbolicLink(path))
+          : Optional.empty();
+    } catch (IOException e) {
+      throw InputErrors.createUnreadable(path.toString(), e);
     }
   }
 

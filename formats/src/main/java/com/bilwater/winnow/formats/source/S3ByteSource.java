@@ -7,36 +7,122 @@ import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.commons.io.IOUtils;
 
 /**
  * Reads one version of an S3 object with ranged requests, each conditional on its entity tag.
  *
- * <p>A response stays open for the read that continues it, and each further range of a sequential
- * reader is 8 times larger, up to 32 MiB. So a header costs one small request, a split costs a few,
- * and each Parquet column streams on its own connection.
+ * <p>A response stays open for the read that continues it. Announced ranges are requested ahead and
+ * concurrently; their bodies wait in the sockets. Otherwise each further range of a sequential
+ * reader is 8 times larger, up to 32 MiB, so a header costs one small request and a split a few.
  */
 final class S3ByteSource implements ByteSource {
   private static final int MIN_RANGE_BYTES = 16 * 1024;
   private static final int MAX_RANGE_BYTES = 32 << 20;
   private static final int RANGE_GROWTH_FACTOR = 8;
   private static final int MAX_OPEN_RANGE_COUNT = 32;
+  private static final int MAX_AHEAD_RANGE_COUNT = 16;
 
   private final InputFile file;
   private final S3Client client;
   private final String key;
-  private final LinkedHashMap<Long, OpenRange> rangesByPosition = new LinkedHashMap<>();
   private final byte[] buffer;
 
-  private record OpenRange(InputStream body, long endByte, long byteCount) {}
+  /** The responses that have been read from, least recently used first. */
+  private final Deque<OpenRange> startedRanges = new ArrayDeque<>();
+
+  private final Deque<OpenRange> aheadRanges = new ArrayDeque<>();
+  private final Deque<ByteRange> unrequestedRanges = new ArrayDeque<>();
+
+  private static final class OpenRange {
+    private final CompletableFuture<InputStream> body = new CompletableFuture<>();
+    private final long endByte;
+
+    /** The size of the request that continues this one. */
+    private final long nextByteCount;
+
+    private long position;
+
+    OpenRange(long startByte, long endByte, long nextByteCount) {
+      position = startByte;
+      this.endByte = endByte;
+      this.nextByteCount = nextByteCount;
+    }
+
+    boolean reachesPosition(long readPosition) {
+      return position <= readPosition
+          && readPosition < Math.min(endByte, position + MAX_GAP_BYTES + 1);
+    }
+
+    InputStream awaitBody() throws IOException {
+      try {
+        return body.get();
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof RuntimeException failure) {
+          throw failure;
+        }
+        throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the read was interrupted");
+      }
+    }
+
+    /** Closes the response, at once or when it arrives. A failure to close it loses nothing. */
+    void closeBody() {
+      var _ = body.thenAccept(IOUtils::closeQuietly);
+    }
+  }
 
   S3ByteSource(InputFile file, S3Client client, String key) {
     this.file = file;
     this.client = client;
     this.key = key;
     buffer = new byte[Math.clamp(file.sizeBytes(), 1, 64 * 1024)];
+  }
+
+  @Override
+  public void announceRanges(List<ByteRange> ranges) {
+    closeRanges(aheadRanges);
+    unrequestedRanges.clear();
+    for (ByteRange range : ranges) {
+      long startByte =
+          findRange(startedRanges, range.startByte())
+              .map(open -> open.endByte)
+              .orElse(range.startByte());
+      long endByte = Math.min(range.endByte(), file.sizeBytes());
+      if (startByte >= 0 && startByte < endByte) {
+        unrequestedRanges.add(new ByteRange(startByte, endByte));
+      }
+    }
+    requestAhead();
+  }
+
+  private void requestAhead() {
+    while (aheadRanges.size() < MAX_AHEAD_RANGE_COUNT && !unrequestedRanges.isEmpty()) {
+      ByteRange announced = unrequestedRanges.remove();
+      OpenRange range = new OpenRange(announced.startByte(), announced.endByte(), 0);
+      aheadRanges.add(range);
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              range.body.complete(openBody(announced.startByte(), announced.endByte()));
+            } catch (Throwable e) {
+              range.body.completeExceptionally(e);
+            }
+          });
+    }
   }
 
   @Override
@@ -48,59 +134,80 @@ final class S3ByteSource implements ByteSource {
         () -> {
           OpenRange range = takeRange(position, target.remaining());
           try {
-            return readRange(range, position, target);
+            int byteCount = readRange(range, position, target);
+            startedRanges.add(range);
+            if (startedRanges.size() + aheadRanges.size() > MAX_OPEN_RANGE_COUNT) {
+              startedRanges.remove().closeBody();
+            }
+            return byteCount;
           } catch (IOException e) {
             // The server closes a connection that stays idle while the task waits for its output.
-            range.body().close();
+            range.closeBody();
             throw e;
           }
         });
   }
 
-  /** Returns a response whose next byte is at {@code position}. */
+  private static Optional<OpenRange> findRange(Deque<OpenRange> ranges, long position) {
+    return ranges.stream()
+        .filter(range -> range.reachesPosition(position))
+        .max(Comparator.comparingLong(range -> range.position));
+  }
+
+  /** Removes or opens a response whose next byte is at {@code position}, or shortly before it. */
   private OpenRange takeRange(long position, int requestedBytes) throws IOException {
-    OpenRange range = rangesByPosition.remove(position);
-    if (range == null) {
-      return openRange(position, requestedBytes);
+    Optional<OpenRange> open =
+        findRange(aheadRanges, position).or(() -> findRange(startedRanges, position));
+    if (open.isPresent()) {
+      aheadRanges.remove(open.get());
+      startedRanges.remove(open.get());
+      requestAhead();
+      return open.get();
     }
-    if (position < range.endByte()) {
-      return range;
+    long byteCount = requestedBytes;
+    for (OpenRange range : List.copyOf(startedRanges)) {
+      if (range.endByte == position) {
+        byteCount = Math.max(byteCount, range.nextByteCount);
+        startedRanges.remove(range);
+        range.closeBody();
+      }
     }
-    range.body().close();
-    return openRange(position, Math.max(requestedBytes, range.byteCount() * RANGE_GROWTH_FACTOR));
+    byteCount = Math.clamp(byteCount, MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+    OpenRange range =
+        new OpenRange(
+            position,
+            Math.min(file.sizeBytes(), position + byteCount),
+            byteCount * RANGE_GROWTH_FACTOR);
+    range.body.complete(openBody(position, range.endByte));
+    return range;
   }
 
   private int readRange(OpenRange range, long position, ByteBuffer target) throws IOException {
-    int byteCount = range.body().read(buffer, 0, Math.min(buffer.length, target.remaining()));
+    InputStream body = range.awaitBody();
+    body.skipNBytes(position - range.position);
+    int byteCount = body.read(buffer, 0, Math.min(buffer.length, target.remaining()));
     if (byteCount < 0) {
       throw new EOFException(
-          "the response ends at byte %d, before byte %d".formatted(position, range.endByte()));
+          "the response ends at byte %d, before byte %d".formatted(position, range.endByte));
     }
-    OpenRange evictedRange = rangesByPosition.put(position + byteCount, range);
-    if (rangesByPosition.size() > MAX_OPEN_RANGE_COUNT) {
-      evictedRange = rangesByPosition.pollFirstEntry().getValue();
-    }
-    if (evictedRange != null) {
-      evictedRange.body().close();
+    range.position = position + byteCount;
+    if (range.position == range.endByte) {
+      range.closeBody();
     }
     target.put(buffer, 0, byteCount);
     return byteCount;
   }
 
-  private OpenRange openRange(long startByte, long preferredBytes) throws IOException {
-    long endByte =
-        Math.min(
-            file.sizeBytes(),
-            startByte + Math.clamp(preferredBytes, MIN_RANGE_BYTES, MAX_RANGE_BYTES));
+  /** Thread-safe. */
+  private InputStream openBody(long startByte, long endByte) throws IOException {
     ResponseInputStream response;
     try {
       response =
           client.openResponse(
               key,
-              request ->
-                  request
-                      .header("Range", "bytes=" + startByte + "-" + (endByte - 1))
-                      .header("If-Match", file.version()));
+              Map.of(),
+              Map.of(
+                  "Range", "bytes=" + startByte + "-" + (endByte - 1), "If-Match", file.version()));
     } catch (WinnowException e) {
       throw e.getCode() == ErrorCode.INPUT_NOT_FOUND ? InputErrors.createChanged(file) : e;
     }
@@ -110,7 +217,7 @@ final class S3ByteSource implements ByteSource {
       response.close();
       throw e;
     }
-    return new OpenRange(response, endByte, endByte - startByte);
+    return response;
   }
 
   /** A compatible server or a proxy may ignore {@code If-Match} or {@code Range}. */
@@ -132,9 +239,13 @@ final class S3ByteSource implements ByteSource {
   }
 
   @Override
-  public void close() throws IOException {
-    for (OpenRange range : rangesByPosition.values()) {
-      range.body().close();
-    }
+  public void close() {
+    closeRanges(startedRanges);
+    closeRanges(aheadRanges);
+  }
+
+  private static void closeRanges(Deque<OpenRange> ranges) {
+    ranges.forEach(OpenRange::closeBody);
+    ranges.clear();
   }
 }

@@ -2,22 +2,19 @@ package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.github.davidmoten.aws.lw.client.Client;
-import com.github.davidmoten.aws.lw.client.MaxAttemptsExceededException;
-import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.URL;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,12 +28,18 @@ final class S3Client {
   private static final int MAX_ERROR_BYTES = 4096;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
   private static final Set<Integer> WRONG_REGION_STATUSES = Set.of(301, 307, 400);
-  private static final Set<Integer> TRANSIENT_STATUSES = Set.of(408, 429, 500, 502, 503, 504, 509);
+  private static final Set<Integer> TRANSIENT_STATUSES = Set.of(408, 500, 502, 504);
+  private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503, 509);
+
+  /** Rejected credentials that have status 400 instead of 403. */
+  private static final Set<String> TOKEN_ERROR_CODES =
+      Set.of("ExpiredToken", "InvalidToken", "TokenRefreshRequired");
 
   /** A process that is paused during a request gets these, with status 400 and 403. */
   private static final Set<String> TRANSIENT_ERROR_CODES =
       Set.of("RequestTimeout", "RequestTimeTooSkewed");
 
+  private final Map<String, String> environment;
   private final S3Settings settings;
   private final String bucket;
   private final Map<String, String> regionsByBucket;
@@ -46,16 +49,25 @@ final class S3Client {
     T run() throws IOException;
   }
 
+  private static final class ThrottledException extends IOException {
+    ThrottledException(String message) {
+      super(message);
+    }
+  }
+
   /** {@code regionsByBucket} is a thread-safe cache of the regions that S3 has redirected to. */
-  S3Client(S3Settings settings, String bucket, Map<String, String> regionsByBucket) {
-    this.settings = settings;
+  S3Client(Map<String, String> environment, String bucket, Map<String, String> regionsByBucket) {
+    this.environment = environment;
+    settings = S3Settings.parseEnvironment(environment);
     this.bucket = bucket;
     this.regionsByBucket = regionsByBucket;
   }
 
   /**
-   * Repeats {@code attempt} with exponential backoff and jitter. The library's retries would not
-   * cover a response's body, and would leave failed responses open.
+   * Repeats {@code attempt} with exponential backoff and jitter.
+   *
+   * @throws WinnowException {@code INPUT_THROTTLED} if the last attempt was throttled. The driver
+   *     then retries the task, which meanwhile holds no memory.
    */
   <T> T runWithRetries(Attempt<T> attempt) throws IOException {
     long startNanos = System.nanoTime();
@@ -67,6 +79,12 @@ final class S3Client {
         if (attemptCount == settings.maxAttemptCount()
             || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()
             || e.getCause() instanceof CertificateException) {
+          if (e instanceof ThrottledException) {
+            throw new WinnowException(
+                ErrorCode.INPUT_THROTTLED,
+                "%s%s: %s".formatted(S3InputStore.SCHEME, bucket, e.getMessage()),
+                e);
+          }
           throw e;
         }
         try {
@@ -83,44 +101,52 @@ final class S3Client {
   /**
    * Returns a successful response for an object or, with an empty {@code key}, for the bucket.
    *
-   * @param options adds the headers and the query
    * @throws IOException if a retry may succeed
    * @throws WinnowException if S3 rejects the request. The code is {@code INPUT_NOT_FOUND} for a
    *     failed precondition too.
    */
-  ResponseInputStream openResponse(String key, UnaryOperator<Request> options) throws IOException {
+  ResponseInputStream openResponse(
+      String key, Map<String, String> query, Map<String, String> headers) throws IOException {
+    S3Credentials credentials = S3Credentials.readCredentials(environment);
+    RegionalRequest request =
+        region -> {
+          URI uri =
+              URI.create(settings.formatUrl(region, bucket, key) + S3Signer.formatQuery(query));
+          Map<String, String> allHeaders = new HashMap<>(headers);
+          allHeaders.putAll(S3Signer.signRequest(uri, region, credentials));
+          return sendRequest(uri, allHeaders);
+        };
+    ResponseInputStream response = sendToBucketRegion(request);
+    try {
+      checkStatus(S3InputStore.SCHEME + bucket + "/" + key, response);
+    } catch (WinnowException e) {
+      if (e.getCode() == ErrorCode.INPUT_NOT_ALLOWED
+          && !S3Credentials.readCredentials(environment).equals(credentials)) {
+        throw new IOException("the credentials were rotated during the request", e);
+      }
+      throw e;
+    }
+    return response;
+  }
+
+  private interface RegionalRequest {
+    ResponseInputStream sendTo(String region) throws IOException;
+  }
+
+  private ResponseInputStream sendToBucketRegion(RegionalRequest request) throws IOException {
     String region = regionsByBucket.getOrDefault(bucket, settings.region());
-    ResponseInputStream response = sendSignedRequest(region, key, options);
+    ResponseInputStream response = request.sendTo(region);
     String bucketRegion =
         response
             .header("x-amz-bucket-region")
             .filter(S3Settings.REGION.asMatchPredicate())
             .orElse(region);
-    if (WRONG_REGION_STATUSES.contains(response.statusCode()) && !bucketRegion.equals(region)) {
-      response.close();
-      regionsByBucket.put(bucket, bucketRegion);
-      response = sendSignedRequest(bucketRegion, key, options);
+    if (!WRONG_REGION_STATUSES.contains(response.statusCode()) || bucketRegion.equals(region)) {
+      return response;
     }
-    checkStatus(S3InputStore.SCHEME + bucket + "/" + key, response);
-    return response;
-  }
-
-  private ResponseInputStream sendSignedRequest(
-      String region, String key, UnaryOperator<Request> options) throws IOException {
-    Client signer =
-        Client.s3()
-            .region(region)
-            .credentials(settings.credentials())
-            .httpClient((url, _, headers, _, _, _) -> sendRequest(url, headers))
-            .retryMaxAttempts(1)
-            .build();
-    try {
-      return options
-          .apply(signer.url(settings.formatUrl(region, bucket, key)))
-          .responseInputStream();
-    } catch (MaxAttemptsExceededException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-    }
+    response.close();
+    regionsByBucket.put(bucket, bucketRegion);
+    return request.sendTo(bucketRegion);
   }
 
   /** Describes a failed response by its error code only, because its body may echo credentials. */
@@ -138,6 +164,9 @@ final class S3Client {
       errorCode = matcher.find() ? matcher.group(1) : "no error code";
     }
     String problem = "S3 answered with status %d (%s)".formatted(status, errorCode);
+    if (THROTTLING_STATUSES.contains(status)) {
+      throw new ThrottledException(problem);
+    }
     if (TRANSIENT_STATUSES.contains(status) || TRANSIENT_ERROR_CODES.contains(errorCode)) {
       throw new IOException(problem);
     }
@@ -146,16 +175,19 @@ final class S3Client {
           case HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_PRECON_FAILED ->
               ErrorCode.INPUT_NOT_FOUND;
           case HttpURLConnection.HTTP_FORBIDDEN -> ErrorCode.INPUT_NOT_ALLOWED;
-          default -> ErrorCode.INPUT_UNREADABLE;
+          default ->
+              TOKEN_ERROR_CODES.contains(errorCode)
+                  ? ErrorCode.INPUT_NOT_ALLOWED
+                  : ErrorCode.INPUT_UNREADABLE;
         },
         "%s: %s; check the bucket name, the region and the workers' credentials"
             .formatted(location, problem));
   }
 
-  /** Unlike the library's transport, follows no redirect and keeps the connection for reuse. */
-  private static ResponseInputStream sendRequest(URL url, Map<String, String> headers)
+  /** Follows no redirect and keeps the connection for reuse. */
+  private static ResponseInputStream sendRequest(URI uri, Map<String, String> headers)
       throws IOException {
-    HttpURLConnection connection = (HttpURLConnection) url.openConnection();
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_TIMEOUT_SECONDS * 1000);
     connection.setReadTimeout(READ_TIMEOUT_SECONDS * 1000);

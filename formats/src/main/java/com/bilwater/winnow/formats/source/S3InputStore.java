@@ -4,27 +4,27 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
-import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** The objects at {@code s3://BUCKET/KEY} locations under the input roots. */
 final class S3InputStore implements InputStore {
   static final String SCHEME = "s3://";
 
   private static final Pattern BUCKET = Pattern.compile("[a-z0-9][a-z0-9._-]{1,62}");
+  private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
+  private static final int MAX_KEY_BYTES = 1024;
   private static final int MAX_PAGE_COUNT = 2000;
   private static final int KEYS_PER_PAGE = 500;
   private static final int MAX_PAGE_BYTES = 2 << 20;
@@ -44,84 +44,101 @@ final class S3InputStore implements InputStore {
     this.environment = environment;
   }
 
+  /** As on a file system, names that exist are literal even if they have glob characters. */
   @Override
-  public List<InputFile> listFiles(String location) {
+  public List<InputFile> listFiles(String location, long maxListingBytes) {
     ObjectName name = parseAllowedLocation(location);
     S3Client client = createClient(name);
-    // The signing library encodes "~" wrongly in a query, so the prefix ends before it too.
-    String prefix = name.key().split("[*?\\[{~]", 2)[0];
-    InputFile exactMatch = null;
-    if (prefix.equals(name.key()) && !prefix.isEmpty() && !prefix.endsWith("/")) {
-      exactMatch = findObject(client, name);
-      prefix += "/";
-    }
-    InputPattern pattern = InputPattern.parseGlob(name.formatLocation());
-    String base = pattern.getBaseDirectory();
-    boolean hasParts = false;
-    String continuationToken = "";
+    Optional<InputFile> object =
+        name.key().isEmpty() || location.endsWith("/")
+            ? Optional.empty()
+            : findObject(client, location);
     // An empty object may be the marker of a directory with the same name.
-    for (int page = 0; exactMatch == null || exactMatch.sizeBytes() == 0; page++) {
+    if (object.isPresent() && object.get().sizeBytes() > 0) {
+      return List.of(object.get());
+    }
+    String base = findBaseDirectory(client, location);
+    String glob = location.substring(Math.min(base.length(), location.length()));
+    InputPattern pattern = new InputPattern(base, glob, maxListingBytes);
+    String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
+    if (!prefix.equals(base)) {
+      findFirstObject(client, base + InputPattern.TEMPORARY_NAME + "/")
+          .ifPresent(pattern::addObject);
+    }
+    String continuationToken = "";
+    for (int page = 0; page == 0 || !continuationToken.isEmpty(); page++) {
       if (page == MAX_PAGE_COUNT) {
         throw InputErrors.createLimitExceeded(
             location,
             "more than %d objects have this prefix; pass a longer prefix"
                 .formatted(MAX_PAGE_COUNT * KEYS_PER_PAGE));
       }
-      Listing listing =
-          listPage(client, new ObjectName(name.bucket(), prefix), KEYS_PER_PAGE, continuationToken);
-      for (InputFile object : listing.objects()) {
-        if (object.location().equals(location)) {
-          exactMatch = object;
-        } else if (object.location().startsWith(base)
-            && pattern.isSelected(Path.of(object.location().substring(base.length())))) {
-          pattern.addFile(object);
-          hasParts = true;
-        }
-      }
+      Listing listing = listPage(client, parseLocation(prefix), KEYS_PER_PAGE, continuationToken);
+      listing.objects().forEach(pattern::addObject);
       continuationToken = listing.continuationToken();
-      if (continuationToken.isEmpty()) {
-        break;
-      }
     }
-    return exactMatch != null && (exactMatch.sizeBytes() > 0 || !hasParts)
-        ? List.of(exactMatch)
-        : pattern.getFiles();
+    return object.isPresent() && !pattern.hasFiles()
+        ? List.of(object.get())
+        : pattern.getFiles(marker -> findObject(client, marker).isPresent());
   }
 
-  /** Returns the object {@code name}, which sorts first among the keys that start with its key. */
-  private static @Nullable InputFile findObject(S3Client client, ObjectName name) {
+  /** Returns the longest directory of {@code location} that is literal, with a trailing slash. */
+  private String findBaseDirectory(S3Client client, String location) {
+    String directory = location.endsWith("/") ? location : location + "/";
+    while (GLOB_CHARACTER.matcher(directory).find()) {
+      String parent =
+          directory.substring(0, directory.lastIndexOf('/', directory.length() - 2) + 1);
+      if (!isAllowed(parent) || findFirstObject(client, directory).isPresent()) {
+        break;
+      }
+      directory = parent;
+    }
+    return directory;
+  }
+
+  /** An object sorts first among the keys that start with its key. */
+  private static Optional<InputFile> findObject(S3Client client, String location) {
+    return findFirstObject(client, location).filter(object -> object.location().equals(location));
+  }
+
+  private static Optional<InputFile> findFirstObject(S3Client client, String prefix) {
+    ObjectName name = parseLocation(prefix);
+    if (name.key().getBytes(StandardCharsets.UTF_8).length > MAX_KEY_BYTES) {
+      return Optional.empty();
+    }
     try {
-      return listPage(client, name, 1, "").objects().stream()
-          .filter(object -> object.location().equals(name.formatLocation()))
-          .findFirst()
-          .orElse(null);
+      return listPage(client, name, 1, "").objects().stream().findFirst();
     } catch (WinnowException e) {
-      // A policy may allow only the prefix with a trailing slash, which is listed next.
+      // A policy may allow only the prefix of the main listing.
       if (e.getCode() == ErrorCode.INPUT_NOT_ALLOWED) {
-        return null;
+        return Optional.empty();
       }
       throw e;
     }
   }
 
-  /** One page of ListObjectsV2, without keys that end in a slash. The last has an empty token. */
+  /** One page of ListObjectsV2. The last has an empty token. */
   private record Listing(List<InputFile> objects, String continuationToken) {}
 
   private static Listing listPage(
       S3Client client, ObjectName prefix, int maxKeyCount, String continuationToken) {
     // With encoding-type=url, some servers would encode the continuation token too.
-    UnaryOperator<Request> query =
-        request ->
-            (continuationToken.isEmpty()
-                    ? request
-                    : request.query("continuation-token", continuationToken))
-                .query("list-type", "2")
-                .query("max-keys", Integer.toString(maxKeyCount))
-                .query("prefix", prefix.key());
+    Map<String, String> query =
+        new HashMap<>(
+            Map.of(
+                "list-type",
+                "2",
+                "max-keys",
+                Integer.toString(maxKeyCount),
+                "prefix",
+                prefix.key()));
+    if (!continuationToken.isEmpty()) {
+      query.put("continuation-token", continuationToken);
+    }
     try {
       return client.runWithRetries(
           () -> {
-            try (ResponseInputStream response = client.openResponse("", query)) {
+            try (ResponseInputStream response = client.openResponse("", query, Map.of())) {
               return parseListing(prefix.bucket(), response.readNBytes(MAX_PAGE_BYTES));
             }
           });
@@ -135,14 +152,11 @@ final class S3InputStore implements InputStore {
       XmlElement result = XmlElement.parse(new String(body, StandardCharsets.UTF_8), false);
       List<InputFile> objects = new ArrayList<>();
       for (XmlElement entry : result.childrenWithName("Contents")) {
-        String key = entry.content("Key");
-        if (!key.endsWith("/")) {
-          objects.add(
-              new InputFile(
-                  new ObjectName(bucket, key).formatLocation(),
-                  Long.parseLong(entry.content("Size")),
-                  entry.content("ETag")));
-        }
+        objects.add(
+            new InputFile(
+                new ObjectName(bucket, entry.content("Key")).formatLocation(),
+                Long.parseLong(entry.content("Size")),
+                entry.content("ETag")));
       }
       return new Listing(
           objects,
@@ -161,20 +175,28 @@ final class S3InputStore implements InputStore {
   }
 
   private S3Client createClient(ObjectName name) {
-    return new S3Client(S3Settings.parseEnvironment(environment), name.bucket(), regionsByBucket);
+    return new S3Client(environment, name.bucket(), regionsByBucket);
+  }
+
+  private static ObjectName parseLocation(String location) {
+    String[] parts = location.substring(SCHEME.length()).split("/", 2);
+    return new ObjectName(parts[0], parts.length == 2 ? parts[1] : "");
+  }
+
+  private boolean isAllowed(String location) {
+    return roots.stream()
+        .anyMatch(root -> (location + "/").startsWith(root.endsWith("/") ? root : root + "/"));
   }
 
   private ObjectName parseAllowedLocation(String location) {
-    String[] parts = location.substring(SCHEME.length()).split("/", 2);
-    ObjectName name = new ObjectName(parts[0], parts.length == 2 ? parts[1] : "");
+    ObjectName name = parseLocation(location);
     // A server or proxy may resolve ".." and so leave the root.
     if (!BUCKET.matcher(name.bucket()).matches() || (location + "/").contains("/../")) {
       throw InputErrors.createInvalidParameter(
           "Input %s must have the form s3://BUCKET/KEY, without \"..\" segments"
               .formatted(location));
     }
-    if (roots.stream()
-        .noneMatch(root -> (location + "/").startsWith(root.endsWith("/") ? root : root + "/"))) {
+    if (!isAllowed(location)) {
       throw InputErrors.createNotAllowed(location, roots);
     }
     return name;

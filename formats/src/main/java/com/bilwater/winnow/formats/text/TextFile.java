@@ -1,18 +1,13 @@
 package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.formats.compression.Workspace;
-import com.bilwater.winnow.formats.compression.ZstdInputStream;
+import com.bilwater.winnow.formats.compression.CompressedText;
 import com.bilwater.winnow.formats.source.FileSignature;
-import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
-import com.bilwater.winnow.formats.source.SourceInputStream;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Supplier;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * The decompressed text of a file. Line numbers are counted only to report an error.
@@ -45,7 +40,7 @@ public record TextFile(OpenFile file, Supplier<MemorySegment> zstdMemory) {
         error = e;
       }
     } catch (IOException e) {
-      throw createDecompressionError(e);
+      throw CompressedText.createRefusal(file, e);
     }
     throw new WinnowException(
         error.getCode(), describeLine(errorOffset) + ": " + error.getMessage());
@@ -67,37 +62,14 @@ public record TextFile(OpenFile file, Supplier<MemorySegment> zstdMemory) {
         }
       }
     } catch (IOException e) {
-      throw createDecompressionError(e);
+      throw CompressedText.createRefusal(file, e);
     }
     return file.getLocation() + ", line " + lineNumber;
   }
 
   private InputStream openStream(long startByte) throws IOException {
-    SourceInputStream input = file.openRange(startByte, file.getSizeBytes());
-    return switch (file.signature()) {
-      // The JDK's gzip stream takes a damaged header of a later member for the end of the file.
-      case GZIP ->
-          GzipCompressorInputStream.builder()
-              .setInputStream(new BufferedInputStream(input, BUFFER_BYTES))
-              .setDecompressConcatenated(true)
-              .get();
-      case ZSTD ->
-          new ZstdInputStream(input, new Workspace(zstdMemory.get(), this::createWindowError));
-      case PLAIN, PARQUET -> input;
-    };
-  }
-
-  private WinnowException createWindowError(long requiredBytes) {
-    return InputErrors.createLimitExceeded(
-        file.getLocation(),
-        "the zstd window needs %d bytes, but the limit is %d; compress the file without --long and --ultra"
-            .formatted(requiredBytes, ZstdInputStream.MAX_WORKSPACE_BYTES));
-  }
-
-  private WinnowException createDecompressionError(IOException cause) {
-    return InputErrors.createMalformed(
-        file.getLocation(),
-        "the compressed data is corrupt or truncated (%s); export the file again"
-            .formatted(cause.getMessage()));
+    return isCompressed()
+        ? CompressedText.openStream(file, zstdMemory)
+        : file.openRange(startByte, file.getSizeBytes());
   }
 }

@@ -21,6 +21,8 @@ final class RetryPolicy {
           STALE_EPOCH,
           DRIVER_FAILED ->
           1;
+      // Retried until the wait timeout.
+      case INPUT_THROTTLED -> 0;
       case TASK_FAILED, INCOMPATIBLE_VERSION -> FAILURE_BUDGET / 10;
       case INTERNAL_ERROR, INPUT_UNREADABLE -> FAILURE_BUDGET / 4;
       default -> FAILURE_BUDGET;

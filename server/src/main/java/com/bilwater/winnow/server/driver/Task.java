@@ -39,6 +39,7 @@ abstract class Task {
 
   @Nullable TaskOutput output;
   @Nullable Reason failure;
+  long firstThrottledMillis = Long.MAX_VALUE;
   int localityGroup;
 
   /** The locality group of its largest input run, or -1. */

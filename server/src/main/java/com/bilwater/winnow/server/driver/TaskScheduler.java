@@ -398,6 +398,11 @@ final class TaskScheduler {
       }
     }
     int weight = RetryPolicy.getFailureWeight(reason.code());
+    if (reason.code() == ErrorCode.INPUT_THROTTLED) {
+      task.firstThrottledMillis = Math.min(task.firstThrottledMillis, now);
+      boolean expired = now - task.firstThrottledMillis >= context.settings.waitTimeoutMillis();
+      task.failureWeight += expired ? RetryPolicy.FAILURE_BUDGET : 0;
+    }
     task.failedWorkers.add(attempt.worker);
     task.failureWeight += weight;
     task.nextLaunchMillis = now + RetryPolicy.getBackoffMillis(task.failedWorkers.size());

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -24,7 +25,7 @@ record PartLister(InputStore inputs, RpcClient<Message> client) {
 
   TaskMessage.PartList listParts(TaskMessage.ListParts request) {
     try {
-      List<InputFile> files = inputs.listFiles(request.path());
+      List<InputFile> files = inputs.listFiles(request.path(), InputPattern.SMALL_LISTING_BYTES);
       if (files.size() > MAX_FILE_COUNT) {
         throw new WinnowException(
             ErrorCode.INPUT_LIMIT_EXCEEDED,

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker;
 
+import com.bilwater.winnow.formats.source.InputStores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +48,7 @@ public record WorkerConfiguration(
   /** Divides {@code memoryBytes}, less the S3 client's share if this worker can read from S3. */
   public MemoryBudget createMemoryBudget() {
     boolean s3Enabled =
-        environment.containsKey("AWS_ACCESS_KEY_ID")
+        InputStores.isS3Configured(environment)
             && inputRoots.stream().anyMatch(root -> root.startsWith("s3://"));
     return MemoryBudget.create(
         memoryBytes, coreCount, tlsEnabled, s3Enabled ? S3_CLIENT_MEBIBYTES : 0);

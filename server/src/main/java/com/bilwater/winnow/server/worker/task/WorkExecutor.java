@@ -6,7 +6,6 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.ResultWriter;
@@ -132,14 +131,8 @@ public final class WorkExecutor implements AttemptExecutor {
   }
 
   private byte[] listInput(TaskWork.ListInput work) {
-    var listing = new TaskWork.Listing(inputStore.listFiles(work.location()));
-    long listingBytes = InputPattern.getListingBytes(listing.files());
-    if (listingBytes > work.maxListingBytes()) {
-      throw new WinnowException(
-          ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "Input %s has %d bytes of names and metadata, but its driver's limit is %d; combine the files into larger parts"
-              .formatted(work.location(), listingBytes, work.maxListingBytes()));
-    }
+    var listing =
+        new TaskWork.Listing(inputStore.listFiles(work.location(), work.maxListingBytes()));
     return RecordCodec.encode(TaskWork.Listing.class, listing);
   }
 

@@ -1,0 +1,136 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Lists the same files from a local directory, as worker parts and from S3. */
+class InputListingTest {
+  @AutoClose private static final S3TestServer SERVER = new S3TestServer();
+
+  private final InputStore store = InputStores.createUnrestricted(SERVER.getEnvironment());
+  @TempDir Path directory;
+
+  /** Returns the locations of the directory, each with a trailing slash. */
+  private List<String> createFiles(String names) throws IOException {
+    for (String name : names.split(" +")) {
+      Files.createDirectories(directory.resolve(name).getParent());
+      Files.writeString(directory.resolve(name), "1,2\n");
+      SERVER.putObject(directory.getFileName() + "/" + name, "1,2\n");
+    }
+    return List.of(
+        directory + "/",
+        "worker://" + directory + "/",
+        "s3://bucket/" + directory.getFileName() + "/");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          day=0[^1]          ; day=02/a day=03/a                          ; day=01/a
+          day=0[!12]         ; day=03/a                                   ; day=01/a day=02/a
+          **/edges/**/*.csv  ; edges/a.csv edges/d/a.csv eu/edges/a.csv   ; a.csv edges/_a.csv .x/edges/a.csv
+          a**b               ; ab axb                                     ; a/b
+          e/**               ; e/a e/d/a                                  ; f/a
+          */                 ; d/a                                        ; a
+          [[:digit:]x-z]?    ; 1a yb                                      ; aa 1
+          []-]               ; - ]                                        ; a
+          a\\*               ; a*                                         ; ab
+          {08..10}           ; 08 09 10                                   ; 8 11
+          {9..1..4}          ; 1 5 9                                      ; 2
+          {a..b}{,{x,y/z}}   ; a ax by/z                                  ; c az
+          {a}*               ; {a}1                                       ; a1
+          [a*                ; [a1                                        ; a1
+          */_data/*          ; d/_data/a                                  ; d/_other/a d/_data/_b
+          *a*a*a*a*a*a*a*a*b ; aaaaaaaab                                  ; aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa
+          night[2]           ; night[2]/a                                 ; night2/a
+          {a,b}~1/*.csv      ; {a,b}~1/a.csv                              ; a~1/a.csv
+          a[1].csv           ; a[1].csv                                   ; a1.csv
+          ~old               ; ~old/a                                     ; ~older/a
+          d                  ; d/a.CSV d/b.csv.gz d/c.csv.2027-01-08.zst  ; d/.a.crc
+          d                  ; d/part-0.c000 d/part-0.c001                ; d/_SUCCESS d/_temporary/0/a
+          d/*.{csv,txt}      ; d/a.csv d/b.txt                            ; d/a.csv.md5
+          d/**/*.csv         ; d/a.csv                                    ; d/_delta_log/0.json
+          day=1/*            ; day=1/a                                    ; day=2/_temporary/0/a
+          **/edges/*         ; edges/a                                    ; other/_temporary/0/a
+          """)
+  void selectsParts(String glob, String expectedNames, String otherNames) throws IOException {
+    for (String base : createFiles(expectedNames + " " + otherNames)) {
+      assertThat(store.listFiles(base + glob))
+          .extracting(file -> file.location().substring(base.replace("worker://", "").length()))
+          .as(base + glob)
+          .containsExactly(expectedNames.split(" +"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          d           ; d/part-0 d/_temporary/0/part-1            ; INPUT_INCOMPLETE ; d/ has _temporary
+          d           ; d/_temporary/0/part-1                     ; INPUT_INCOMPLETE ; d/ has _temporary
+          d/part-*    ; d/part-0 d/_temporary/0/part-1            ; INPUT_INCOMPLETE ; d/ has _temporary
+          d/day=*     ; d/day=1/a d/_temporary/0/day=2/a          ; INPUT_INCOMPLETE ; d/ has _temporary
+          */part-*    ; d/part-0 d/_SUCCESS e/_temporary/0/part-1 ; INPUT_INCOMPLETE ; e/ has _temporary
+          d           ; d/a.txt d/a.txt.md5                       ; INPUT_AMBIGUOUS  ; a.txt.md5
+          d/*         ; d/a.txt d/a.txt.sha256                    ; INPUT_AMBIGUOUS  ; a.txt.sha256
+          d           ; d/0000_part_00 d/manifest                 ; INPUT_AMBIGUOUS  ; d/manifest
+          d           ; d/000000_0 d/README                       ; INPUT_AMBIGUOUS  ; d/README
+          d           ; d/a.csv d/a.csv~                          ; INPUT_AMBIGUOUS  ; a.csv~
+          d           ; d/a.csv d/e/b.csv.tmp                     ; INPUT_AMBIGUOUS  ; b.csv.tmp
+          d           ; d/a.csv d/a.csv.gz                        ; INPUT_AMBIGUOUS  ; a.csv.gz
+          d           ; d/a d/_delta_log/0.json                   ; INPUT_AMBIGUOUS  ; _delta_log
+          d           ; d/a d/e/.hoodie/0                         ; INPUT_AMBIGUOUS  ; .hoodie
+          day=*       ; day=1/a day=1/_spark_metadata/0           ; INPUT_AMBIGUOUS  ; _spark_metadata
+          {0..1024}   ; 1                                         ; INPUT_LIMIT_EXCEEDED ; 1024 alternatives
+          """)
+  void refusesInput(String glob, String names, ErrorCode expectedCode, String expectedText)
+      throws IOException {
+    for (String base : createFiles(names)) {
+      MemoryInput.assertRefused(() -> store.listFiles(base + glob), expectedCode, expectedText);
+    }
+  }
+
+  @Test
+  void acceptsAListingAndBracesExactlyAtTheirLimits() throws IOException {
+    for (String base :
+        createFiles("1 1024").stream().filter(name -> !name.startsWith("worker")).toList()) {
+      List<InputFile> files = store.listFiles(base + "{1..1024}");
+      long listingBytes = InputPattern.getListingBytes(files);
+      assertThat(store.listFiles(base, listingBytes)).hasSize(2).isEqualTo(files);
+      MemoryInput.assertRefused(
+          () -> store.listFiles(base, listingBytes - 1),
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "larger parts");
+    }
+  }
+
+  @Test
+  void acceptsExactlyTheMaxFileCount() {
+    InputPattern pattern = new InputPattern("/", "", Long.MAX_VALUE);
+    for (int index = 0; index < 100_000; index++) {
+      pattern.addObject(new InputFile("/" + index, 1, ""));
+    }
+    assertThat(pattern.getFiles(_ -> false)).hasSize(100_000);
+    MemoryInput.assertRefused(
+        () -> pattern.addObject(new InputFile("/last", 1, "")),
+        ErrorCode.INPUT_LIMIT_EXCEEDED,
+        "100000 files");
+  }
+}
