@@ -50,17 +50,21 @@ final class ElectionTrigger {
   }
 
   private boolean shouldStand(MemberReport local, List<MemberReport> peers) {
-    if (local.hasLeader() || local.candidate() || !local.caughtUp()) {
+    if (local.hasLeader() || local.candidate() || !local.gate().caughtUp()) {
       return false;
     }
     List<MemberReport> voters =
-        peers.stream().filter(peer -> peer.hasFloor() && !peer.hasLeader()).toList();
+        peers.stream()
+            .filter(peer -> peer.gate().hasFloor() && !peer.hasLeader())
+            .filter(peer -> peer.gate().entryFloor().compareTo(local.lastEntry()) <= 0)
+            .toList();
     return voters.size() + 1 >= configuration.getMajorityCount()
         && voters.stream().noneMatch(voter -> voter.candidate() || hasPrecedence(voter, local));
   }
 
   private static boolean hasPrecedence(MemberReport peer, MemberReport local) {
     int order = peer.lastEntry().compareTo(local.lastEntry());
-    return order > 0 || (order == 0 && peer.caughtUp() && peer.memberIndex() < local.memberIndex());
+    return order > 0
+        || (order == 0 && peer.gate().caughtUp() && peer.memberIndex() < local.memberIndex());
   }
 }

@@ -6,7 +6,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -25,6 +24,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogWorkerBarrier;
 
 /**
  * Carries Ratis's messages over a {@link PeerChannel} and applies the {@link VoteGate} in both
@@ -40,7 +40,6 @@ final class GatedRpc implements RaftServerRpc {
   private final IncarnationTracker incarnations;
   private final MemberLock lock;
   private final VoteTally tally;
-  private final AtomicLong deposedTerm = new AtomicLong();
 
   GatedRpc(
       PeerChannel channel,
@@ -82,27 +81,20 @@ final class GatedRpc implements RaftServerRpc {
 
   RequestVoteReplyProto handleVote(RaftServer server, RequestVoteRequestProto request)
       throws IOException {
-    return allowsCandidate(request)
-        ? lock.callExclusively(() -> server.requestVote(request))
-        : rejectCandidate(request);
+    if (!allowsCandidate(request)) {
+      return rejectCandidate(request);
+    }
+    // Ratis's candidate discards a vote whose reply shows an empty log. The gate has already
+    // decided
+    // that this vote is safe, and two members may be unable to elect anyone without it.
+    return lock.callExclusively(() -> server.requestVote(request)).toBuilder()
+        .clearLastEntry()
+        .build();
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    long term = request.getLeaderTerm();
-    AppendEntriesReplyProto reply = sendAppend(request);
-    // A leader that steps down holds its monitor while it waits up to 5 s for its appenders, and an
-    // appender needs that monitor to handle a refusal. So only the first refusal reaches Ratis.
-    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER
-        && reply.getTerm() > term
-        && deposedTerm.getAndAccumulate(term, Math::max) >= term) {
-      throw new IOException("The leader of term %d is already stepping down".formatted(term));
-    }
-    return reply;
-  }
-
-  private AppendEntriesReplyProto sendAppend(AppendEntriesRequestProto request) throws IOException {
     long term = request.getLeaderTerm();
     if (incarnations.isAbandoned(term)) {
       return rejectLeader(request, term + 1);
@@ -138,6 +130,10 @@ final class GatedRpc implements RaftServerRpc {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     try {
+      // The appender of a deposed leader puts the member's new term in its request.
+      if (!tally.hasWon(request.getLeaderTerm())) {
+        throw new IOException("This member does not lead term " + request.getLeaderTerm());
+      }
       return InstallSnapshotReplyProto.parseFrom(
           callForQuorum(
               request.getServerRequest(),
@@ -153,7 +149,8 @@ final class GatedRpc implements RaftServerRpc {
   }
 
   InstallSnapshotReplyProto handleSnapshot(
-      RaftServer.Division division, InstallSnapshotRequestProto request) throws IOException {
+      RaftServer.Division division, LogDirectory directory, InstallSnapshotRequestProto request)
+      throws IOException {
     requireAllowedLeader(request.getLeaderTerm());
     return lock.callExclusively(
         () -> {
@@ -171,6 +168,12 @@ final class GatedRpc implements RaftServerRpc {
           // Ratis replaces files that its state machine thread may be using, and that thread loads
           // and syncs the new snapshot only afterwards.
           waitUntilApplied(division);
+          // An installation discards the log thread's queue, which may still have to close a
+          // segment.
+          LogWorkerBarrier.waitForQueuedTasks(log, REPLICATION_TIMEOUT);
+          if (request.getSnapshotChunk().getRequestIndex() == 0) {
+            directory.deleteDownloads();
+          }
           InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
           if (entry != null
               && !entry.equals(snapshot)

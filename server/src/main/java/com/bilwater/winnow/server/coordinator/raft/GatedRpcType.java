@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.conf.Parameters;
@@ -73,9 +74,23 @@ public final class GatedRpcType implements RpcType {
         tally.requireMajority(division.getInfo().getCurrentTerm());
       }
       markCaughtUp(follower);
-      LogAppender appender = LogAppender.newLogAppenderDefault(division, state, follower);
+      LogAppender appender =
+          LogAppender.newLogAppenderDefault(createAppenderView(division), state, follower);
       appenders.put(follower.getId(), appender);
       return appender;
+    }
+
+    /**
+     * Returns {@code division} with a monitor of its own. A leader that steps down holds the real
+     * monitor while it waits up to 5 s for its appenders, and they take the monitor to handle a
+     * refusal or to build a snapshot request. Neither changes state that the monitor guards.
+     */
+    private static RaftServer.Division createAppenderView(RaftServer.Division division) {
+      return (RaftServer.Division)
+          Proxy.newProxyInstance(
+              division.getClass().getClassLoader(),
+              new Class<?>[] {RaftServer.Division.class},
+              (_, method, arguments) -> method.invoke(division, arguments));
     }
 
     /** Ratis treats the follower of a restarted appender as a new member, and ignores its term. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,17 @@ final class LogDirectory {
         }
       }
     }
+    deleteDownloads();
+  }
+
+  /** Deletes what failed installations have left. */
+  void deleteDownloads() throws IOException {
     FileUtils.deleteFully(downloadDirectory);
+  }
+
+  /** Writes and syncs a small file, which fails or hangs if the disk does. */
+  void writeProbeFile() throws IOException {
+    syncPath(Files.writeString(rootDirectory.resolve("probe"), "probe"));
   }
 
   /** Leaves a synced log that continues {@code snapshot}. Call it before Ratis opens the log. */
@@ -111,10 +122,17 @@ final class LogDirectory {
     }
   }
 
-  /** Syncs a received snapshot before it replaces the previous snapshot and the log. */
-  void syncDownloads() throws IOException {
+  /**
+   * Verifies and syncs a received snapshot before it replaces the previous snapshot and the log.
+   */
+  void prepareDownloads() throws IOException {
     try (Stream<Path> paths = Files.walk(downloadDirectory)) {
       for (Path path : paths.toList()) {
+        if (SimpleStateMachineStorage.SNAPSHOT_REGEX
+            .matcher(path.getFileName().toString())
+            .matches()) {
+          SnapshotFile.verifyFile(path);
+        }
         syncPath(path);
       }
     }

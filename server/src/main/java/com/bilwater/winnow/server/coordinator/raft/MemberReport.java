@@ -1,25 +1,40 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import java.util.List;
+
 /**
  * A member's reply to a probe.
  *
+ * @param processId the random id of its process
  * @param term the larger of its Raft term and the term floor of its {@link VoteGate}
- * @param hasFloor whether its gate has reports from enough peers to accept any Raft message
  * @param hasLeader whether it leads, or reaches a leader of at least its own term
  */
 record MemberReport(
     int memberIndex,
+    long processId,
     long term,
     LogPosition lastEntry,
-    boolean hasFloor,
-    boolean caughtUp,
+    GateStatus gate,
     boolean candidate,
     boolean leader,
     boolean hasLeader) {
+  /**
+   * The state of a member's {@link VoteGate}.
+   *
+   * @param hasFloor whether it has reports from enough peers to accept any Raft message
+   * @param entryFloor the least recent log for which it votes; empty once it has caught up
+   * @param lossAcceptedProcessIds the processes that ran when an operator accepted a loss of writes
+   */
+  record GateStatus(
+      boolean hasFloor,
+      boolean caughtUp,
+      LogPosition entryFloor,
+      List<Long> lossAcceptedProcessIds) {}
+
   MemberState getState() {
     if (leader) {
       return MemberState.LEADER;
     }
-    return caughtUp ? MemberState.FOLLOWER : MemberState.CATCHING_UP;
+    return gate.caughtUp() ? MemberState.FOLLOWER : MemberState.CATCHING_UP;
   }
 }

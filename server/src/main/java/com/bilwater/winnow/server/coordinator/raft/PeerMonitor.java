@@ -85,7 +85,7 @@ final class PeerMonitor implements AutoCloseable {
     return observations.values().stream()
         .filter(observation -> observation.round() >= round)
         .map(Observation::report)
-        .filter(report -> report.hasFloor() && report.term() <= term)
+        .filter(report -> report.gate().hasFloor() && report.term() <= term)
         .count();
   }
 

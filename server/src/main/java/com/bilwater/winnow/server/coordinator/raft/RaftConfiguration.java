@@ -24,6 +24,20 @@ public record RaftConfiguration(
     Objects.checkIndex(memberIndex, memberCount);
   }
 
+  /** Returns the id of the coordinator at {@code memberIndex}. */
+  public static String getNodeId(int memberIndex) {
+    return "coordinator-" + memberIndex;
+  }
+
+  /** Returns the error of a member whose cluster has another number of members. */
+  public WinnowException createCountMismatch(int clusterMemberCount) {
+    return new WinnowException(
+        ErrorCode.INVALID_PARAMETER,
+        ("--coordinators lists %d coordinators but this cluster has %d; list its %2$d coordinators,"
+                + " in the same order on every node")
+            .formatted(memberCount, clusterMemberCount));
+  }
+
   int getMajorityCount() {
     return memberCount / 2 + 1;
   }

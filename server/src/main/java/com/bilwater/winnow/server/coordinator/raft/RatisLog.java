@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -61,7 +63,10 @@ public final class RatisLog implements ReplicatedLog {
   private final GatedRpcType.Factory rpcFactory;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final LogDirectory directory;
+  private final DiskMonitor diskMonitor;
   private final Thread supervisor;
+  private final long processId = new SecureRandom().nextLong();
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final MemberLock lock = new MemberLock();
@@ -84,8 +89,7 @@ public final class RatisLog implements ReplicatedLog {
     var incarnations =
         new IncarnationTracker(
             configuration.memberCount(),
-            new IncarnationTracker.Incarnation(
-                configuration.memberIndex(), new SecureRandom().nextLong()));
+            new IncarnationTracker.Incarnation(configuration.memberIndex(), processId));
     gate = new VoteGate(configuration);
     channel = new PeerChannel(configuration, network, incarnations);
     monitor = new PeerMonitor(configuration, channel);
@@ -96,13 +100,13 @@ public final class RatisLog implements ReplicatedLog {
         IntStream.range(0, configuration.memberCount())
             .mapToObj(index -> RaftPeer.newBuilder().setId(GatedRpc.getPeerId(index)).build())
             .toList();
+    directory = new LogDirectory(configuration);
+    var ratisStateMachine = new RatisStateMachine(stateMachine, directory, this::reportFailure);
     server =
         RaftServer.newBuilder()
             .setServerId(GatedRpc.getPeerId(configuration.memberIndex()))
             .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
-            .setStateMachine(
-                new RatisStateMachine(
-                    stateMachine, new LogDirectory(configuration), this::reportFailure))
+            .setStateMachine(ratisStateMachine)
             .setProperties(RatisProperties.createProperties(configuration))
             .setParameters(rpcFactory.toParameters())
             .setOption(RaftStorage.StartupOption.RECOVER)
@@ -117,7 +121,19 @@ public final class RatisLog implements ReplicatedLog {
               .formatted(configuration.directory(), exception.getMessage()),
           exception);
     }
+    int storedMemberCount = division.getRaftConf().getCurrentPeers().size();
+    if (storedMemberCount != configuration.memberCount()) {
+      server.close();
+      throw configuration.createCountMismatch(storedMemberCount);
+    }
     monitor.start();
+    diskMonitor =
+        new DiskMonitor(
+            configuration.directory(),
+            () -> {
+              directory.writeProbeFile();
+              ratisStateMachine.repairSnapshot();
+            });
     supervisor =
         Thread.ofPlatform().daemon().name("raft-supervisor").start(this::superviseUntilStopped);
   }
@@ -138,7 +154,7 @@ public final class RatisLog implements ReplicatedLog {
       case APPEND_ENTRIES ->
           rpc.handleAppend(server, AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
       case INSTALL_SNAPSHOT ->
-          rpc.handleSnapshot(division, InstallSnapshotRequestProto.parseFrom(payload))
+          rpc.handleSnapshot(division, directory, InstallSnapshotRequestProto.parseFrom(payload))
               .toByteArray();
     };
   }
@@ -210,10 +226,7 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public List<MemberState> getMemberStates() {
-    List<MemberReport> reports = new ArrayList<>(monitor.getReports());
-    if (!stopped.get()) {
-      reports.add(createReport(reports));
-    }
+    List<MemberReport> reports = listReports();
     long latestTerm = reports.stream().mapToLong(MemberReport::term).max().orElse(0);
     List<MemberState> states =
         new ArrayList<>(Collections.nCopies(configuration.memberCount(), MemberState.UNREACHABLE));
@@ -224,10 +237,57 @@ public final class RatisLog implements ReplicatedLog {
     return states;
   }
 
+  @Override
+  public long getProcessId() {
+    return processId;
+  }
+
+  @Override
+  public List<Long> listProcessIds() {
+    return Stream.concat(
+            Stream.of(processId), monitor.getReports().stream().map(MemberReport::processId))
+        .toList();
+  }
+
+  @Override
+  public String describeOutage() {
+    return OutageDiagnosis.describeOutage(configuration, listReports());
+  }
+
+  @Override
+  public Optional<String> findDiskProblem() {
+    return flushMonitor.isStalled()
+        ? Optional.of("The Raft log in %s cannot be flushed".formatted(configuration.directory()))
+        : diskMonitor.findProblem();
+  }
+
+  @Override
+  public boolean acceptLoss() {
+    List<MemberReport> reports = listReports();
+    if (reports.size() < configuration.memberCount()) {
+      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, describeOutage());
+    }
+    return gate.acceptLoss(reports);
+  }
+
+  @Override
+  public boolean isLossAccepted() {
+    return !gate.getStatus().lossAcceptedProcessIds().isEmpty();
+  }
+
+  /** Returns the reports of the reachable members, ending with this one. */
+  List<MemberReport> listReports() {
+    List<MemberReport> reports = new ArrayList<>(monitor.getReports());
+    if (!stopped.get()) {
+      reports.add(createReport(reports));
+    }
+    return reports;
+  }
+
   private MemberReport createReport(List<MemberReport> peers) {
     DivisionInfo info = division.getInfo();
     // Read before the term, so that a report with a floor always includes that floor.
-    boolean hasFloor = gate.hasFloor();
+    MemberReport.GateStatus gateStatus = gate.getStatus();
     long term = Math.max(info.getCurrentTerm(), gate.getTermFloor());
     boolean candidate = info.isCandidate();
     boolean leader = info.isLeader() && peers.size() + 1 >= configuration.getMajorityCount();
@@ -235,10 +295,10 @@ public final class RatisLog implements ReplicatedLog {
         leader || peers.stream().anyMatch(peer -> peer.leader() && peer.term() >= term);
     return new MemberReport(
         configuration.memberIndex(),
+        processId,
         term,
         getLastEntry(),
-        hasFloor,
-        gate.isCaughtUp(),
+        gateStatus,
         candidate,
         leader,
         hasLeader);
@@ -269,7 +329,8 @@ public final class RatisLog implements ReplicatedLog {
               "The Raft server closed itself; earlier log lines give the cause");
         }
         List<MemberReport> peers = monitor.getReports();
-        gate.updateFloors(peers, getLastEntry(), Duration.ofNanos(System.nanoTime() - startNanos));
+        gate.updateFloors(
+            createReport(peers), peers, Duration.ofNanos(System.nanoTime() - startNanos));
         lock.runIfUnlocked(() -> electionTrigger.startElectionIfNeeded(createReport(peers), peers));
         flushMonitor.observeLog(division.getRaftLog().getFlushIndex(), getLastEntry().index());
         rpcFactory.signalAppenders();
@@ -291,6 +352,7 @@ public final class RatisLog implements ReplicatedLog {
   public void close() {
     stopped.set(true);
     monitor.close();
+    diskMonitor.close();
     try {
       supervisor.join(APPEND_TIMEOUT.toMillis());
     } catch (InterruptedException _) {

@@ -2,19 +2,13 @@ package com.bilwater.winnow.server.coordinator.raft;
 
 import static com.bilwater.winnow.core.io.DurableFiles.syncPath;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -30,10 +24,38 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Adapts a {@link LogStateMachine} to Ratis, with atomic, checksummed snapshot files. */
+/**
+ * Adapts a {@link LogStateMachine} to Ratis. Its monitor keeps the repair of a snapshot from
+ * overlapping a command or an installation.
+ */
 final class RatisStateMachine extends BaseStateMachine {
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private static final Logger SNAPSHOT_LOG = LoggerFactory.getLogger(RatisStateMachine.class);
+
+  /** Ratis's storage would keep the old size and MD5 hash of a snapshot that was rewritten. */
+  private static final class SnapshotStorage extends SimpleStateMachineStorage {
+    private volatile @Nullable SingleFileSnapshotInfo latest;
+
+    @Override
+    public synchronized @Nullable SingleFileSnapshotInfo updateLatestSnapshot(
+        @Nullable SingleFileSnapshotInfo snapshot) {
+      SingleFileSnapshotInfo previous = latest;
+      if (snapshot != null && (previous == null || snapshot.getIndex() >= previous.getIndex())) {
+        latest = snapshot;
+      }
+      return latest;
+    }
+
+    @Override
+    public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+      return latest == null ? loadLatestSnapshot() : latest;
+    }
+  }
+
+  private final SnapshotStorage storage = new SnapshotStorage();
   private final LogStateMachine delegate;
   private final LogDirectory directory;
   private final Consumer<Throwable> failureHandler;
@@ -51,8 +73,11 @@ final class RatisStateMachine extends BaseStateMachine {
     super.initialize(server, groupId, raftStorage);
     directory.recoverSnapshot();
     storage.init(raftStorage);
-    reinitialize();
     SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    if (snapshot != null) {
+      SnapshotFile.recoverFile(snapshot.getFile().getPath());
+    }
+    reinitialize();
     directory.recoverSegments(
         LogPosition.fromEntry(snapshot == null ? null : snapshot.getTermIndex()));
   }
@@ -70,9 +95,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
   /** Ratis calls this just before it publishes a received snapshot. */
   @Override
-  public void pause() {
+  public synchronized void pause() {
     try {
-      directory.syncDownloads();
+      directory.prepareDownloads();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -82,7 +107,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   @Override
-  public void reinitialize() throws IOException {
+  public synchronized void reinitialize() throws IOException {
     getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
@@ -92,32 +117,42 @@ final class RatisStateMachine extends BaseStateMachine {
       return;
     }
     Path file = snapshot.getFile().getPath();
-    // The checksum file is absent only if the process ended just after writing the snapshot.
-    if (snapshot.hasMd5()) {
-      MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
-    }
     syncSnapshot(file);
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+    try (InputStream input = SnapshotFile.openContent(file)) {
       delegate.readSnapshot(input);
     }
     setLastAppliedTermIndex(snapshot.getTermIndex());
   }
 
   @Override
-  public long takeSnapshot() throws IOException {
+  public synchronized long takeSnapshot() throws IOException {
     TermIndex lastApplied = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
-    Path temporaryFile = file.toPath().resolveSibling("incomplete-snapshot");
-    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
-      delegate.writeSnapshot(output);
-    }
-    syncPath(temporaryFile);
-    Files.move(temporaryFile, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
-    MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    syncSnapshot(file.toPath());
+    SnapshotFile.writeFile(file.toPath(), delegate::writeSnapshot);
     storage.updateLatestSnapshot(
-        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), lastApplied));
+        new SingleFileSnapshotInfo(
+            new FileInfo(file.toPath(), MD5FileUtil.readStoredMd5ForFile(file)), lastApplied));
     return lastApplied.getIndex();
+  }
+
+  /** Verifies the latest snapshot, and replaces a damaged one with the state in memory. */
+  void repairSnapshot() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    try {
+      SnapshotFile.verifyFile(snapshot.getFile().getPath());
+    } catch (IOException exception) {
+      synchronized (this) {
+        // An installation may have replaced the file meanwhile.
+        if (getLifeCycleState() == LifeCycle.State.RUNNING
+            && snapshot.getIndex() == getLatestSnapshot().getIndex()) {
+          SNAPSHOT_LOG.warn("Writing a new snapshot from memory: {}", exception.toString());
+          takeSnapshot();
+        }
+      }
+    }
   }
 
   /** Makes a snapshot durable. Ratis syncs neither a received snapshot nor a renamed directory. */
@@ -133,7 +168,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] result =
         delegate.applyCommand(entry.getStateMachineLogEntry().getLogData().toByteArray());

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A durable, totally ordered log of opaque commands, applied to one state machine per member. */
@@ -31,6 +32,29 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Returns this member's current view of every member, by member index. */
   List<MemberState> getMemberStates();
+
+  /** Returns the random id of this process. */
+  long getProcessId();
+
+  /** Returns the process ids of the reachable members, this one included. */
+  List<Long> listProcessIds();
+
+  /** Explains why there is no leader, and names the remedy. */
+  String describeOutage();
+
+  /** Describes this member's disk if it hangs or fails. */
+  Optional<String> findDiskProblem();
+
+  /**
+   * If no leader is elected because committed entries may be gone, lets the members continue from
+   * the most recent remaining log. Returns whether that was the case.
+   *
+   * @throws com.bilwater.winnow.core.error.WinnowException if a member is unreachable
+   */
+  boolean acceptLoss();
+
+  /** Returns whether {@link #acceptLoss} took effect on any member while this process ran. */
+  boolean isLossAccepted();
 
   @Override
   void close();

@@ -1,8 +1,10 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +21,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Peers that are themselves catching up count, because a whole-cluster restart must recover.
  * They may have lost data too, so they count only if every peer has reported, or if their log is
- * not empty and the missing peer has been absent for {@link #MISSING_PEER_TIMEOUT}.
+ * not empty and the missing peer has been absent for {@link #MISSING_PEER_TIMEOUT}. If a majority
+ * has evidently lost its log, the rest may lack committed entries, and no report counts until an
+ * operator accepts that loss.
  */
 final class VoteGate {
   static final Duration MISSING_PEER_TIMEOUT = Duration.ofSeconds(10);
@@ -31,50 +35,95 @@ final class VoteGate {
   private boolean caughtUp;
   private long termFloor;
   private LogPosition entryFloor = LogPosition.EMPTY;
+  private List<Long> lossAcceptedProcessIds = List.of();
 
   VoteGate(RaftConfiguration configuration) {
     this.configuration = configuration;
   }
 
-  /** Updates the floors from {@code reports}, the replies of the peers that are reachable now. */
-  synchronized void updateFloors(
-      List<MemberReport> reports, LogPosition localEntry, Duration uptime) {
+  /** Updates the floors from {@code peers}, the replies of the peers that are reachable now. */
+  synchronized void updateFloors(MemberReport local, List<MemberReport> peers, Duration uptime) {
+    for (MemberReport peer : peers) {
+      // A process that started later is not covered, so the next loss stops the cluster again.
+      if (lossAcceptedProcessIds.isEmpty()
+          && peer.gate().lossAcceptedProcessIds().contains(local.processId())) {
+        lossAcceptedProcessIds = peer.gate().lossAcceptedProcessIds();
+      }
+    }
     if (caughtUp) {
       return;
     }
-    if (isSufficient(reports, uptime)) {
+    if (isSufficient(local, peers, uptime)) {
+      LogPosition latestEntry = getLatestEntry(peers);
       if (!hasFloor) {
-        termFloor = reports.stream().mapToLong(MemberReport::term).max().orElse(0);
+        termFloor = peers.stream().mapToLong(MemberReport::term).max().orElse(0);
+        entryFloor = latestEntry;
         hasFloor = true;
       }
-      // Every sufficient set gives a valid floor. An earlier one may name an uncommitted entry
-      // that no longer exists, so it is replaced, not maximized.
-      entryFloor =
-          reports.stream()
-              .map(MemberReport::lastEntry)
-              .max(Comparator.naturalOrder())
-              .orElse(LogPosition.EMPTY);
+      // Every sufficient set gives a valid floor, so the lowest is kept. An earlier one may name an
+      // entry that was never flushed, and later ones would recede while the leader appends.
+      entryFloor = Collections.min(List.of(entryFloor, latestEntry));
     }
-    if (hasFloor && localEntry.compareTo(entryFloor) >= 0) {
+    if (hasFloor && local.lastEntry().compareTo(entryFloor) >= 0) {
       caughtUp = true;
+      entryFloor = LogPosition.EMPTY;
       LOG.info(
           "Member {} caught up: termFloor={} lastEntry={}",
           configuration.memberIndex(),
           termFloor,
-          localEntry);
+          local.lastEntry());
     }
   }
 
-  private boolean isSufficient(List<MemberReport> reports, Duration uptime) {
+  /**
+   * Returns the indexes of the restarted members whose log is empty although another is not, or
+   * that wait for an entry which none of {@code reports} has.
+   */
+  static List<Integer> findLostMembers(List<MemberReport> reports) {
+    LogPosition latestEntry = getLatestEntry(reports);
+    return reports.stream()
+        .filter(report -> !report.gate().caughtUp())
+        .filter(
+            report ->
+                report.gate().entryFloor().compareTo(latestEntry) > 0
+                    || (report.lastEntry().equals(LogPosition.EMPTY)
+                        && !latestEntry.equals(LogPosition.EMPTY)))
+        .map(MemberReport::memberIndex)
+        .toList();
+  }
+
+  private static LogPosition getLatestEntry(List<MemberReport> reports) {
+    return reports.stream()
+        .map(MemberReport::lastEntry)
+        .max(Comparator.naturalOrder())
+        .orElse(LogPosition.EMPTY);
+  }
+
+  /**
+   * If {@code reports}, those of all members, show that committed entries may be gone, lets their
+   * processes continue from the most recent log. Returns whether they do.
+   */
+  synchronized boolean acceptLoss(List<MemberReport> reports) {
+    boolean lost = findLostMembers(reports).size() >= configuration.getMajorityCount();
+    if (lost) {
+      LOG.warn("An operator accepted the loss of the entries after {}", getLatestEntry(reports));
+      lossAcceptedProcessIds = reports.stream().map(MemberReport::processId).toList();
+    }
+    return lost;
+  }
+
+  private boolean isSufficient(MemberReport local, List<MemberReport> reports, Duration uptime) {
     if (reports.size() == configuration.memberCount() - 1) {
-      return true;
+      List<MemberReport> members = Stream.concat(Stream.of(local), reports.stream()).toList();
+      return !lossAcceptedProcessIds.isEmpty()
+          || findLostMembers(members).size() < configuration.getMajorityCount();
     }
     boolean timedOut = uptime.compareTo(MISSING_PEER_TIMEOUT) >= 0;
     long trustedCount =
         reports.stream()
             .filter(
                 report ->
-                    report.caughtUp()
+                    report.gate().caughtUp()
                         || (timedOut && !report.lastEntry().equals(LogPosition.EMPTY)))
             .count();
     return trustedCount >= configuration.getMajorityCount();
@@ -82,9 +131,7 @@ final class VoteGate {
 
   /** Returns whether this member may support a candidate, which may be itself. */
   synchronized boolean allowsCandidate(long electionTerm, LogPosition candidateEntry) {
-    return hasFloor
-        && electionTerm > termFloor
-        && (caughtUp || candidateEntry.compareTo(entryFloor) >= 0);
+    return hasFloor && electionTerm > termFloor && candidateEntry.compareTo(entryFloor) >= 0;
   }
 
   /** Returns whether this member may accept entries from the leader of {@code leaderTerm}. */
@@ -92,12 +139,8 @@ final class VoteGate {
     return hasFloor && leaderTerm >= termFloor;
   }
 
-  synchronized boolean hasFloor() {
-    return hasFloor;
-  }
-
-  synchronized boolean isCaughtUp() {
-    return caughtUp;
+  synchronized MemberReport.GateStatus getStatus() {
+    return new MemberReport.GateStatus(hasFloor, caughtUp, entryFloor, lossAcceptedProcessIds);
   }
 
   synchronized long getTermFloor() {

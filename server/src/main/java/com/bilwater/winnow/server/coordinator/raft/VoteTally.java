@@ -45,6 +45,11 @@ final class VoteTally {
     }
   }
 
+  /** Returns whether {@code term} is the latest in which this member got votes, and it won. */
+  boolean hasWon(long term) {
+    return countVotes(term) >= majorityCount;
+  }
+
   private synchronized int countVotes(long term) {
     return 1 + (term == latestTerm ? voterIndexes.size() : 0);
   }

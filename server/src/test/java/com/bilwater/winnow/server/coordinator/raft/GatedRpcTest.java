@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
@@ -35,11 +36,12 @@ class GatedRpcTest {
           gate,
           incarnations,
           lock,
-          new VoteTally(1, _ -> {}));
+          new VoteTally(2, _ -> {}));
 
   @Test
   void finishesAnAppendBeforeAnyOtherRequestOrCandidacy() throws Exception {
-    gate.updateFloors(List.of(), LogPosition.EMPTY, Duration.ZERO);
+    var local = new MemberReport(0, 1, 0, LogPosition.EMPTY, gate.getStatus(), false, false, false);
+    gate.updateFloors(local, List.of(), Duration.ZERO);
     List<String> calls = new CopyOnWriteArrayList<>();
     var release = new CountDownLatch(1);
     var server =
@@ -50,7 +52,7 @@ class GatedRpcTest {
                 (_, method, _) -> {
                   calls.add(method.getName());
                   release.await();
-                  return null;
+                  return method.getReturnType().getMethod("getDefaultInstance").invoke(null);
                 });
     var vote = RequestVoteRequestProto.newBuilder().setCandidateTerm(2).build();
 
@@ -71,13 +73,12 @@ class GatedRpcTest {
   }
 
   @Test
-  void tellsOnlyOneAppenderOfEachTermToStepDown() throws IOException {
-    incarnations.countReply(0, 1, 2);
-    incarnations.mergeIncarnations(List.of(new IncarnationTracker.Incarnation(0, 2)));
+  void sendsNoSnapshotInATermThatTheMemberHasNotWon() {
+    var request = InstallSnapshotRequestProto.newBuilder().setLeaderTerm(3).build();
 
-    assertEquals(2, rpc.appendEntries(createAppend(1)).getTerm());
-    assertThrows(IOException.class, () -> rpc.appendEntries(createAppend(1)));
-    assertEquals(3, rpc.appendEntries(createAppend(2)).getTerm());
+    var failure = assertThrows(IOException.class, () -> rpc.installSnapshot(request));
+
+    assertEquals("This member does not lead term 3", failure.getMessage());
   }
 
   private static AppendEntriesRequestProto createAppend(long term) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +58,28 @@ class LogDirectoryTest {
   void refusesAMissingSegment() throws Exception {
     Files.delete(resolvePath("current/log_3-5"));
     assertThrows(IOException.class, () -> new ScriptedMember(directory));
+  }
+
+  @ParameterizedTest(name = "converted={0}")
+  @ValueSource(booleans = {false, true})
+  void opensAnIntactSnapshotOfEitherFormatAndRefusesADamagedOne(boolean converted)
+      throws Exception {
+    Path snapshot = resolvePath("sm/snapshot.4_11");
+    writeSnapshot(4, 11);
+    MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
+    if (converted) {
+      new ScriptedMember(directory).close();
+    }
+    byte[] content = Files.readAllBytes(snapshot);
+    for (int offset : new int[] {0, content.length - 1}) {
+      byte[] damaged = content.clone();
+      damaged[offset] ^= 1;
+      Files.write(snapshot, damaged);
+      assertThrows(IOException.class, () -> new ScriptedMember(directory));
+    }
+    Files.write(snapshot, content);
+    assertRecovery(4, 12);
+    SnapshotFile.verifyFile(snapshot);
   }
 
   @Test
@@ -126,6 +149,7 @@ class LogDirectoryTest {
     }
   }
 
+  /** Writes a snapshot as release 1.0.0 did, without a header. */
   private void writeSnapshot(long term, int lastIndex) throws IOException {
     Files.write(
         resolvePath("sm/snapshot.%d_%d".formatted(term, lastIndex)),

@@ -44,6 +44,7 @@ final class RaftCluster implements AutoCloseable {
   private final Map<Integer, RatisLog> logs = new ConcurrentHashMap<>();
   private final Map<Integer, ValueSet> states = new ConcurrentHashMap<>();
   private final Set<Integer> isolatedMembers = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> unreplicatedMembers = ConcurrentHashMap.newKeySet();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final ExecutorService handlerExecutor = Executors.newCachedThreadPool();
   private final Set<Integer> corruptReplyMembers = ConcurrentHashMap.newKeySet();
@@ -112,8 +113,12 @@ final class RaftCluster implements AutoCloseable {
         || isolatedMembers.contains(target)) {
       throw new ConnectException("Member " + target + " is unreachable");
     }
-    if (RecordCodec.decode(RaftEnvelope.class, request).kind() == RaftEnvelope.Kind.APPEND_ENTRIES
-        && corruptReplyMembers.remove(target)) {
+    RaftEnvelope.Kind kind = RecordCodec.decode(RaftEnvelope.class, request).kind();
+    if ((kind == RaftEnvelope.Kind.APPEND_ENTRIES || kind == RaftEnvelope.Kind.INSTALL_SNAPSHOT)
+        && unreplicatedMembers.contains(target)) {
+      throw new ConnectException("Member " + target + " receives no entries");
+    }
+    if (kind == RaftEnvelope.Kind.APPEND_ENTRIES && corruptReplyMembers.remove(target)) {
       return new byte[0];
     }
     try {
@@ -149,6 +154,25 @@ final class RaftCluster implements AutoCloseable {
 
   void healNetwork() {
     isolatedMembers.clear();
+    unreplicatedMembers.clear();
+  }
+
+  /** Drops the entries and snapshots for a member. Probes and votes still reach it. */
+  void blockReplication(int index) {
+    unreplicatedMembers.add(index);
+  }
+
+  /** Restarts members with empty disks. */
+  void replaceMembers(int... indexes) throws IOException {
+    stopMembers(indexes);
+    for (int index : indexes) {
+      FileUtils.deleteFully(getDirectory(index));
+    }
+    startMembers(indexes);
+  }
+
+  MemberReport getReport(int index) {
+    return getLog(index).listReports().getLast();
   }
 
   RatisLog getLog(int index) {

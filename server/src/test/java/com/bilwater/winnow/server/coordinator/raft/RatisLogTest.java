@@ -144,8 +144,10 @@ class RatisLogTest {
       try (stall) {
         cluster.commitValues(0, 1);
         cluster.waitForValueCount(1);
-        stall.stallMember(cluster.waitForLeader());
+        int leader = cluster.waitForLeader();
+        stall.stallMember(leader);
         cluster.commitValues(1, 5);
+        assertTrue(cluster.getLog(leader).findDiskProblem().isPresent());
       }
       cluster.waitForValueCount(5);
     }

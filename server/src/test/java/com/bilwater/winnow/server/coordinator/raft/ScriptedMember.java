@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 
 /**
@@ -34,6 +36,7 @@ final class ScriptedMember implements AutoCloseable {
 
   private final RaftCluster.ValueSet state = new RaftCluster.ValueSet();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Path directory;
   private final RatisLog log;
 
   /** Starts a member whose peers answer only probes. */
@@ -48,12 +51,14 @@ final class ScriptedMember implements AutoCloseable {
 
   ScriptedMember(Path directory, boolean peersHaveLeader, PeerChannel.PayloadHandler peerHandler)
       throws IOException, InterruptedException {
+    this.directory = directory;
     RaftNetwork network =
         (target, message, _) -> {
           RaftEnvelope request = RecordCodec.decode(RaftEnvelope.class, message);
+          var gate = new MemberReport.GateStatus(true, true, LogPosition.EMPTY, List.of());
           var report =
               new MemberReport(
-                  target, 0, LogPosition.EMPTY, true, true, false, false, peersHaveLeader);
+                  target, 1, 0, LogPosition.EMPTY, gate, false, false, peersHaveLeader);
           return encodeEnvelope(
               request.kind(),
               request.kind() == RaftEnvelope.Kind.PROBE
@@ -62,7 +67,7 @@ final class ScriptedMember implements AutoCloseable {
         };
     log =
         new RatisLog(new RaftConfiguration(0, 3, directory, 1_000), network, state, failures::add);
-    RaftCluster.waitUntil("the member has its floors", () -> getReport().hasFloor());
+    RaftCluster.waitUntil("the member has its floors", () -> getReport().gate().hasFloor());
   }
 
   MemberReport getReport() {
@@ -110,7 +115,20 @@ final class ScriptedMember implements AutoCloseable {
 
   /** Installs a snapshot with the values from 0 to {@code lastIndex}, and asserts success. */
   void installSnapshot(long term, int lastIndex) throws IOException {
-    byte[] content = encodeSnapshot(lastIndex);
+    installSnapshot(term, lastIndex, createSnapshotFile(lastIndex));
+  }
+
+  /** Returns the bytes of a snapshot file with the values from 0 to {@code lastIndex}. */
+  byte[] createSnapshotFile(int lastIndex) throws IOException {
+    Path file = Files.createTempDirectory(directory, "sender").resolve("snapshot");
+    SnapshotFile.writeFile(file, output -> output.write(encodeSnapshot(lastIndex)));
+    byte[] content = Files.readAllBytes(file);
+    FileUtils.deleteFully(file.getParent());
+    return content;
+  }
+
+  /** Sends {@code content} with a matching MD5 hash, and asserts success. */
+  void installSnapshot(long term, int lastIndex, byte[] content) throws IOException {
     var file =
         FileChunkProto.newBuilder()
             .setFilename("sm/snapshot.%d_%d".formatted(term, lastIndex))
@@ -139,12 +157,16 @@ final class ScriptedMember implements AutoCloseable {
 
   /** Makes the call that a stalled election thread of an earlier term would make. */
   void changeToLeader() throws ReflectiveOperationException {
-    var field = RatisLog.class.getDeclaredField("division");
-    field.setAccessible(true);
-    Object division = field.get(log);
+    Object division = getDivision();
     var method = division.getClass().getDeclaredMethod("changeToLeader");
     method.setAccessible(true);
     method.invoke(division);
+  }
+
+  Object getDivision() throws ReflectiveOperationException {
+    var field = RatisLog.class.getDeclaredField("division");
+    field.setAccessible(true);
+    return field.get(log);
   }
 
   List<Throwable> takeFailures() {

@@ -1,12 +1,16 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VoteGateTest {
   private static final LogPosition OLD_ENTRY = new LogPosition(1, 100);
@@ -15,12 +19,49 @@ class VoteGateTest {
   private final VoteGate gate = new VoteGate(new RaftConfiguration(0, 5, Path.of("unused"), 1));
 
   private static MemberReport createReport(int index, LogPosition entry, boolean caughtUp) {
-    return new MemberReport(index, entry.term(), entry, caughtUp, caughtUp, false, false, false);
+    var status = new MemberReport.GateStatus(caughtUp, caughtUp, LogPosition.EMPTY, List.of());
+    return new MemberReport(index, index, entry.term(), entry, status, false, false, false);
+  }
+
+  private void updateFloors(List<MemberReport> peers, LogPosition localEntry, Duration uptime) {
+    gate.updateFloors(
+        new MemberReport(0, 0, 0, localEntry, gate.getStatus(), false, false, false),
+        peers,
+        uptime);
+  }
+
+  @Test
+  void catchesUpWithoutOvertakingALeaderThatKeepsAppending() {
+    for (int index : new int[] {200, 300}) {
+      var entry = new LogPosition(3, index);
+      updateFloors(
+          List.of(
+              createReport(1, entry, true),
+              createReport(2, entry, true),
+              createReport(3, entry, true)),
+          new LogPosition(3, index - 50),
+          Duration.ZERO);
+      assertEquals(index == 300, gate.getStatus().caughtUp());
+    }
+  }
+
+  @ParameterizedTest(name = "emptyLogCount={0}")
+  @CsvSource({"2,true", "3,false", "4,false", "5,true"})
+  void takesNoFloorIfAMajorityLostItsLog(int emptyLogCount, boolean expectedFloor) {
+    List<MemberReport> peers =
+        IntStream.range(1, 5)
+            .mapToObj(
+                index ->
+                    createReport(
+                        index, index < emptyLogCount ? LogPosition.EMPTY : OLD_ENTRY, false))
+            .toList();
+    updateFloors(peers, LogPosition.EMPTY, Duration.ofDays(1));
+    assertEquals(expectedFloor, gate.getStatus().hasFloor());
   }
 
   @Test
   void rejectsEverythingUntilThreeOfFourPeersReport() {
-    gate.updateFloors(
+    updateFloors(
         List.of(createReport(1, OLD_ENTRY, true), createReport(2, OLD_ENTRY, true)),
         OLD_ENTRY,
         Duration.ofDays(1));
@@ -30,22 +71,22 @@ class VoteGateTest {
 
   @Test
   void enforcesTermAndEntryFloors() {
-    gate.updateFloors(
+    updateFloors(
         List.of(
             createReport(1, OLD_ENTRY, true),
             createReport(2, NEW_ENTRY, true),
             createReport(3, OLD_ENTRY, true)),
         OLD_ENTRY,
         Duration.ZERO);
-    assertFalse(gate.isCaughtUp());
+    assertFalse(gate.getStatus().caughtUp());
     assertFalse(gate.allowsLeader(2));
     assertTrue(gate.allowsLeader(3));
     assertFalse(gate.allowsCandidate(3, NEW_ENTRY));
     assertFalse(gate.allowsCandidate(4, OLD_ENTRY));
     assertTrue(gate.allowsCandidate(4, NEW_ENTRY));
 
-    gate.updateFloors(List.of(), NEW_ENTRY, Duration.ZERO);
-    assertTrue(gate.isCaughtUp());
+    updateFloors(List.of(), NEW_ENTRY, Duration.ZERO);
+    assertTrue(gate.getStatus().caughtUp());
     assertFalse(gate.allowsCandidate(3, NEW_ENTRY));
   }
 
@@ -53,16 +94,16 @@ class VoteGateTest {
   void countsRestartedPeersOnlyAfterTheTimeoutAndNeverEmptyOnes() {
     var first = createReport(1, OLD_ENTRY, false);
     var second = createReport(2, OLD_ENTRY, false);
-    gate.updateFloors(
+    updateFloors(
         List.of(first, second, createReport(3, LogPosition.EMPTY, false)),
         OLD_ENTRY,
         Duration.ofDays(1));
-    assertFalse(gate.hasFloor());
+    assertFalse(gate.getStatus().hasFloor());
     var reports = List.of(first, second, createReport(3, OLD_ENTRY, false));
-    gate.updateFloors(reports, OLD_ENTRY, Duration.ZERO);
-    assertFalse(gate.hasFloor());
-    gate.updateFloors(reports, OLD_ENTRY, VoteGate.MISSING_PEER_TIMEOUT);
-    assertTrue(gate.isCaughtUp());
+    updateFloors(reports, OLD_ENTRY, Duration.ZERO);
+    assertFalse(gate.getStatus().hasFloor());
+    updateFloors(reports, OLD_ENTRY, VoteGate.MISSING_PEER_TIMEOUT);
+    assertTrue(gate.getStatus().caughtUp());
   }
 
   @Test

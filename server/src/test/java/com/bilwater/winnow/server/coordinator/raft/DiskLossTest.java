@@ -1,0 +1,156 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members lose or damage their disks. A leader is elected exactly if that is safe. */
+class DiskLossTest {
+  @TempDir Path directory;
+
+  @Test
+  void electsWithTheVoteOfAnEmptyLog() throws Exception {
+    try (var cluster = startCluster(1_000)) {
+      int follower = (cluster.waitForLeader() + 1) % 3;
+      cluster.blockReplication(follower);
+      cluster.replaceMembers(follower);
+      RaftCluster.waitUntil(
+          "the others have equal logs, and the replacement has its floor",
+          () -> {
+            List<MemberReport> reports = cluster.getLog(follower).listReports();
+            return reports.size() == 3
+                && reports.getLast().gate().hasFloor()
+                && reports.get(0).lastEntry().equals(reports.get(1).lastEntry());
+          });
+
+      int leader = cluster.waitForLeader();
+      int survivor = 3 - leader - follower;
+      cluster.stopMembers(leader);
+      RaftCluster.waitUntil("the survivor leads", () -> cluster.getReport(survivor).leader());
+
+      cluster.healNetwork();
+      cluster.commitValues(20, 21);
+      cluster.waitForValueCount(21);
+    }
+  }
+
+  @Test
+  void stopsAfterTheLossOfTwoDisksUntilTheOperatorAcceptsIt() throws Exception {
+    try (var cluster = startCluster(16)) {
+      assertThat(cluster.getLog(0).acceptLoss()).isFalse();
+      for (int valueCount = 21; valueCount <= 22; valueCount++) {
+        cluster.replaceMembers(1, 2);
+        assertStopped(cluster, 0, "because coordinator-1 and coordinator-2 lost their logs");
+
+        assertThat(cluster.getLog(valueCount % 2).acceptLoss()).isTrue();
+
+        cluster.commitValues(valueCount - 1, valueCount);
+        cluster.waitForValueCount(valueCount);
+      }
+    }
+  }
+
+  @Test
+  void stopsWhileConfirmedWritesAreOnlyOnAnAbsentMemberAndAfterItsLoss() throws Exception {
+    try (var cluster = startCluster(1_000)) {
+      int lagging = (cluster.waitForLeader() + 1) % 3;
+      int restored = (lagging + 1) % 3;
+      int holder = (lagging + 2) % 3;
+      cluster.backUpDisk(restored);
+      cluster.blockReplication(lagging);
+      cluster.commitValues(20, 25);
+      cluster.blockReplication(restored);
+      cluster.stopMembers(restored);
+      cluster.replaceDisk(restored);
+      cluster.startMembers(restored);
+      RaftCluster.waitUntil(
+          "the restored member has its floor", () -> cluster.getReport(restored).gate().hasFloor());
+      cluster.stopMembers(holder);
+      cluster.healNetwork();
+
+      assertStopped(cluster, lagging, "coordinator-" + holder + " cannot be reached");
+      assertThatThrownBy(cluster.getLog(lagging)::acceptLoss)
+          .hasMessageContaining("start a replacement with the same --index");
+
+      cluster.replaceDisk(holder);
+      cluster.startMembers(holder);
+      assertStopped(cluster, lagging, "winnow cluster recover --accept-data-loss");
+      assertThat(cluster.getLog(lagging).acceptLoss()).isTrue();
+      cluster.commitValues(20, 21);
+      cluster.waitForValueCount(21);
+    }
+  }
+
+  @Test
+  void replacesDamagedSnapshotsFromMemoryAndNeverInstallsOne() throws Exception {
+    try (var cluster = startCluster(16)) {
+      // A new term closes the first log segment, so that a snapshot purges it.
+      cluster.stopMembers(0, 1, 2);
+      cluster.startMembers(0, 1, 2);
+      cluster.commitValues(20, 40);
+      cluster.waitForValueCount(40);
+      try (Stream<Path> paths = Files.walk(directory)) {
+        List<Path> snapshots =
+            paths.filter(path -> path.toString().matches(".*/snapshot\\.\\d+_\\d+")).toList();
+        assertThat(snapshots).isNotEmpty();
+        for (Path snapshot : snapshots) {
+          byte[] content = Files.readAllBytes(snapshot);
+          // The last value becomes equal to the previous one.
+          System.arraycopy(content, content.length - 8, content, content.length - 4, 4);
+          Files.write(snapshot, content);
+        }
+      }
+
+      cluster.replaceMembers(2);
+
+      cluster.waitForValueCount(40);
+    }
+  }
+
+  @Test
+  void refusesAnotherMemberCountThanTheLogHas() throws Exception {
+    try (var cluster = startCluster(1_000)) {
+      cluster.stopMembers(2);
+      var configuration = new RaftConfiguration(2, 5, cluster.getDirectory(2), 1_000);
+
+      assertThatThrownBy(
+              () ->
+                  new RatisLog(
+                      configuration, (_, _, _) -> new byte[0], new RaftCluster.ValueSet(), _ -> {}))
+          .hasMessageContaining("lists 5 coordinators but this cluster has 3");
+
+      cluster.startMembers(2);
+      cluster.waitForValueCount(20);
+    }
+  }
+
+  private RaftCluster startCluster(int snapshotIntervalEntries) throws Exception {
+    var cluster = new RaftCluster(directory, 3, snapshotIntervalEntries);
+    cluster.commitValues(0, 20);
+    cluster.waitForValueCount(20);
+    return cluster;
+  }
+
+  /** Asserts that a member gives the message, and that it neither commits nor holds elections. */
+  private static void assertStopped(RaftCluster cluster, int index, String expectedMessage)
+      throws InterruptedException {
+    RatisLog log = cluster.getLog(index);
+    RaftCluster.waitUntil(
+        "the message contains '%s'".formatted(expectedMessage),
+        () -> log.describeOutage().contains(expectedMessage) && cluster.findLeader().isEmpty());
+    long term = cluster.getReport(index).term();
+    assertThat(
+            RaftCluster.pollCondition(
+                () ->
+                    cluster.findLeader().isPresent() || cluster.getReport(index).term() > term + 1,
+                Duration.ofSeconds(1)))
+        .isFalse();
+  }
+}
