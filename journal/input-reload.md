@@ -20,4 +20,16 @@ After acceptance the user may overwrite the source, and copies of worker parts a
 the record digest that other tasks have, and a reload counts only if it matches. Reruns before acceptance, which compared record
 counts, use it too. The simulation deletes, overwrites or keeps each source after acceptance.
 
-A successor driver has no listing and cannot reload. A driver also gives its listing up when another needs the memory.
+## Successors
+
+At first only the driver that had loaded the input could reload, because only it had the listing, and it gave that up when another
+driver needed the memory. A driver's host holds replicas like any worker, so losing it and one more machine failed a job whose source existed.
+
+| Option | Outcome |
+|---|---|
+| Store the listing in the manifest | Rejected: up to 6 MB more per manifest, and the successor has to keep it in its heap |
+| List again and split again | Rejected: splits depend on the slot count and on which holders answer |
+| Store 32 bytes per task (hash of the first part, part count, two offsets), and list again when a block is lost | Kept |
+
+Every driver now works this way, so none keeps a listing after acceptance, and the rule that gave listings up is gone. A reload has its own
+listing reservation: the holder of the ordinary one can be waiting for the disk space of the very job that needs the reload.

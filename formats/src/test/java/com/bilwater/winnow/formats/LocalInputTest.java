@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
-import com.bilwater.winnow.formats.source.ContentFingerprint;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import java.io.IOException;
@@ -190,31 +189,5 @@ class LocalInputTest {
     Files.delete(path);
     MemoryInput.assertRefused(
         () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_NOT_FOUND, "worker://");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "1, 0",
-    "16385, 16384",
-    "262144, 100000",
-    "3000000, 0",
-    "3000000, 1000000",
-    "3000000, 2999999"
-  })
-  void fingerprintsWorkerPartsByContent(int byteCount, int changedIndex) throws IOException {
-    byte[] bytes = new byte[byteCount];
-    Files.write(root.resolve("a.csv"), bytes);
-    Files.setLastModifiedTime(Files.write(root.resolve("b.csv"), bytes), FileTime.fromMillis(0));
-    bytes[changedIndex] = 1;
-    Files.write(root.resolve("c.csv"), bytes);
-
-    List<String> fingerprints =
-        store.listFiles("worker://" + root + "/*.csv").stream()
-            .map(ContentFingerprint::getFingerprint)
-            .toList();
-
-    assertThat(fingerprints.getFirst())
-        .isEqualTo(fingerprints.get(1))
-        .isNotEqualTo(fingerprints.get(2));
   }
 }

@@ -49,16 +49,14 @@ public final class InputStores implements InputStore {
     return S3Settings.hasAddress(environment);
   }
 
-  /** Parts on a worker's own disk get a {@link ContentFingerprint}. */
   @Override
   public List<InputFile> listFiles(String location, long maxListingBytes) {
-    InputStore store = getStore(location);
-    if (!location.startsWith(WORKER_SCHEME)) {
-      return store.listFiles(location, maxListingBytes);
-    }
-    return store.listFiles(location.substring(WORKER_SCHEME.length()), maxListingBytes).stream()
-        .map(file -> ContentFingerprint.addFingerprint(file, store))
-        .toList();
+    return getStore(location)
+        .listFiles(
+            location.startsWith(WORKER_SCHEME)
+                ? location.substring(WORKER_SCHEME.length())
+                : location,
+            maxListingBytes);
   }
 
   @Override

@@ -120,7 +120,6 @@ public final class LocalInputStore implements InputStore {
     }
   }
 
-  /** A part with copies on several workers has no modification time, and is checked by size. */
   private record FileSource(InputFile file, FileChannel channel) implements ByteSource {
     @Override
     public int readBytes(long position, ByteBuffer target) throws IOException {
@@ -131,9 +130,7 @@ public final class LocalInputStore implements InputStore {
     public void checkUnchanged() throws IOException {
       try {
         InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
-        String expectedTime = ContentFingerprint.getModificationTime(file);
-        if (current.sizeBytes() != file.sizeBytes()
-            || !(expectedTime.isEmpty() || current.version().equals(expectedTime))) {
+        if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {
           throw InputErrors.createChanged(file);
         }
       } catch (NoSuchFileException _) {

@@ -23,7 +23,7 @@ public final class SourceInputStream extends InputStream {
   private final ByteBuffer lookahead = ByteBuffer.allocate(LOOKAHEAD_BYTES).limit(0);
   private long sourcePosition;
 
-  SourceInputStream(InputFile file, ByteSource source, long startByte, long endByte) {
+  public SourceInputStream(InputFile file, ByteSource source, long startByte, long endByte) {
     this.file = file;
     this.source = source;
     this.endByte = endByte;

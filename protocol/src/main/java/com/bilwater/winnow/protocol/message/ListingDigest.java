@@ -5,7 +5,25 @@ import java.util.Set;
 /**
  * Identifies the parts that a driver found on the workers' disks.
  *
- * @param sha256 covers the path, size and content fingerprint of every part
- * @param downWorkerIds the workers that were skipped as down, and so may hold further parts
+ * @param sha256 covers the path and size of every part
+ * @param unprovenWorkerIds the skipped workers that may hold further parts
+ * @param skippedWorkerIds all workers whose parts were not listed, or whose copies were not
+ *     compared
  */
-public record ListingDigest(String sha256, Set<String> downWorkerIds) {}
+public record ListingDigest(
+    String sha256, Set<String> unprovenWorkerIds, Set<String> skippedWorkerIds) {
+  private static final int MAX_NAMED_WORKERS = 8;
+
+  /** Returns the message of the job event that records the skipped workers. */
+  public String describeSkippedWorkers(String location) {
+    return "%s is loaded without %d of the workers (%s%s), %s"
+        .formatted(
+            location,
+            skippedWorkerIds.size(),
+            String.join(", ", skippedWorkerIds.stream().limit(MAX_NAMED_WORKERS).toList()),
+            skippedWorkerIds.size() > MAX_NAMED_WORKERS ? ", ..." : "",
+            unprovenWorkerIds.isEmpty()
+                ? "which were removed or had no other parts in an earlier listing"
+                : "and is accepted without them only if it has exactly min_records records");
+  }
+}

@@ -47,6 +47,12 @@ public sealed interface TaskWork {
   /** The records that start in a byte range. All records of a compressed file start at byte 0. */
   record SourceSplit(SourceFile source, long start, long end) {}
 
+  /** Reads the bytes of {@code splits}. The summary is their {@link Checksums}. */
+  record ChecksumSplits(List<SourceSplit> splits) implements TaskWork {}
+
+  /** One checksum per split. */
+  record Checksums(long[] values) {}
+
   /**
    * Parses {@code splits} without storing them, and stops after about {@code maxRecords}. The
    * driver uses the count as a lower bound for the cap. The summary is a {@link RecordCount}.

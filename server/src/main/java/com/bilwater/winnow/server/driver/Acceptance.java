@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.JobPlan;
@@ -22,6 +21,7 @@ final class Acceptance implements CommitQueue.Commit {
   private final Engine engine;
   private final Algorithm algorithm;
   private final Stage loadStage;
+  private final List<Manifest.Source> sources;
   private final int fileCount;
   private final long uploadBytes;
   private final List<String> columns;
@@ -32,24 +32,26 @@ final class Acceptance implements CommitQueue.Commit {
   /**
    * Plans the job for the {@code machineCount} that its blocks were sized for.
    *
+   * @param loaders the main input's, then the side input's
    * @throws WinnowException if the job is refused
    */
   Acceptance(
       Engine engine,
       Algorithm algorithm,
       Stage loadStage,
-      SourceLoader loader,
+      List<SourceLoader> loaders,
       InputStatisticsCollector collector,
       int machineCount) {
     this.engine = engine;
     this.algorithm = algorithm;
 
     this.loadStage = loadStage;
-    List<InputFile> files = loader.getSources().files();
+    SourceLoader loader = loaders.getFirst();
+    sources = loaders.stream().map(SourceLoader::describeLoad).toList();
     columns = loader.getSourceColumns();
-    fileCount = files.size();
+    fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
-    statistics = collector.getStatistics(SourceSet.countBytes(files));
+    statistics = collector.getStatistics(loader.getSources().countBytes());
     JobSpec spec = engine.context.assignment.spec();
     if (statistics.recordCount() < spec.minRecords()) {
       throw new WinnowException(
@@ -110,7 +112,7 @@ final class Acceptance implements CommitQueue.Commit {
       engine.scheduler.withdrawTask(task);
       task.rerunnable = false;
     }
-    return new Manifest.Input(statistics, limits, loadStage.createRecords());
+    return new Manifest.Input(statistics, limits, loadStage.createRecords(), sources);
   }
 
   @Override
@@ -130,11 +132,9 @@ final class Acceptance implements CommitQueue.Commit {
   public void finishCommit() {
     loadStage.discardRunTables();
     loadStage.getBlocks(_ -> true).forEach(block -> block.accepted = true);
-    engine.reloader.enableReloads(loadStage);
-    if (uploadBytes > 0) {
-      // The uploaded chunks are deleted next.
-      engine.reloader.disableReloads();
-    }
+    loadStage.tasks.forEach(task -> ((SourceTask) task).discardSource());
+    engine.context.environment.getListingBudget().releaseReservation(engine.context.lease);
+    engine.reloader.enableReloads(sources);
   }
 
   @Override

@@ -26,7 +26,7 @@ final class Engine {
     scheduler = new TaskScheduler(context, workers, blocks, placement);
     allocator = new BlockAllocator(blocks, placement, scheduler);
     dispatcher = new AttemptDispatcher(context, workers, scheduler);
-    reloader = new InputReloader(context, blocks, scheduler);
+    reloader = new InputReloader(this);
     lineage = new Lineage(context, blocks, scheduler, replicator, reloader);
     commits = new CommitQueue(context, workers, blocks, placement, replicator);
   }

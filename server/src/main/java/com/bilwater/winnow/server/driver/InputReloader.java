@@ -1,56 +1,81 @@
 package com.bilwater.winnow.server.driver;
 
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads part of an accepted input again while all of its replicas are unavailable.
  *
- * <p>The source may have been deleted or changed since, so a reload counts only if it reproduces
- * the digest of the accepted task. It is a disposable copy: the log still names the accepted
- * blocks, and after any difficulty the job waits for those.
+ * <p>The source is listed again for this, so a successor driver can reload too, and no driver keeps
+ * a listing after acceptance. The source may have been deleted or changed since, so a reload counts
+ * only if it reproduces the digest of the accepted task. It is a disposable copy: the log still
+ * names the accepted blocks, and after any difficulty the job waits for those.
  */
 final class InputReloader {
-  private final DriverContext context;
-  private final BlockTable blocks;
-  private final TaskScheduler scheduler;
+  /** The source of an accepted load task. */
+  private record TaskSource(Manifest.Source source, SourceExtent extent) {}
+
+  private final Engine engine;
   private final Map<Task, Task> reloadsByTask = new LinkedHashMap<>();
 
-  /** The accepted load tasks, or none if their sources have been discarded. */
-  private List<Task> loadTasks = List.of();
+  /** The tasks that wait for a listing of their source. */
+  private final Set<Task> requestedTasks = new LinkedHashSet<>();
 
-  InputReloader(DriverContext context, BlockTable blocks, TaskScheduler scheduler) {
-    this.context = context;
-    this.blocks = blocks;
-    this.scheduler = scheduler;
+  /** The tasks whose source the last listing lacked, or whose reload has failed. */
+  private final Set<Task> abandonedTasks = new HashSet<>();
+
+  /** The silent workers that listings skipped. Their return justifies another one. */
+  private final Set<WorkerState> unlistedWorkers = new HashSet<>();
+
+  /** By task index; empty until the input is accepted, and once reloads are disabled. */
+  private List<TaskSource> taskSources = List.of();
+
+  private @Nullable SourceLocator locator;
+
+  InputReloader(Engine engine) {
+    this.engine = engine;
   }
 
-  void enableReloads(Stage loadStage) {
-    loadTasks = loadStage.tasks;
+  void enableReloads(List<Manifest.Source> sources) {
+    taskSources =
+        sources.stream()
+            .flatMap(
+                source -> source.extents().stream().map(extent -> new TaskSource(source, extent)))
+            .toList();
   }
 
-  /** Deletes all reloaded blocks, and frees the memory of the input's listing. */
+  /** Deletes all reloaded blocks, and starts no further reload. */
   void disableReloads() {
-    if (loadTasks.isEmpty()) {
-      return;
-    }
     reloadsByTask.values().forEach(this::discardReload);
     reloadsByTask.clear();
-    loadTasks.forEach(task -> ((SourceTask) task).discardSource());
-    loadTasks = List.of();
-    context.environment.getListingBudget().releaseReservation(context.lease);
+    requestedTasks.clear();
+    taskSources = List.of();
+    stopListing();
   }
 
-  /** Starts a reload of {@code task}, unless one is running or has a usable output. */
+  /** Starts a reload of {@code task}, unless one is running, has a usable output or has failed. */
   void requestReload(Task task) {
-    if (!loadTasks.isEmpty() && !reloadsByTask.containsKey(task)) {
-      context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
-      Task reload = ((SourceTask) task).createReload();
-      reloadsByTask.put(task, reload);
-      scheduler.submitRepetition(reload);
+    if (!taskSources.isEmpty()
+        && getLocation(task) != null
+        && !reloadsByTask.containsKey(task)
+        && !abandonedTasks.contains(task)
+        && requestedTasks.add(task)) {
+      engine.context.requestAdvance();
     }
+  }
+
+  private @Nullable String getLocation(Task task) {
+    return taskSources.get(task.index).source().location();
   }
 
   /** Returns the task whose blocks readers of {@code task} should use. */
@@ -59,23 +84,112 @@ final class InputReloader {
     return reload != null && isUsable(reload, task) && !task.isOutputAvailable() ? reload : task;
   }
 
-  /** Discards the reloads that have failed, are lost or are no longer needed. */
+  /**
+   * Starts the requested reloads, and discards those that have failed, are lost or are unneeded.
+   */
   void checkReloads() {
-    if (context.environment.getListingBudget().isBlockingOthers(context.lease)
-        || reloadsByTask.entrySet().stream()
-            .anyMatch(entry -> hasFailed(entry.getValue(), entry.getKey()))) {
-      disableReloads();
+    if (unlistedWorkers.removeIf(Predicate.not(WorkerPartListing::isSilent))) {
+      abandonedTasks.clear();
+    }
+    requestedTasks.removeIf(Task::isOutputAvailable);
+    if (requestedTasks.isEmpty()) {
+      stopListing();
+    } else {
+      advanceListing();
     }
     Iterator<Map.Entry<Task, Task>> entries = reloadsByTask.entrySet().iterator();
     while (entries.hasNext()) {
       Map.Entry<Task, Task> entry = entries.next();
+      Task task = entry.getKey();
       Task reload = entry.getValue();
-      if (reload.output == null
-          ? entry.getKey().isOutputAvailable()
-          : !reload.isOutputAvailable()) {
-        discardReload(reload);
-        entries.remove();
+      if (hasFailed(reload, task)) {
+        abandonedTasks.add(task);
+      } else if (reload.output == null
+          ? !task.isOutputAvailable() && !hasLostHolders(reload)
+          : reload.isOutputAvailable()) {
+        continue;
       }
+      discardReload(reload);
+      entries.remove();
+    }
+  }
+
+  private static boolean hasLostHolders(Task reload) {
+    List<WorkerState> holders = reload.getRequiredWorkers();
+    return !holders.isEmpty() && holders.stream().allMatch(WorkerState::isDown);
+  }
+
+  private void advanceListing() {
+    if (locator == null) {
+      String location = Objects.requireNonNull(getLocation(requestedTasks.iterator().next()));
+      locator = new SourceLocator(engine, location, ListingPurpose.RELOAD);
+    }
+    SourceSet sources;
+    try {
+      sources = locator.findSources();
+    } catch (WinnowException failure) {
+      engine.context.logEvent("cannot list its source for a reload: " + failure.getMessage());
+      sources = SourceSet.createShared(List.of(), null);
+    }
+    if (sources == null) {
+      return;
+    }
+    Map<Long, Integer> partIndexes = SourceExtent.indexParts(sources);
+    for (Task task : List.copyOf(requestedTasks)) {
+      if (locator.getLocation().equals(getLocation(task))) {
+        requestedTasks.remove(task);
+        TaskSource taskSource = taskSources.get(task.index);
+        startReload(
+            task,
+            taskSource.source(),
+            taskSource.extent().findRanges(sources, partIndexes),
+            locator.getAccess());
+      }
+    }
+    locator.getSkippedWorkers().stream()
+        .filter(WorkerPartListing::isSilent)
+        .forEach(unlistedWorkers::add);
+    stopListing();
+  }
+
+  private void startReload(
+      Task task, Manifest.Source source, List<SourceSet.FileRange> ranges, SourceAccess access) {
+    if (ranges.isEmpty()) {
+      abandonedTasks.add(task);
+      return;
+    }
+    SourceTask.Source readSource =
+        SourceTask.Source.describeRanges(ranges, Long.MAX_VALUE, null, access);
+    if (readSource.holders().isEmpty() && !ranges.getFirst().part().holders().isEmpty()) {
+      // No worker has all of the task's parts any more.
+      abandonedTasks.add(task);
+      return;
+    }
+    engine.context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
+    Stage stage = new Stage("reloading", false);
+    Task reload =
+        new SourceTask(
+            stage,
+            engine.placement,
+            readSource,
+            worker ->
+                new TaskWork.LoadInput(
+                    source.inspection(),
+                    SourceSet.locateSplits(ranges, worker, null),
+                    source.kind(),
+                    engine.context.assignment.spec().seed()),
+            _ -> {});
+    reload.baseOffset = task.baseOffset;
+    stage.tasks.add(reload);
+    reloadsByTask.put(task, reload);
+    engine.scheduler.submitRepetition(reload);
+  }
+
+  private void stopListing() {
+    if (locator != null) {
+      locator.discardListing();
+      locator = null;
+      engine.context.environment.getListingBudget().releaseReservation(engine.context.lease);
     }
   }
 
@@ -89,7 +203,7 @@ final class InputReloader {
   }
 
   private void discardReload(Task reload) {
-    scheduler.withdrawTask(reload);
-    reload.stage.getBlocks(_ -> true).forEach(blocks::retireBlock);
+    engine.scheduler.withdrawTask(reload);
+    reload.stage.getBlocks(_ -> true).forEach(engine.blocks::retireBlock);
   }
 }

@@ -4,6 +4,8 @@ import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.protocol.message.JobLease;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that the file listings of one worker's drivers take together. A driver reserves
@@ -13,27 +15,32 @@ import java.util.Map;
 public final class ListingBudget {
   private final long maxListingBytes;
   private final Map<JobLease, Long> reservedBytesByLease = new HashMap<>();
-  private boolean lastRequestDenied;
+  private @Nullable JobLease reloadingLease;
 
   public ListingBudget(long maxListingBytes) {
     this.maxListingBytes = maxListingBytes;
   }
 
-  /** Reserves the largest listing, unless other drivers have reserved more than half as much. */
-  boolean tryReserve(JobLease lease) {
+  /**
+   * Reserves the largest listing. A load is denied while other drivers have reserved more than half
+   * as much. Those may wait for the disk space of an accepted job, so reloads have a reservation of
+   * their own, for one driver at a time.
+   */
+  boolean tryReserve(JobLease lease, ListingPurpose purpose) {
+    if (purpose == ListingPurpose.LOAD_COMPLETE) {
+      return true;
+    }
     releaseReservation(lease);
+    if (purpose == ListingPurpose.RELOAD) {
+      reloadingLease = Objects.requireNonNullElse(reloadingLease, lease);
+      return lease.equals(reloadingLease);
+    }
     long reservedBytes = reservedBytesByLease.values().stream().mapToLong(Long::longValue).sum();
-    lastRequestDenied = reservedBytes > maxListingBytes / 2;
-    if (lastRequestDenied) {
+    if (reservedBytes > maxListingBytes / 2) {
       return false;
     }
     reservedBytesByLease.put(lease, maxListingBytes);
     return true;
-  }
-
-  /** Returns whether {@code lease} has a reservation while another driver waits for one. */
-  boolean isBlockingOthers(JobLease lease) {
-    return lastRequestDenied && reservedBytesByLease.getOrDefault(lease, 0L) > 0;
   }
 
   void shrinkReservation(JobLease lease, long listingBytes) {
@@ -43,5 +50,8 @@ public final class ListingBudget {
 
   public void releaseReservation(JobLease lease) {
     reservedBytesByLease.remove(lease);
+    if (lease.equals(reloadingLease)) {
+      reloadingLease = null;
+    }
   }
 }

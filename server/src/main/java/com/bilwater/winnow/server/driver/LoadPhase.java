@@ -25,6 +25,10 @@ final class LoadPhase implements Phase {
   private final SourceLoader mainLoader;
   private final LoadCapacity capacity;
   private @Nullable SourceLoader sideLoader;
+
+  /** The second listing, which waits for the workers that the first one skipped without a proof. */
+  private @Nullable SourceLocator completeLocator;
+
   private @Nullable Stage loadStage;
   private @Nullable InputStatisticsCollector collector;
   private @Nullable Acceptance acceptance;
@@ -34,6 +38,15 @@ final class LoadPhase implements Phase {
 
   /** Starts loading, once at least {@code minDiskBytes} of disk space are reserved. */
   LoadPhase(Engine engine, Algorithm algorithm, UploadOffer offer, long minDiskBytes) {
+    this(engine, algorithm, offer, minDiskBytes, null);
+  }
+
+  private LoadPhase(
+      Engine engine,
+      Algorithm algorithm,
+      UploadOffer offer,
+      long minDiskBytes,
+      @Nullable SourceLocator finishedLocator) {
     this.minDiskBytes = minDiskBytes;
     this.engine = engine;
     this.algorithm = algorithm;
@@ -46,7 +59,10 @@ final class LoadPhase implements Phase {
         new SourceLoader(
             engine,
             algorithm.getInputShape(),
-            new SourceLocator(engine, spec.input(), offer.files(), offer.forced(), true),
+            finishedLocator != null
+                ? finishedLocator
+                : new SourceLocator(
+                    engine, spec.input(), offer.files(), offer.forced(), ListingPurpose.LOAD),
             null);
     capacity = new LoadCapacity(engine, mainLoader, machineCount);
   }
@@ -74,12 +90,24 @@ final class LoadPhase implements Phase {
         capacity.checkDiskSpace();
         return this;
       }
+      if (!isProvenComplete()) {
+        if (completeLocator == null) {
+          completeLocator = new SourceLocator(engine, spec.input(), ListingPurpose.LOAD_COMPLETE);
+        }
+        if (completeLocator.findSources() == null) {
+          return this;
+        }
+        if (!completeLocator.hasSameParts(mainLoader.getLocator())) {
+          engine.context.logEvent("loads again with the parts of the skipped workers");
+          return new LoadPhase(engine, algorithm, offer, minDiskBytes, completeLocator);
+        }
+      }
       acceptance =
           new Acceptance(
               engine,
               algorithm,
               loaded,
-              mainLoader,
+              sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader),
               Objects.requireNonNull(collector),
               machineCount);
       long plannedBytes = acceptance.getPlannedDiskBytes();
@@ -109,6 +137,12 @@ final class LoadPhase implements Phase {
     return computePhase;
   }
 
+  /** Returns whether the loaded input is complete even if its listing skipped workers. */
+  private boolean isProvenComplete() {
+    return mainLoader.getLocator().isProvenComplete()
+        || Objects.requireNonNull(collector).getStatistics(0).recordCount() == spec.minRecords();
+  }
+
   /** Returns the load stage once it has finished. */
   private @Nullable Stage advanceLoad() {
     try {
@@ -134,8 +168,7 @@ final class LoadPhase implements Phase {
   /** Returns whether disk space is reserved for loading, and asks for it once the size is known. */
   private boolean admitLoad() {
     if (reservation == null && mainLoader.hasSources()) {
-      long estimatedBytes =
-          ESTIMATED_DISK_FACTOR * SourceSet.countBytes(mainLoader.getSources().files());
+      long estimatedBytes = ESTIMATED_DISK_FACTOR * mainLoader.getSources().countBytes();
       reservation =
           new DiskReservation(
               engine,
@@ -149,7 +182,12 @@ final class LoadPhase implements Phase {
   private boolean prepareSideInput() {
     if (sideLoader == null && spec.sideInput() != null) {
       SourceLocator locator =
-          new SourceLocator(engine, spec.sideInput(), offer.sideFiles(), offer.forced(), false);
+          new SourceLocator(
+              engine,
+              spec.sideInput(),
+              offer.sideFiles(),
+              offer.forced(),
+              ListingPurpose.LOAD_COMPLETE);
       sideLoader = new SourceLoader(engine, algorithm.getInputShape(), locator, mainLoader);
     }
     return sideLoader == null || sideLoader.prepareLoad();
@@ -162,7 +200,7 @@ final class LoadPhase implements Phase {
     if (sideLoader != null) {
       sideLoader.addLoadTasks(stage, _ -> {});
     }
-    engine.dispatcher.setInputBytes(SourceSet.countBytes(mainLoader.getSources().files()));
+    engine.dispatcher.setInputBytes(mainLoader.getSources().countBytes());
     engine.scheduler.submitStage(stage);
     loadStage = stage;
   }

@@ -5,9 +5,12 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a successor driver needs to know about the input or about one committed round. */
 sealed interface Manifest {
@@ -16,8 +19,27 @@ sealed interface Manifest {
   /** The output of one task. */
   record TaskRecord(TaskOutput output, int localityGroup) {}
 
-  /** The loaded input, and the arguments that fix the job's plan. */
-  record Input(InputStatistics statistics, ClusterLimits limits, List<TaskRecord> tasks)
+  /**
+   * How consecutive load tasks read the main or the side input.
+   *
+   * @param location null for an upload, which cannot be read again
+   */
+  record Source(
+      @Nullable String location,
+      TaskWork.Inspection inspection,
+      OutputKind kind,
+      List<SourceExtent> extents) {}
+
+  /**
+   * The loaded input, and the arguments that fix the job's plan.
+   *
+   * @param sources empty in the manifests of release 1.0.0
+   */
+  record Input(
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<TaskRecord> tasks,
+      List<Source> sources)
       implements Manifest {}
 
   /** The outputs of a round. Replaying the job's program restores the plans of its tasks. */

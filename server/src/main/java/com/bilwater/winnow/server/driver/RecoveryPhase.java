@@ -96,6 +96,7 @@ final class RecoveryPhase implements Phase {
       loadStage.tasks.add(SourceTask.createAccepted(loadStage, engine.placement));
     }
     loadStage.restoreOutputs(input.tasks(), engine.blocks);
+    engine.reloader.enableReloads(input.sources());
     JobPlan plan =
         algorithm.planJob(engine.context.assignment.spec(), input.statistics(), input.limits());
     ComputePhase compute =

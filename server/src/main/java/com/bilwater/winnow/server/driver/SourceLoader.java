@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
@@ -81,7 +80,7 @@ final class SourceLoader {
   }
 
   long getUploadBytes() {
-    return getUpload() == null ? 0 : SourceSet.countBytes(getSources().files());
+    return getUpload() == null ? 0 : getSources().countBytes();
   }
 
   /** Returns a lower bound on the input's record count. */
@@ -128,14 +127,18 @@ final class SourceLoader {
 
   private void startInspection(SourceSet found) {
     sources = found;
+    if (!locator.getSkippedWorkers().isEmpty()) {
+      new UnlistedWorkerMonitor(engine, locator.getSkippedWorkers()).scheduleCheck();
+    }
     // Parts without rows say nothing about the column types, so the largest part is included.
-    InputFile largest =
-        Collections.max(found.files(), Comparator.comparingLong(InputFile::sizeBytes));
-    List<WorkerState> holders = found.getHolders(largest);
-    List<InputFile> files =
+    SourcePart largest =
+        Collections.max(found.parts(), Comparator.comparingLong(part -> part.file().sizeBytes()));
+    List<SourcePart> parts =
         Stream.concat(
-                found.files().stream()
-                    .filter(file -> file.sizeBytes() > 0 && found.getHolders(file).equals(holders))
+                found.parts().stream()
+                    .filter(
+                        part ->
+                            part.file().sizeBytes() > 0 && part.holders().equals(largest.holders()))
                     .limit(MAX_INSPECTED_FILES),
                 Stream.of(largest))
             .distinct()
@@ -147,10 +150,15 @@ final class SourceLoader {
         new SourceTask(
             stage,
             engine.placement,
-            new SourceTask.Source(0, holders, found.upload()),
-            () ->
+            describeSource(List.of(new SourceSet.FileRange(largest, 0, 0)), 0),
+            worker ->
                 new TaskWork.InspectInput(
-                    files.stream().map(found::locateFile).toList(), shape, options, mainSchema),
+                    parts.stream()
+                        .map(part -> SourceSet.locateFile(part, worker, found.upload()))
+                        .toList(),
+                    shape,
+                    options,
+                    mainSchema),
             null));
     engine.scheduler.submitStage(stage);
     engine.context.requestAdvance();
@@ -162,7 +170,7 @@ final class SourceLoader {
    */
   private void startCount(TaskWork.Inspection found) {
     inspection = found;
-    long byteCount = SourceSet.countBytes(getSources().files());
+    long byteCount = getSources().countBytes();
     maxSlotCount = engine.workers.chooseMaxSlotCount(byteCount);
     int slotCount = Math.min(maxSlotCount, engine.workers.getClusterLimits().slotCount());
     long tasksPerSlot =
@@ -181,11 +189,11 @@ final class SourceLoader {
             new SourceTask(
                 stage,
                 engine.placement,
-                getSources().describeRanges(group, COUNTED_BYTES),
-                () ->
+                describeSource(group, COUNTED_BYTES),
+                worker ->
                     new TaskWork.CountRecords(
                         found,
-                        getSources().locateSplits(group),
+                        SourceSet.locateSplits(group, worker, getUpload()),
                         COUNTED_VALUES / getSchema().columns().size()),
                 null));
       }
@@ -196,20 +204,41 @@ final class SourceLoader {
   /** Appends this input's load tasks to {@code loadStage}. */
   void addLoadTasks(Stage loadStage, Consumer<byte[]> statisticsConsumer) {
     TaskWork.Inspection found = Objects.requireNonNull(inspection);
-    OutputKind kind = mainLoader == null ? OutputKind.ROUND_RECORDS : OutputKind.ROUND_STATE;
+    OutputKind kind = getOutputKind();
     for (List<SourceSet.FileRange> group : groups) {
       loadStage.tasks.add(
           new SourceTask(
               loadStage,
               engine.placement,
-              getSources().describeRanges(group, Long.MAX_VALUE),
-              () ->
+              describeSource(group, Long.MAX_VALUE),
+              worker ->
                   new TaskWork.LoadInput(
                       found,
-                      getSources().locateSplits(group),
+                      SourceSet.locateSplits(group, worker, getUpload()),
                       kind,
                       engine.context.assignment.spec().seed()),
               statisticsConsumer));
     }
+  }
+
+  /** Returns what a later driver needs in order to repeat the load tasks. */
+  Manifest.Source describeLoad() {
+    return new Manifest.Source(
+        getUpload() == null ? locator.getLocation() : null,
+        Objects.requireNonNull(inspection),
+        getOutputKind(),
+        groups.stream().map(group -> SourceExtent.describeRanges(getSources(), group)).toList());
+  }
+
+  SourceLocator getLocator() {
+    return locator;
+  }
+
+  private OutputKind getOutputKind() {
+    return mainLoader == null ? OutputKind.ROUND_RECORDS : OutputKind.ROUND_STATE;
+  }
+
+  private SourceTask.Source describeSource(List<SourceSet.FileRange> ranges, long maxByteCount) {
+    return SourceTask.Source.describeRanges(ranges, maxByteCount, getUpload(), locator.getAccess());
   }
 }

@@ -6,7 +6,6 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds an input's files: on shared storage, on the workers' own disks, or at the client. */
@@ -15,10 +14,15 @@ final class SourceLocator {
   private final String location;
   private final List<InputFile> clientFiles;
   private final boolean uploadForced;
-  private final boolean mainInput;
+  private final ListingPurpose purpose;
   private final ListingBudget budget;
+  private final SourceAccess access;
   private final Stage stage = new Stage("listing the input", false);
   private @Nullable WorkerPartListing workerListing;
+  private @Nullable SourceSet sources;
+  private List<WorkerState> skippedWorkers = List.of();
+  private String sha256 = "";
+  private boolean provenComplete = true;
 
   /** Whether the listing may have the full size. */
   private boolean reserved;
@@ -26,26 +30,30 @@ final class SourceLocator {
   /** Whether the listing is known to require a reservation, and waits for one. */
   private boolean queued;
 
+  /** Starts a search without an offer of the client. */
+  SourceLocator(Engine engine, String location, ListingPurpose purpose) {
+    this(engine, location, List.of(), false, purpose);
+  }
+
   /**
    * Starts the search.
    *
    * @param clientFiles the files that the client offers to upload, or none
-   * @param mainInput false for a side input. It bypasses the {@link ListingBudget}, because its job
-   *     already holds disk space that the budget's holder may be waiting for.
    */
   SourceLocator(
       Engine engine,
       String location,
       List<InputFile> clientFiles,
       boolean uploadForced,
-      boolean mainInput) {
+      ListingPurpose purpose) {
     this.engine = engine;
     this.location = location;
     this.clientFiles = clientFiles;
     this.uploadForced = uploadForced;
-    this.mainInput = mainInput;
+    this.purpose = purpose;
     budget = engine.context.environment.getListingBudget();
-    reserved = !mainInput || budget.tryReserve(engine.context.lease);
+    access = new SourceAccess(engine.context, engine.workers);
+    reserved = budget.tryReserve(engine.context.lease, purpose);
     queued =
         !reserved && InputPattern.getListingBytes(clientFiles) > InputPattern.SMALL_LISTING_BYTES;
     if (!queued) {
@@ -59,61 +67,85 @@ final class SourceLocator {
             ? InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory())
             : InputPattern.SMALL_LISTING_BYTES;
     if (location.startsWith(WorkerPartListing.SCHEME)) {
-      workerListing = new WorkerPartListing(engine, stage, location, maxListingBytes);
+      workerListing = new WorkerPartListing(engine, stage, location, maxListingBytes, purpose);
     } else if (!uploadForced || clientFiles.isEmpty()) {
-      submitListing(engine, stage, location, maxListingBytes, List.of());
+      // A client's own files are usually visible to no worker, and their upload is the fallback.
+      SourceAccess listingAccess = clientFiles.isEmpty() ? access : null;
+      stage.tasks.add(
+          new SourceTask(
+              stage,
+              engine.placement,
+              new SourceTask.Source(0, List.of(), List.of(), null, listingAccess),
+              _ -> new TaskWork.ListInput(location, maxListingBytes),
+              null));
+      engine.scheduler.submitStage(stage);
     }
-  }
-
-  static Task submitListing(
-      Engine engine,
-      Stage listingStage,
-      String path,
-      long maxListingBytes,
-      List<WorkerState> holders) {
-    Task task =
-        new SourceTask(
-            listingStage,
-            engine.placement,
-            new SourceTask.Source(0, holders, null),
-            () -> new TaskWork.ListInput(path, maxListingBytes),
-            null);
-    listingStage.tasks.add(task);
-    engine.scheduler.submitStage(listingStage);
-    return task;
   }
 
   Stage getStage() {
     return stage;
   }
 
+  String getLocation() {
+    return location;
+  }
+
+  SourceAccess getAccess() {
+    return access;
+  }
+
+  /** Returns the workers whose parts the finished listing may lack. */
+  List<WorkerState> getSkippedWorkers() {
+    return skippedWorkers;
+  }
+
+  /** Returns whether no skipped worker can hold other parts. */
+  boolean isProvenComplete() {
+    return provenComplete;
+  }
+
+  /** Returns whether two finished listings of worker parts found the same ones. */
+  boolean hasSameParts(SourceLocator other) {
+    return sha256.equals(other.sha256);
+  }
+
   /** Returns the files once they are known. */
   @Nullable SourceSet findSources() {
-    if (queued && !restartWithReservation()) {
-      return null;
+    if (sources != null || (queued && !restartWithReservation())) {
+      return sources;
     }
     try {
-      SourceSet sources = readListing();
-      if (sources != null && mainInput) {
-        budget.shrinkReservation(
-            engine.context.lease, InputPattern.getListingBytes(sources.files()));
+      sources = readListing();
+      if (sources != null) {
+        discardListing();
+        shrinkReservation(sources.getFiles());
       }
-      return sources;
     } catch (WinnowException failure) {
       if (reserved || failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED) {
         throw failure;
       }
-      stage.tasks.forEach(engine.scheduler::withdrawTask);
-      stage.tasks.clear();
-      workerListing = null;
+      discardListing();
       queued = true;
-      return null;
+    }
+    return sources;
+  }
+
+  /** Stops the listing's tasks, and frees their outputs. */
+  void discardListing() {
+    stage.tasks.forEach(engine.scheduler::withdrawTask);
+    stage.tasks.clear();
+    workerListing = null;
+  }
+
+  private void shrinkReservation(List<InputFile> files) {
+    if (purpose == ListingPurpose.LOAD) {
+      budget.shrinkReservation(engine.context.lease, InputPattern.getListingBytes(files));
     }
   }
 
   /** Returns false if the job must continue to wait. */
   private boolean restartWithReservation() {
-    reserved = budget.tryReserve(engine.context.lease);
+    reserved = budget.tryReserve(engine.context.lease, purpose);
     queued = !reserved;
     if (reserved) {
       startListing();
@@ -128,33 +160,34 @@ final class SourceLocator {
 
   private @Nullable SourceSet readListing() {
     if (workerListing != null) {
-      return workerListing.findSources();
+      SourceSet parts = workerListing.findSources();
+      if (parts != null) {
+        skippedWorkers = workerListing.getSkippedWorkers();
+        provenComplete = workerListing.isProvenComplete();
+        sha256 = workerListing.getSha256();
+      }
+      return parts;
     }
     if (!stage.checkFinished()) {
       return null;
     }
-    List<InputFile> files = stage.tasks.isEmpty() ? List.of() : getFiles(stage.tasks.getFirst());
+    List<InputFile> files =
+        stage.tasks.isEmpty()
+            ? List.of()
+            : stage.tasks.getFirst().decodeSummary(TaskWork.Listing.class).files();
     return clientFiles.isEmpty() || clientFiles.equals(files)
-        ? new SourceSet(files, Map.of(), null)
+        ? SourceSet.createShared(files, null)
         : startUpload();
   }
 
   /** Returns whether an upload can replace a source that failed with {@code code}. */
   boolean canUploadAfter(ErrorCode code) {
-    return !clientFiles.isEmpty()
-        && (code == ErrorCode.INPUT_NOT_FOUND
-            || code == ErrorCode.INPUT_NOT_ALLOWED
-            || code == ErrorCode.INPUT_UNREADABLE);
+    return !clientFiles.isEmpty() && SourceAccess.isAccessFailure(code);
   }
 
   SourceSet startUpload() {
-    if (mainInput) {
-      budget.shrinkReservation(engine.context.lease, InputPattern.getListingBytes(clientFiles));
-    }
-    return new SourceSet(clientFiles, Map.of(), new Upload(engine, clientFiles, mainInput));
-  }
-
-  static List<InputFile> getFiles(Task task) {
-    return task.decodeSummary(TaskWork.Listing.class).files();
+    shrinkReservation(clientFiles);
+    return SourceSet.createShared(
+        clientFiles, new Upload(engine, clientFiles, purpose == ListingPurpose.LOAD));
   }
 }

@@ -4,66 +4,84 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of an input, and how workers reach them.
+ * The parts of an input in row order, and how workers reach them.
  *
- * @param holders for parts on the workers' own disks, the workers that have each location
+ * @param distinct whether parts on different machines may have the same location
  */
-record SourceSet(
-    List<InputFile> files, Map<String, List<WorkerState>> holders, @Nullable Upload upload) {
-  /** A byte range of a file. */
-  record FileRange(InputFile file, long start, long end) {}
+record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Upload upload) {
+  /** A byte range of a part. */
+  record FileRange(SourcePart part, long start, long end) {}
 
   private static final int MAX_FILES_PER_TASK = 256;
 
-  static long countBytes(List<InputFile> files) {
-    return files.stream().mapToLong(InputFile::sizeBytes).sum();
+  /** Returns files that every worker can read. */
+  static SourceSet createShared(List<InputFile> files, @Nullable Upload upload) {
+    return new SourceSet(
+        files.stream().map(file -> new SourcePart(file, List.of())).toList(), false, upload);
   }
 
-  List<WorkerState> getHolders(InputFile file) {
-    return holders.getOrDefault(file.location(), List.of());
+  List<InputFile> getFiles() {
+    return parts.stream().map(SourcePart::file).toList();
   }
 
-  TaskWork.SourceFile locateFile(InputFile file) {
-    return new TaskWork.SourceFile(file, upload == null ? null : upload.locateChunks(file));
+  long countBytes() {
+    return parts.stream().mapToLong(part -> part.file().sizeBytes()).sum();
   }
 
-  List<TaskWork.SourceSplit> locateSplits(List<FileRange> ranges) {
+  /** Returns what identifies a part among those of its input, and defines their order. */
+  static String getPartKey(InputFile file, @Nullable WorkerState distinctHolder) {
+    return distinctHolder == null
+        ? file.location()
+        : file.location() + '\0' + distinctHolder.info.machineId();
+  }
+
+  String getPartKey(SourcePart part) {
+    return getPartKey(part.file(), distinct ? part.holders().getFirst() : null);
+  }
+
+  static TaskWork.SourceFile locateFile(
+      SourcePart part, WorkerState reader, @Nullable Upload upload) {
+    return new TaskWork.SourceFile(
+        part.getFile(reader), upload == null ? null : upload.locateChunks(part.file()));
+  }
+
+  static List<TaskWork.SourceSplit> locateSplits(
+      List<FileRange> ranges, WorkerState reader, @Nullable Upload upload) {
     return ranges.stream()
         .map(
-            range -> new TaskWork.SourceSplit(locateFile(range.file()), range.start(), range.end()))
+            range ->
+                new TaskWork.SourceSplit(
+                    locateFile(range.part(), reader, upload), range.start(), range.end()))
         .toList();
   }
 
-  SourceTask.Source describeRanges(List<FileRange> ranges, long maxByteCount) {
-    long byteCount = ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
-    return new SourceTask.Source(
-        Math.min(byteCount, maxByteCount), getHolders(ranges.getFirst().file()), upload);
+  static long countBytes(List<FileRange> ranges) {
+    return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
   }
 
   /** Cuts the input, in order, into groups of about {@code groupBytes} that one worker can read. */
   List<List<FileRange>> splitFiles(long groupBytes) {
     List<List<FileRange>> groups = new ArrayList<>();
     long freeBytes = 0;
-    for (InputFile file : files) {
-      long size = file.sizeBytes();
+    for (SourcePart part : parts) {
+      long size = part.file().sizeBytes();
       long rangeCount =
-          isCompressed(file) ? 1 : Math.max(1, Math.round((double) size / groupBytes));
+          isCompressed(part.file()) ? 1 : Math.max(1, Math.round((double) size / groupBytes));
       long rangeBytes = Math.ceilDiv(size, rangeCount);
       for (long index = 0; index < rangeCount; index++) {
         if (groups.isEmpty()
             || freeBytes < rangeBytes / 2
             || groups.getLast().size() == MAX_FILES_PER_TASK
-            || !getHolders(file).equals(getHolders(groups.getLast().getFirst().file()))) {
+            || !part.holders().equals(groups.getLast().getFirst().part().holders())) {
           groups.add(new ArrayList<>());
           freeBytes = groupBytes;
         }
         groups
             .getLast()
-            .add(new FileRange(file, index * rangeBytes, Math.min(size, (index + 1) * rangeBytes)));
+            .add(new FileRange(part, index * rangeBytes, Math.min(size, (index + 1) * rangeBytes)));
         freeBytes -= rangeBytes;
       }
     }

@@ -4,10 +4,11 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A task that reads source files: it lists, inspects, counts or loads them. */
@@ -17,15 +18,40 @@ final class SourceTask extends Task {
    *
    * @param holders the only workers that see the files, or empty if all do
    * @param upload the upload that provides the files, if any
+   * @param access null if a failure on one worker ends the task
    */
-  record Source(long byteCount, List<WorkerState> holders, @Nullable Upload upload) {}
+  record Source(
+      long byteCount,
+      List<SourceSet.FileRange> ranges,
+      List<WorkerState> holders,
+      @Nullable Upload upload,
+      @Nullable SourceAccess access) {
+    /** Returns the source of a task that reads at most {@code maxByteCount} of {@code ranges}. */
+    static Source describeRanges(
+        List<SourceSet.FileRange> ranges,
+        long maxByteCount,
+        @Nullable Upload upload,
+        SourceAccess access) {
+      List<WorkerState> holders = new ArrayList<>(ranges.getFirst().part().holders());
+      ranges.forEach(range -> holders.retainAll(range.part().holders()));
+      return new Source(
+          Math.min(SourceSet.countBytes(ranges), maxByteCount),
+          ranges,
+          List.copyOf(holders),
+          upload,
+          upload == null ? access : null);
+    }
+  }
 
-  private static final Source NO_SOURCE = new Source(0, List.of(), null);
+  private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
   private final Placement placement;
   private Source source;
-  private Supplier<TaskWork> workFactory;
+  private Function<WorkerState, TaskWork> workFactory;
   private final @Nullable Consumer<byte[]> summaryConsumer;
+
+  /** Whether the last failure may be the fault of its worker, and other workers remain. */
+  private boolean triesOtherWorkers;
 
   /**
    * Creates a task.
@@ -36,7 +62,7 @@ final class SourceTask extends Task {
       Stage stage,
       Placement placement,
       Source source,
-      Supplier<TaskWork> workFactory,
+      Function<WorkerState, TaskWork> workFactory,
       @Nullable Consumer<byte[]> summaryConsumer) {
     super(stage);
     this.placement = placement;
@@ -52,17 +78,8 @@ final class SourceTask extends Task {
     return task;
   }
 
-  private static TaskWork rejectRerun() {
+  private static TaskWork rejectRerun(WorkerState worker) {
     throw new IllegalStateException("The source of an accepted load task has been discarded");
-  }
-
-  /** Returns a task, in a stage of its own, that reads the same source. */
-  SourceTask createReload() {
-    Stage reloadStage = new Stage("reloading", false);
-    SourceTask reload = new SourceTask(reloadStage, placement, source, workFactory, _ -> {});
-    reload.baseOffset = baseOffset;
-    reloadStage.tasks.add(reload);
-    return reload;
   }
 
   /** Forbids reruns, and drops the references to the input's listing. */
@@ -89,10 +106,9 @@ final class SourceTask extends Task {
 
   @Override
   Map<WorkerState, Long> getLocalBytes() {
-    return source.upload() != null
-            && source.upload().isComplete()
-            && workFactory.get() instanceof TaskWork.LoadInput load
-        ? source.upload().getLocalBytes(load.splits())
+    Upload upload = source.upload();
+    return upload != null && upload.isComplete() && stage.durable
+        ? upload.getLocalBytes(source.ranges())
         : Map.of();
   }
 
@@ -103,7 +119,22 @@ final class SourceTask extends Task {
 
   @Override
   TaskWork createWork(WorkerState worker) {
-    return workFactory.get();
+    return workFactory.apply(worker);
+  }
+
+  @Override
+  boolean isExcluded(WorkerState worker) {
+    SourceAccess access = source.access();
+    return access != null
+        && ((triesOtherWorkers && failedWorkers.contains(worker)) || access.isExcluded(worker));
+  }
+
+  @Override
+  boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
+    SourceAccess access = source.access();
+    triesOtherWorkers =
+        access != null && SourceAccess.isAccessFailure(code) && access.recordFailure(this, worker);
+    return triesOtherWorkers;
   }
 
   @Override

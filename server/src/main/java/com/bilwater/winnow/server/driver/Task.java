@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.OutputKind;
@@ -75,6 +76,16 @@ abstract class Task {
 
   /** Returns the only workers that can run the task, or an empty list if any can. */
   abstract List<WorkerState> getRequiredWorkers();
+
+  /** Returns whether {@code worker} has shown that it cannot run the task. */
+  boolean isExcluded(WorkerState worker) {
+    return false;
+  }
+
+  /** Returns whether a failure on {@code worker} may be that worker's alone, and so is free. */
+  boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
+    return false;
+  }
 
   abstract TaskWork createWork(WorkerState worker);
 

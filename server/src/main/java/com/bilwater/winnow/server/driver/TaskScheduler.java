@@ -404,12 +404,15 @@ final class TaskScheduler {
       task.failureWeight += expired ? RetryPolicy.FAILURE_BUDGET : 0;
     }
     task.failedWorkers.add(attempt.worker);
+    if (task.tryOtherWorker(attempt.worker, reason.code())) {
+      return;
+    }
     task.failureWeight += weight;
     task.nextLaunchMillis = now + RetryPolicy.getBackoffMillis(task.failedWorkers.size());
     if (task.failureWeight >= RetryPolicy.FAILURE_BUDGET) {
       task.failure =
           weight == RetryPolicy.FAILURE_BUDGET
-              ? reason
+              ? SourceAccess.addWorkerIds(reason, task.failedWorkers)
               : new Reason(
                   reason.code(),
                   "%s failed %d times, last on %s: %s"

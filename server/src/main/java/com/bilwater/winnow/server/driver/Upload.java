@@ -68,7 +68,7 @@ final class Upload {
     this.engine = engine;
     this.capped = capped;
     double fraction = capped ? engine.context.assignment.maxInputFraction() : 1;
-    totalBytes = SourceSet.countBytes(files);
+    totalBytes = files.stream().mapToLong(InputFile::sizeBytes).sum();
     double capBytes = fraction * totalBytes;
     long chunkBytes =
         Math.clamp((long) (capBytes / CHUNKS_PER_CAP), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
@@ -257,10 +257,10 @@ final class Upload {
     return located;
   }
 
-  Map<WorkerState, Long> getLocalBytes(List<TaskWork.SourceSplit> splits) {
+  Map<WorkerState, Long> getLocalBytes(List<SourceSet.FileRange> splits) {
     Map<WorkerState, Long> localBytes = new HashMap<>();
-    for (TaskWork.SourceSplit split : splits) {
-      for (Chunk chunk : getChunks(split.source().file())) {
+    for (SourceSet.FileRange split : splits) {
+      for (Chunk chunk : getChunks(split.part().file())) {
         if (chunk.block != null && chunk.offset >= split.start() && chunk.offset < split.end()) {
           chunk
               .block

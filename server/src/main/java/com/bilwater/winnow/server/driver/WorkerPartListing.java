@@ -1,283 +1,224 @@
 package com.bilwater.winnow.server.driver;
 
-import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputPattern;
-import com.bilwater.winnow.core.result.DigestSink;
-import com.bilwater.winnow.formats.source.ContentFingerprint;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
-import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.message.TaskMessage;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the parts of an input on the disks of all workers. In a large cluster one worker collects
- * the lists of a group. Any worker without such a list gets a listing task, with its retries.
+ * Finds the parts of an input on the workers' own disks: lists them, compares their copies, and
+ * decides which workers need not answer.
  *
- * <p>The digest of a finished listing is logged. A successor that finds parts with the same digest
- * does not wait for silent workers, because those had no other parts.
+ * <p>A worker that has not answered may hold parts that no other has. It is skipped only with one
+ * of these proofs that the input is complete:
+ *
+ * <ul>
+ *   <li>An operator has removed it.
+ *   <li>An earlier driver heard from it, and logged a listing with the same digest.
+ *   <li>The input has exactly {@code min_records} records. That is known only after loading, so
+ *       until then the skip is <em>unproven</em>; see {@link LoadPhase}.
+ * </ul>
  */
 final class WorkerPartListing {
   static final String SCHEME = "worker://";
 
-  private static final int MAX_LISTED_COPIES = 4;
-  private static final int GROUP_SIZE = 32;
-
-  /** Jobs share a few collectors, and so the connections to the rest of the group. */
-  private static final int COLLECTORS_PER_GROUP = 8;
-
-  private static final long COLLECTION_TIMEOUT_MILLIS = 8000;
+  /** A worker that is up gets at least this long for each step. */
+  private static final long MIN_WAIT_MILLIS = 1000;
 
   private final Engine engine;
   private final Stage stage;
   private final String location;
-  private final long maxListingBytes;
-  private final List<Task> pendingTasks = new ArrayList<>();
-  private final Map<String, InputFile> files = new TreeMap<>();
-  private final Map<String, List<WorkerState>> holders = new HashMap<>();
-  private final List<List<WorkerState>> pendingGroups = new ArrayList<>();
+  private final ListingPurpose purpose;
+  private final WorkerPartMode mode;
+  private final WorkerPartTable table;
+  private final WorkerPartCollector collector;
   private final @Nullable ListingDigest loggedDigest;
+  private final Set<WorkerState> skippedWorkers = new LinkedHashSet<>();
+  private final Set<String> unprovenWorkerIds = new TreeSet<>();
+  private @Nullable CopyComparison comparison;
+  private long stepStartMillis;
 
-  /** The digest of {@link #files}, or null if it must be computed again. */
-  private @Nullable String sha256;
+  /** Twice the time that half of the workers needed for the current step, once they have. */
+  private long stepTimeoutMillis = Long.MAX_VALUE;
 
-  private long listingBytes;
+  private boolean listed;
+  private boolean finished;
+  private boolean logPending;
 
   /**
    * Starts the listing; {@code stage} shows its progress.
    *
    * @param maxListingBytes the limit for one worker's list
    */
-  WorkerPartListing(Engine engine, Stage stage, String location, long maxListingBytes) {
-    this.maxListingBytes = maxListingBytes;
+  WorkerPartListing(
+      Engine engine, Stage stage, String location, long maxListingBytes, ListingPurpose purpose) {
     this.engine = engine;
     this.stage = stage;
     this.location = location;
+    this.purpose = purpose;
+    mode = WorkerPartMode.parseMode(engine.context.assignment.spec().inputOptions());
     loggedDigest = engine.context.assignment.listingsByLocation().get(location);
-    List<WorkerState> group = new ArrayList<>();
-    for (WorkerState worker : engine.workers.getRing()) {
-      if (!worker.isResponsive() || (loggedDigest != null && isSilent(worker))) {
-        submitTask(worker);
-        continue;
-      }
-      group.add(worker);
-      if (group.size() == GROUP_SIZE) {
-        collectLists(List.copyOf(group));
-        group.clear();
-      }
-    }
-    group.forEach(this::submitTask);
+    table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, maxListingBytes);
+    collector = new WorkerPartCollector(engine, stage, location, maxListingBytes, table);
+    stepStartMillis = engine.context.getTimeMillis();
   }
 
-  private void collectLists(List<WorkerState> group) {
-    pendingGroups.add(group);
-    Message request =
-        new TaskMessage.CollectPartLists(
-            location, group.stream().map(worker -> worker.info.address()).toList());
-    engine.context.callWorker(
-        group.get(engine.context.random.nextInt(COLLECTORS_PER_GROUP)),
-        request,
-        COLLECTION_TIMEOUT_MILLIS,
-        reply -> {
-          if (!pendingGroups.remove(group)) {
-            return;
-          }
-          for (WorkerState worker : group) {
-            TaskMessage.PartList list =
-                reply instanceof TaskMessage.PartLists lists
-                    ? lists.listsByAddress().get(worker.info.address())
-                    : null;
-            if (list == null) {
-              submitTask(worker);
-            } else {
-              addFiles(worker, list.files());
-            }
-          }
-        });
-  }
-
-  private void submitTask(WorkerState worker) {
-    // A stage per worker, because a worker without parts fails its task and not the others.
-    Stage workerStage = new Stage(stage.name, false);
-    Task task =
-        SourceLocator.submitListing(
-            engine, workerStage, location, maxListingBytes, List.of(worker));
-    stage.tasks.add(task);
-    pendingTasks.add(task);
-  }
-
-  /** Returns the files once every worker has listed its parts. */
+  /** Returns the parts once every worker has answered or is skipped. */
   @Nullable SourceSet findSources() {
-    pendingTasks.removeIf(this::consumeOutput);
-    checkListingSize();
-    if (loggedDigest != null) {
-      replaceStalledGroups();
+    listed = listed || finishListing();
+    if (listed && !finished && finishComparison()) {
+      finished = true;
+      logDigest();
     }
-    if (!pendingGroups.isEmpty()) {
-      return null;
+    return finished && !logPending ? table.getSources() : null;
+  }
+
+  private boolean finishListing() {
+    List<Task> pendingTasks = collector.findPendingTasks();
+    if (pendingTasks == null || !skipWorkers(pendingTasks, _ -> true)) {
+      return false;
     }
-    List<WorkerState> unlistedWorkers =
-        pendingTasks.stream().map(task -> task.getRequiredWorkers().getFirst()).toList();
-    boolean logged = matchesLoggedDigest(unlistedWorkers);
-    if (!logged && !unlistedWorkers.stream().allMatch(this::canSkipWorker)) {
-      return null;
+    SourceSet sources = table.getSources();
+    if (sources.parts().isEmpty() && purpose != ListingPurpose.RELOAD) {
+      throw new WinnowException(
+          ErrorCode.INPUT_NOT_FOUND,
+          "No worker has a file at "
+              + location
+              + (skippedWorkers.isEmpty() ? "" : ", but " + getSkippedIds() + " did not answer"));
+    }
+    // A reload is compared with the digest of the accepted records instead.
+    if (mode != WorkerPartMode.COPIES && purpose != ListingPurpose.RELOAD) {
+      comparison = new CopyComparison(engine, stage, sources);
+      stepStartMillis = engine.context.getTimeMillis();
+      stepTimeoutMillis = Long.MAX_VALUE;
+    }
+    return true;
+  }
+
+  private boolean finishComparison() {
+    if (comparison == null) {
+      return true;
+    }
+    List<Task> pendingTasks = comparison.findPendingTasks();
+    if (!skipWorkers(pendingTasks, comparison::hasCopiesWithout)) {
+      return false;
+    }
+    getHolders(pendingTasks).forEach(table::removeCopies);
+    return true;
+  }
+
+  /** Ends the current step if the workers of all {@code pendingTasks} can be skipped. */
+  private boolean skipWorkers(List<Task> pendingTasks, Predicate<Set<WorkerState>> isRedundant) {
+    Set<WorkerState> workers = getHolders(pendingTasks);
+    long elapsedMillis = engine.context.getTimeMillis() - stepStartMillis;
+    if (stepTimeoutMillis == Long.MAX_VALUE
+        && 2 * workers.size() <= engine.workers.getRing().size()
+        && 2 * pendingTasks.size() <= Math.max(stage.tasks.size(), 2 * workers.size())) {
+      stepTimeoutMillis = Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis);
+    }
+    boolean overdue = elapsedMillis > stepTimeoutMillis;
+    boolean skippable = true;
+    for (Task task : pendingTasks) {
+      if (!canSkipWorker(task, overdue)) {
+        reportPendingTask(task);
+        skippable = false;
+      }
+    }
+    if (!skippable) {
+      return false;
+    }
+    if (!isRedundant.test(workers)) {
+      pendingTasks.forEach(this::reportPendingTask);
+      return false;
     }
     pendingTasks.forEach(engine.scheduler::withdrawTask);
     stage.tasks.clear();
-    if (files.isEmpty()) {
-      throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, "No worker has a file at " + location);
+    skippedWorkers.addAll(workers);
+    workers.stream()
+        .filter(worker -> !isProvenRedundant(worker))
+        .forEach(worker -> unprovenWorkerIds.add(worker.info.id()));
+    return true;
+  }
+
+  private boolean canSkipWorker(Task task, boolean overdue) {
+    WorkerState worker = CopyComparison.getHolder(task);
+    if (task.failure != null && !SourceAccess.isAccessFailure(task.failure.code())) {
+      return false;
     }
-    if (!logged) {
-      logDigest(unlistedWorkers);
+    // The copies of a healthy worker are alternative sources, so it is awaited for a while.
+    boolean late = overdue || task.failure != null;
+    if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
+      return late || isSilent(worker);
     }
-    if (!unlistedWorkers.isEmpty()) {
-      new UnlistedWorkerMonitor(engine, unlistedWorkers).scheduleCheck();
+    // Without any copies, a worker that is up most likely has parts of its own.
+    return purpose == ListingPurpose.LOAD
+        && engine.context.assignment.spec().minRecords() > 0
+        && (worker.isDown() || (late && table.hasCopies()));
+  }
+
+  private boolean isProvenRedundant(WorkerState worker) {
+    return !engine.workers.isMember(worker)
+        || (loggedDigest != null
+            && !loggedDigest.unprovenWorkerIds().contains(worker.info.id())
+            && loggedDigest.sha256().equals(table.getSha256()));
+  }
+
+  private void reportPendingTask(Task task) {
+    WorkerState worker = CopyComparison.getHolder(task);
+    if (task.failure != null) {
+      throw new WinnowException(task.failure);
     }
-    // Parts with the same holders are loaded together, so their lists must have one order.
-    holders.values().forEach(list -> list.sort(Comparator.comparingInt(worker -> worker.index)));
-    return new SourceSet(List.copyOf(files.values()), holders, null);
+    if (!worker.isResponsive()) {
+      engine.context.reportWait(
+          ErrorCode.INPUT_INCOMPLETE,
+          "worker %s to list its parts of %s; restart or remove it, or set --min-records to the exact record count to load without it"
+              .formatted(worker.info.id(), location));
+    }
+  }
+
+  private static Set<WorkerState> getHolders(List<Task> tasks) {
+    return tasks.stream()
+        .map(CopyComparison::getHolder)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   static boolean isSilent(WorkerState worker) {
     return worker.suspect || !worker.isResponsive();
   }
 
-  /** Submits tasks for the groups whose collector would wait for a silent member's timeout. */
-  private void replaceStalledGroups() {
-    for (List<WorkerState> group : List.copyOf(pendingGroups)) {
-      if (group.stream().anyMatch(WorkerPartListing::isSilent)) {
-        pendingGroups.remove(group);
-        group.forEach(this::submitTask);
-      }
+  /** Loading waits for the entry only if it carries the event that names skipped workers. */
+  private void logDigest() {
+    ListingDigest digest = new ListingDigest(table.getSha256(), unprovenWorkerIds, getSkippedIds());
+    if (purpose != ListingPurpose.RELOAD && !digest.equals(loggedDigest)) {
+      logPending = !skippedWorkers.isEmpty();
+      engine.context.commitEntry(
+          new CatalogMessage.RecordListing(engine.context.lease, location, digest),
+          () -> logPending = false);
     }
   }
 
-  /**
-   * Returns whether the logged listing proves that {@code unlistedWorkers} have no further parts.
-   * Healthy workers are awaited all the same, because their copies are alternative sources.
-   */
-  private boolean matchesLoggedDigest(List<WorkerState> unlistedWorkers) {
-    if (loggedDigest == null) {
-      return false;
-    }
-    for (WorkerState worker : unlistedWorkers) {
-      boolean neverListed = loggedDigest.downWorkerIds().contains(worker.info.id());
-      if (!(neverListed ? canSkipWorker(worker) : isSilent(worker))) {
-        return false;
-      }
-    }
-    return loggedDigest.sha256().equals(getSha256());
+  private Set<String> getSkippedIds() {
+    return new TreeSet<>(skippedWorkers.stream().map(worker -> worker.info.id()).toList());
   }
 
-  /** Loading does not wait for the entry: a successor without it only waits longer. */
-  private void logDigest(List<WorkerState> downWorkers) {
-    ListingDigest digest =
-        new ListingDigest(
-            getSha256(),
-            new TreeSet<>(downWorkers.stream().map(worker -> worker.info.id()).toList()));
-    engine.context.commitEntry(
-        new CatalogMessage.RecordListing(engine.context.lease, location, digest), () -> {});
+  List<WorkerState> getSkippedWorkers() {
+    return List.copyOf(skippedWorkers);
   }
 
-  private String getSha256() {
-    if (sha256 == null) {
-      DigestSink digest = new DigestSink();
-      for (InputFile file : files.values()) {
-        byte[] bytes = RecordCodec.encode(InputFile.class, removeModificationTime(file));
-        digest.write(bytes, 0, bytes.length);
-      }
-      sha256 = digest.finishDigest();
-    }
-    return sha256;
+  /** Returns whether no skipped worker can hold other parts. */
+  boolean isProvenComplete() {
+    return unprovenWorkerIds.isEmpty();
   }
 
-  private static InputFile removeModificationTime(InputFile file) {
-    return new InputFile(
-        file.location(), file.sizeBytes(), ContentFingerprint.getFingerprint(file));
-  }
-
-  private boolean consumeOutput(Task task) {
-    if (task.failure != null && task.failure.code() != ErrorCode.INPUT_NOT_FOUND) {
-      throw new WinnowException(task.failure);
-    }
-    if (task.output != null) {
-      addFiles(task.getRequiredWorkers().getFirst(), SourceLocator.getFiles(task));
-    }
-    return task.output != null || task.failure != null;
-  }
-
-  /**
-   * A silent worker may hold parts that no other has. It is skipped only if it has been declared
-   * down and a record guard is set, or if it has been removed.
-   */
-  private boolean canSkipWorker(WorkerState worker) {
-    if (engine.context.assignment.spec().minRecords() > 0 || !engine.workers.isMember(worker)) {
-      return worker.isDown();
-    }
-    if (!worker.isResponsive()) {
-      engine.context.reportWait(
-          ErrorCode.INPUT_INCOMPLETE,
-          "worker %s to list its parts of %s; restart or remove it, or set --min-records to load without it"
-              .formatted(worker.info.id(), location));
-    }
-    return false;
-  }
-
-  /** Refuses the input before the workers' listings, which include copies, exhaust the heap. */
-  private void checkListingSize() {
-    long maxBytes = MAX_LISTED_COPIES * maxListingBytes;
-    if (listingBytes > maxBytes) {
-      throw new WinnowException(
-          ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "The workers' listings of %s take over %d bytes; use fewer parts or copies, or a plain path if all workers see the same files"
-              .formatted(location, maxBytes));
-    }
-  }
-
-  private void addFiles(WorkerState worker, List<InputFile> workerFiles) {
-    sha256 = null;
-    listingBytes += InputPattern.getListingBytes(workerFiles);
-    if (listingBytes > MAX_LISTED_COPIES * maxListingBytes) {
-      // findSources reports the excess.
-      return;
-    }
-    for (InputFile file : workerFiles) {
-      InputFile known = files.putIfAbsent(file.location(), file);
-      List<WorkerState> fileHolders =
-          holders.computeIfAbsent(file.location(), _ -> new ArrayList<>());
-      if (known != null && known.sizeBytes() != file.sizeBytes()) {
-        throw new WinnowException(
-            ErrorCode.INPUT_AMBIGUOUS,
-            "%s has %d bytes on %s but %d on %s; parts with one name must be copies of one file"
-                .formatted(
-                    file.location(),
-                    known.sizeBytes(),
-                    fileHolders.getFirst().info.id(),
-                    file.sizeBytes(),
-                    worker.info.id()));
-      }
-      if (known != null && !known.equals(file)) {
-        String fingerprint = ContentFingerprint.getFingerprint(file);
-        if (!ContentFingerprint.getFingerprint(known).equals(fingerprint)) {
-          throw new WinnowException(
-              ErrorCode.INPUT_AMBIGUOUS,
-              "%s has different content on %s and %s; parts with one name must be copies of one file"
-                  .formatted(file.location(), fileHolders.getFirst().info.id(), worker.info.id()));
-        }
-        // Copies have their own modification times, so readers compare only the size.
-        files.put(file.location(), removeModificationTime(file));
-      }
-      fileHolders.add(worker);
-    }
+  String getSha256() {
+    return table.getSha256();
   }
 }

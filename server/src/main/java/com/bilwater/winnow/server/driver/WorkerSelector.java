@@ -57,6 +57,7 @@ final class WorkerSelector {
   private static boolean isEligible(Task task, WorkerState worker) {
     // Parts on a draining worker's own disk can be read nowhere else.
     return (task.getRequiredWorkers().isEmpty() ? worker.isUsable() : worker.isResponsive())
+        && !task.isExcluded(worker)
         && task.getResources().memoryBytes() <= worker.info.taskMemoryBytes();
   }
 

@@ -32,7 +32,8 @@ class ManifestFormatTest {
         new Manifest.Input(
             new InputStatistics(schema, 10, 11, 12, 13, 14, List.of(-0.5), List.of(1.5)),
             new ClusterLimits(15, 16, 17, 19, 18, 0.25),
-            tasks);
+            tasks,
+            List.of());
     var round = new Manifest.Round(tasks, List.of());
 
     assertThat(Manifest.decodeManifest(GoldenFiles.readBytes("input-manifest-v1")))

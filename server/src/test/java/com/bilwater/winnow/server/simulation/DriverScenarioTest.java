@@ -81,9 +81,15 @@ class DriverScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"KEEP, SUCCEEDED", "OVERWRITE, FAILED", "DELETE, FAILED"})
+  @CsvSource({
+    "KEEP, false, SUCCEEDED",
+    "OVERWRITE, false, FAILED",
+    "DELETE, false, FAILED",
+    "KEEP, true, SUCCEEDED",
+    "OVERWRITE, true, FAILED"
+  })
   void reloadsALostInputBlockOnlyFromAnUnchangedSource(
-      SimulatedInput.AfterAcceptance afterAcceptance, JobState expectedState) {
+      SimulatedInput.AfterAcceptance afterAcceptance, boolean driverLost, JobState expectedState) {
     SimulatedInput input =
         new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 5_000_000, 4);
     input.afterAcceptance = afterAcceptance;
@@ -91,7 +97,7 @@ class DriverScenarioTest {
     SimulatedWorker host = cluster.getWorker(waitForAcceptance());
     SimulatedBlock block =
         job.essentialBlocks.stream()
-            .filter(candidate -> !candidate.replicas.containsKey(host.disk))
+            .filter(candidate -> candidate.replicas.containsKey(host.disk) == driverLost)
             .findFirst()
             .orElseThrow();
     cluster.getWorkers().stream()
@@ -100,6 +106,7 @@ class DriverScenarioTest {
         .forEach(new FaultInjector(cluster)::destroyWorker);
     assertTrue(loop.runUntil(() -> cluster.catalog.getJob(1).isFinished(), 600_000));
     assertTrue(block.lost);
+    assertEquals(driverLost, cluster.catalog.getJob(1).getLease().epoch() > 1);
     assertEquals(expectedState, cluster.catalog.getJob(1).getState());
   }
 
@@ -182,26 +189,6 @@ class DriverScenarioTest {
     assertTrue(
         second.execution().acceptance().time().clusterMillis()
             > cluster.catalog.getJob(1).outcome().time().clusterMillis());
-  }
-
-  @Test
-  void acceptsManyCopiesOfAPartWithDifferentModificationTimes() {
-    SimulatedInput input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 1000, 8);
-    input.versionByAddress = address -> address + "#1";
-    cluster.submitJob(SHAPE, input, 1, 0);
-
-    cluster.checker.checkTermination();
-    assertEquals(JobState.SUCCEEDED, cluster.catalog.getJob(1).getState());
-  }
-
-  @Test
-  void refusesWorkerPartsWithOneNameAndDifferentContent() {
-    SimulatedInput input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 1000, 8);
-    input.versionByAddress = address -> "1#" + address;
-    cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
-
-    assertTrue(loop.runUntil(cluster::isQuiescent, 30_000));
-    assertEquals(ErrorCode.INPUT_AMBIGUOUS, cluster.catalog.getJob(1).getReason().code());
   }
 
   @Test

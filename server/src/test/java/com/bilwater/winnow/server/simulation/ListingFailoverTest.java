@@ -6,16 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
-import com.bilwater.winnow.protocol.message.DriverMessage;
-import com.bilwater.winnow.protocol.message.JobAssignment;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
-import com.google.gson.JsonObject;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +74,7 @@ class ListingFailoverTest {
   @Test
   void waitsForASilentWorkerThatWasDownDuringTheLoggedListing() {
     startCluster(8);
-    cluster.network.interceptor = (_, _, message) -> setMinRecords(message);
+    input.minRecords = 1;
     SimulatedWorker worker = getHolders(0).getFirst();
     worker.killProcess();
     submitJobAndAwaitListing();
@@ -154,27 +148,6 @@ class ListingFailoverTest {
     } catch (WinnowException noParts) {
       return false;
     }
-  }
-
-  /** Gives drivers a {@code min_records} of 1, with which a listing skips workers that are down. */
-  private static Message setMinRecords(Message message) {
-    if (!(message instanceof DriverMessage.StartDriver(JobAssignment job, long incarnation))) {
-      return message;
-    }
-    JsonObject spec = ApiJson.GSON.toJsonTree(job.spec()).getAsJsonObject();
-    spec.addProperty("min_records", 1);
-    return new DriverMessage.StartDriver(
-        new JobAssignment(
-            job.lease(),
-            ApiJson.GSON.fromJson(spec, JobSpec.class),
-            job.algorithmVersion(),
-            job.maxInputFraction(),
-            job.upload(),
-            job.manifests(),
-            job.result(),
-            job.counters(),
-            job.listingsByLocation()),
-        incarnation);
   }
 
   private JobEntry getJob() {

@@ -5,9 +5,12 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +38,17 @@ final class SimulatedInput {
   AfterAcceptance afterAcceptance;
   boolean accepted;
 
-  /** If set, every worker has all files, with the version that this gives for its address. */
+  long minRecords;
+  String workerPartMode;
+
+  /** The checksum of a worker's copies, by its address. */
+  ToLongFunction<String> checksumByAddress = _ -> 0;
+
+  /** The version of a worker's copies, by its address. Shared files must have one version. */
   UnaryOperator<String> versionByAddress;
+
+  /** The workers that see no file, as with a missing mount. */
+  final Set<String> blindAddresses = new HashSet<>();
 
   private final int rowBytes;
   private final Map<String, Part> parts = new LinkedHashMap<>();
@@ -49,6 +61,7 @@ final class SimulatedInput {
       SimulatedCluster cluster, Location location, long rowCount, int fileCount, int rowBytes) {
     this.location = location;
     this.rowBytes = rowBytes;
+    versionByAddress = address -> location == Location.WORKERS ? address : "1";
     long contentSeed = cluster.loop.random.nextLong();
     rows = new RecordRange(contentSeed, 0, rowCount);
     afterAcceptance =
@@ -67,6 +80,12 @@ final class SimulatedInput {
 
   void setHolders(List<String> addresses) {
     parts.replaceAll((_, part) -> new Part(part.file(), part.byteOffset(), addresses));
+  }
+
+  /** Stores part {@code partIndex} on the disks of {@code addresses} only. */
+  void setHolders(int partIndex, List<String> addresses) {
+    Part part = List.copyOf(parts.values()).get(partIndex);
+    parts.put(part.file().location(), new Part(part.file(), part.byteOffset(), addresses));
   }
 
   long getUploadBytes() {
@@ -89,26 +108,27 @@ final class SimulatedInput {
     if (files.isEmpty()) {
       throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " sees no input file");
     }
-    return versionByAddress != null
-        ? files.stream()
-            .map(
-                file ->
-                    new InputFile(
-                        file.location(), file.sizeBytes(), versionByAddress.apply(address)))
-            .toList()
-        : files;
+    return files.stream()
+        .map(
+            file ->
+                new InputFile(file.location(), file.sizeBytes(), versionByAddress.apply(address)))
+        .toList();
   }
 
   void requireVisible(InputFile file, String address) {
     if (!isVisible(parts.get(file.location()), address)) {
       throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " does not see " + file);
     }
+    if (!file.version().equals(versionByAddress.apply(address))) {
+      throw new WinnowException(
+          ErrorCode.INPUT_CHANGED, address + " has another version of " + file);
+    }
   }
 
   private boolean isVisible(Part part, String address) {
     return !(accepted && afterAcceptance == AfterAcceptance.DELETE)
+        && !blindAddresses.contains(address)
         && (location == Location.SHARED
-            || versionByAddress != null
             || (location == Location.WORKERS && part.holderAddresses().contains(address)));
   }
 

@@ -5,7 +5,9 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,13 +44,15 @@ final class SimulatedJob {
             name,
             SyntheticAlgorithm.TYPE,
             input.getUri(),
-            InputOptions.DEFAULTS,
+            ApiJson.GSON.fromJson(
+                ApiJson.GSON.toJson(Collections.singletonMap("worker_parts", input.workerPartMode)),
+                InputOptions.class),
             null,
             0,
             shape.roundCount(),
             null,
             fraction,
-            0,
+            input.minRecords,
             0,
             null,
             shape.toParameters());

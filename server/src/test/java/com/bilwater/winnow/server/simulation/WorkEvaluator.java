@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,14 @@ final class WorkEvaluator {
           TaskResult.createSummary(
               TaskWork.Listing.class,
               new TaskWork.Listing(job.input.listVisibleFiles(worker.address)));
+      case TaskWork.ChecksumSplits checksum -> {
+        checksum
+            .splits()
+            .forEach(split -> job.input.requireVisible(split.source().file(), worker.address));
+        long[] values = new long[checksum.splits().size()];
+        Arrays.fill(values, job.input.checksumByAddress.applyAsLong(worker.address));
+        yield TaskResult.createSummary(TaskWork.Checksums.class, new TaskWork.Checksums(values));
+      }
       case TaskWork.InspectInput _ ->
           TaskResult.createSummary(
               TaskWork.Inspection.class,

@@ -83,7 +83,7 @@ final class JobTransitions {
       return switch (request) {
         case CatalogMessage.ReserveDisk reserve ->
             job.getState() == JobState.LOADING ? job.withDiskBytes(reserve.diskBytes()) : job;
-        case CatalogMessage.RecordListing listing -> recordListing(job, listing);
+        case CatalogMessage.RecordListing listing -> recordListing(job, listing, time);
         case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
         case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
@@ -116,14 +116,21 @@ final class JobTransitions {
     return updatedJob;
   }
 
-  private static JobEntry recordListing(JobEntry job, CatalogMessage.RecordListing listing) {
+  private static JobEntry recordListing(
+      JobEntry job, CatalogMessage.RecordListing listing, LogTime time) {
     if (job.getState() != JobState.LOADING) {
       return job;
     }
     Execution execution = job.execution();
     Map<String, ListingDigest> listings = new HashMap<>(execution.listingsByLocation());
-    listings.put(listing.location(), listing.digest());
-    return job.withExecution(
+    ListingDigest digest = listing.digest();
+    boolean repeated = digest.equals(listings.put(listing.location(), digest));
+    JobEntry reportedJob =
+        repeated || digest.skippedWorkerIds().isEmpty()
+            ? job
+            : job.withEvent(
+                time, "WORKERS_SKIPPED", digest.describeSkippedWorkers(listing.location()));
+    return reportedJob.withExecution(
         new Execution(
             execution.upload(),
             null,

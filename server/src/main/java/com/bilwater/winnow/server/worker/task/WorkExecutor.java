@@ -52,6 +52,7 @@ public final class WorkExecutor implements AttemptExecutor {
     return switch (attempt.work()) {
       case TaskWork.Compute _ -> attempt.memoryBytes();
       case TaskWork.ListInput _ -> 0;
+      case TaskWork.ChecksumSplits _ -> ChecksumTask.BUFFER_BYTES;
       case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work.files());
       case TaskWork.CountRecords work -> getReadMemoryBytes(work.inspection(), work.splits());
       case TaskWork.LoadInput work -> getReadMemoryBytes(work.inspection(), work.splits());
@@ -107,6 +108,8 @@ public final class WorkExecutor implements AttemptExecutor {
                       getRuns(work.inputs()),
                       getRuns(work.broadcast())));
       case TaskWork.ListInput work -> listInput(work);
+      case TaskWork.ChecksumSplits work ->
+          new ChecksumTask(context, inputStore, memory).checksumSplits(work);
       case TaskWork.InspectInput work ->
           new InputTask(context, inputStore, session, memory).inspectInput(work);
       case TaskWork.CountRecords work ->

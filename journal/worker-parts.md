@@ -1,0 +1,33 @@
+# Copies of worker parts, and workers that do not answer
+
+## Problem
+
+Three wrong answers had one cause: the listing trusted what it had not checked. Copies were compared by 16 sampled ranges, so six runs
+with one seed gave two digests. Parts with several copies lost their modification time, so a replacement during loading went unnoticed.
+Any `--min-records` let the listing skip a down worker, and a loose value then dropped its parts silently.
+
+## Comparing copies
+
+| Option | Outcome |
+|---|---|
+| Checksum in the listing | Rejected: it would read the 803 GB of a night whose parts have one copy, for nothing |
+| Compare while loading | Rejected: if a holder fails meanwhile, tasks may already have read its unverified copy |
+| A step between listing and loading, only for parts with several holders | Kept. It also brings the parts into the page cache |
+
+The sampled fingerprint is gone, so a listing opens no file. Each copy keeps its own modification time, which its reader checks.
+
+## Proving that an input is complete
+
+Copy counts prove nothing: a part whose only copy is on the silent worker looks like no part at all. The proofs that remain are a removal
+by the operator, an earlier complete listing with the same digest, and an exact record count. The count is known only after loading, so
+the skip is provisional. When the count differs, the first design loaded everything again. That would have doubled the load of every job with
+a loose guard whenever a worker was late, so the driver lists again instead, without skipping, and keeps its blocks if the digests agree.
+
+Because a wrong skip now costs only time, the listing also skips workers that are up but take twice as long as the median, and at least
+1 s. This removes the wait for a slow disk or an unreachable rack.
+
+## Workers that cannot read a shared input
+
+A task that fails with `INPUT_NOT_FOUND`, `INPUT_NOT_ALLOWED` or `INPUT_UNREADABLE` tries up to 8 workers, and the job avoids each for 10 s.
+The first version also did this for a listing whose client had offered an upload. The simulation reported 7 wasted attempts for every
+upload, so such a listing still fails at once, and the upload is its fallback.

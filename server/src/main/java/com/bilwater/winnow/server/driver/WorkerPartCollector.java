@@ -1,0 +1,123 @@
+package com.bilwater.winnow.server.driver;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the list of parts from every worker. In a large cluster one worker collects the lists of
+ * a group. Any worker without such a list gets a listing task, with its retries.
+ */
+final class WorkerPartCollector {
+  private static final int GROUP_SIZE = 32;
+
+  /** Jobs share a few collectors, and so the connections to the rest of the group. */
+  private static final int COLLECTORS_PER_GROUP = 8;
+
+  private static final long COLLECTION_TIMEOUT_MILLIS = 8000;
+
+  /** After this time the members of an unanswered group are asked directly. */
+  private static final long STALLED_GROUP_MILLIS = 700;
+
+  private final Engine engine;
+  private final Stage stage;
+  private final String location;
+  private final long maxListingBytes;
+  private final WorkerPartTable table;
+  private final long startMillis;
+  private final List<Task> pendingTasks = new ArrayList<>();
+  private final List<List<WorkerState>> pendingGroups = new ArrayList<>();
+
+  /** Starts to fill {@code table}; {@code stage} shows the progress. */
+  WorkerPartCollector(
+      Engine engine, Stage stage, String location, long maxListingBytes, WorkerPartTable table) {
+    this.engine = engine;
+    this.stage = stage;
+    this.location = location;
+    this.maxListingBytes = maxListingBytes;
+    this.table = table;
+    startMillis = engine.context.getTimeMillis();
+    List<WorkerState> group = new ArrayList<>();
+    for (WorkerState worker : engine.workers.getRing()) {
+      if (!worker.isResponsive()) {
+        submitTask(worker);
+        continue;
+      }
+      group.add(worker);
+      if (group.size() == GROUP_SIZE) {
+        collectLists(List.copyOf(group));
+        group.clear();
+      }
+    }
+    group.forEach(this::submitTask);
+  }
+
+  private void collectLists(List<WorkerState> group) {
+    pendingGroups.add(group);
+    Message request =
+        new TaskMessage.CollectPartLists(
+            location, group.stream().map(worker -> worker.info.address()).toList());
+    engine.context.callWorker(
+        group.get(engine.context.random.nextInt(COLLECTORS_PER_GROUP)),
+        request,
+        COLLECTION_TIMEOUT_MILLIS,
+        reply -> {
+          if (!pendingGroups.remove(group)) {
+            return;
+          }
+          for (WorkerState worker : group) {
+            TaskMessage.PartList list =
+                reply instanceof TaskMessage.PartLists lists
+                    ? lists.listsByAddress().get(worker.info.address())
+                    : null;
+            if (list == null) {
+              submitTask(worker);
+            } else {
+              table.addFiles(worker, list.files());
+            }
+          }
+        });
+  }
+
+  private void submitTask(WorkerState worker) {
+    // A stage per worker, because a worker without parts fails its task and not the others.
+    Stage workerStage = new Stage(stage.name, false);
+    Task task =
+        new SourceTask(
+            workerStage,
+            engine.placement,
+            new SourceTask.Source(0, List.of(), List.of(worker), null, null),
+            _ -> new TaskWork.ListInput(location, maxListingBytes),
+            summary ->
+                table.addFiles(
+                    worker, RecordCodec.decode(TaskWork.Listing.class, summary).files()));
+    workerStage.tasks.add(task);
+    engine.scheduler.submitStage(workerStage);
+    stage.tasks.add(task);
+    pendingTasks.add(task);
+  }
+
+  /** Returns the tasks of the workers that have no list yet, or null while a group is pending. */
+  @Nullable List<Task> findPendingTasks() {
+    table.checkLists();
+    boolean stalled = engine.context.getTimeMillis() - startMillis > STALLED_GROUP_MILLIS;
+    for (List<WorkerState> group : List.copyOf(pendingGroups)) {
+      boolean lastGroups =
+          2 * GROUP_SIZE * (pendingGroups.size() - 1) < engine.workers.getRing().size();
+      if (stalled && (lastGroups || group.stream().anyMatch(WorkerPartListing::isSilent))) {
+        pendingGroups.remove(group);
+        group.forEach(this::submitTask);
+      }
+    }
+    pendingTasks.removeIf(
+        task ->
+            task.output != null
+                || (task.failure != null && task.failure.code() == ErrorCode.INPUT_NOT_FOUND));
+    return pendingGroups.isEmpty() ? pendingTasks : null;
+  }
+}

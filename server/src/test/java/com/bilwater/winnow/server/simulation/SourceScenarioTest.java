@@ -1,0 +1,159 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Inputs whose copies differ or change, and workers that cannot list or read them. */
+class SourceScenarioTest {
+  private static final JobShape SHAPE = new JobShape(2, 8, 4, 30, false, 8);
+  private static final int ROW_COUNT = 100_000;
+
+  private final EventLoop loop = new EventLoop(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(loop, new SimulatedCluster.Topology(8, 1, 0, 1, 1L << 40));
+  private final List<String> addresses = cluster.addresses;
+
+  @ParameterizedTest
+  @CsvSource({", REFUSED", "verify, REFUSED", "copies, SUCCEEDED"})
+  void comparesCopiesUnlessToldNotTo(String mode, JobState expectedState) {
+    SimulatedInput input = createParts();
+    input.workerPartMode = mode;
+    input.checksumByAddress = address -> address.equals(addresses.get(2)) ? 1 : 0;
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
+
+    assertThat(waitForJob().getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void refusesAPartThatIsReplacedAfterTheListing() {
+    SimulatedInput input = createParts();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.LoadInput) {
+            input.versionByAddress = address -> "new " + address;
+          }
+        };
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_CHANGED);
+
+    assertThat(waitForJob().getReason().code()).isEqualTo(ErrorCode.INPUT_CHANGED);
+  }
+
+  @Test
+  void skipsADownWorkerWhenTheRecordCountIsExact() {
+    SimulatedInput input = createParts();
+    input.minRecords = ROW_COUNT;
+    cluster.getWorker(addresses.get(2)).killProcess();
+    submitJob(input);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(getJob().events())
+        .filteredOn(event -> event.type().equals("WORKERS_SKIPPED"))
+        .singleElement()
+        .satisfies(event -> assertThat(event.message()).contains(addresses.get(2)));
+  }
+
+  @Test
+  void skipsASilentWorkerBeforeItIsDeclaredDown() {
+    SimulatedInput input = createParts();
+    input.minRecords = ROW_COUNT;
+    loop.advanceTime(1000);
+    cluster.getWorker(addresses.get(2)).pauseProcess(9000);
+    submitJob(input);
+
+    assertThat(loop.runUntil(this::isAccepted, 6000)).isTrue();
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  /** The invariant checker compares the result with that of the complete input. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "100000, true"})
+  void waitsForASkippedWorkerWithoutAProofOfCompleteness(long minRecords, boolean onlyHolder) {
+    SimulatedInput input = createParts();
+    input.minRecords = minRecords;
+    if (onlyHolder) {
+      input.setHolders(1, List.of(addresses.get(2)));
+    }
+    SimulatedWorker worker = cluster.getWorker(addresses.get(2));
+    worker.killProcess();
+    submitJob(input);
+    loop.advanceTime(20_000);
+    assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
+    assertThat(getJob().events()).extracting(JobEvent::type).contains("WORKERS_SKIPPED");
+
+    cluster.restartWorker(worker);
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(getJob().execution().acceptance().input().recordCount()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void readsASharedInputOnTheWorkersThatSeeIt() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 5_000_000, 8);
+    input.blindAddresses.addAll(addresses.subList(1, addresses.size()));
+    submitJob(input);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void namesTheWorkersThatSeeNoInput() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, ROW_COUNT, 8);
+    input.blindAddresses.addAll(addresses);
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_FOUND);
+
+    assertThat(waitForJob().getReason().message()).contains(addresses);
+  }
+
+  /** The schedule is the same until the deletion, so one case deletes the copy that is chosen. */
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void loadsAnotherCopyWhenOneIsDeletedAfterTheListing(int holderIndex) {
+    SimulatedInput input = createParts();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.LoadInput) {
+            input.blindAddresses.add(addresses.get(holderIndex));
+          }
+        };
+    submitJob(input);
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(input.blindAddresses).hasSize(1);
+  }
+
+  /** Returns two parts, on workers 0 and 1 and on workers 2 and 3. */
+  private SimulatedInput createParts() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, ROW_COUNT, 2);
+    input.setHolders(0, addresses.subList(0, 2));
+    input.setHolders(1, addresses.subList(2, 4));
+    return input;
+  }
+
+  private SimulatedJob submitJob(SimulatedInput input) {
+    return cluster.submitJob(SHAPE, input, 1, 0);
+  }
+
+  private JobEntry getJob() {
+    return cluster.catalog.getJobs().iterator().next();
+  }
+
+  private boolean isAccepted() {
+    return !cluster.catalog.getJobs().isEmpty() && getJob().execution().acceptance() != null;
+  }
+
+  private JobEntry waitForJob() {
+    assertThat(loop.runUntil(cluster::isQuiescent, 60_000)).isTrue();
+    return getJob();
+  }
+}
