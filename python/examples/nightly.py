@@ -16,7 +16,17 @@ from typing import Any
 from winnow import Client
 
 JOB_KEYS = ("seed", "max_rounds", "max_input_fraction", "min_records", "priority")
-INPUT_KEYS = ("format", "delimiter", "header", "columns", "weight_column", "id_type", "metric")
+INPUT_KEYS = (
+    "format",
+    "delimiter",
+    "quoting",
+    "decimal_mark",
+    "header",
+    "columns",
+    "weight_column",
+    "id_type",
+    "metric",
+)
 MAX_CONCURRENT_JOBS = 64
 
 

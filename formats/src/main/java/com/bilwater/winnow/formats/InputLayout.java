@@ -52,6 +52,7 @@ public record InputLayout(
           "compression",
           signature == FileSignature.PLAIN ? "none" : signature.name().toLowerCase(Locale.ROOT));
       settings.put("delimiter", text.dialect().describeDelimiter());
+      settings.put("quoting", text.dialect().quoting().name().toLowerCase(Locale.ROOT));
       settings.put("decimal_mark", text.dialect().decimalComma() ? "," : ".");
       settings.put("header", text.headerStyle().name().toLowerCase(Locale.ROOT));
       settings.put(

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputReader {
   private final ByteSourceOpener opener;
   private final @Nullable TaskMemory taskMemory;
+  private final boolean requiresTerminators;
 
   /** Creates a thread-safe reader, which allocates and frees native memory for each call. */
   public InputReader(ByteSourceOpener opener) {
@@ -46,8 +47,22 @@ public final class InputReader {
 
   /** Creates a reader for one task, which reserved {@link InputLayout#getNativeMemoryBytes}. */
   public InputReader(ByteSourceOpener opener, @Nullable TaskMemory taskMemory) {
+    this(opener, taskMemory, false);
+  }
+
+  private InputReader(
+      ByteSourceOpener opener, @Nullable TaskMemory taskMemory, boolean requiresTerminators) {
     this.opener = opener;
     this.taskMemory = taskMemory;
+    this.requiresTerminators = requiresTerminators;
+  }
+
+  /**
+   * Returns a reader that refuses text whose last line has no terminator, for files that a program
+   * may still be writing.
+   */
+  public InputReader withRequiredTerminators() {
+    return new InputReader(opener, taskMemory, true);
   }
 
   /** Returns the task memory to reserve for an inspection that may open {@code file}. */
@@ -96,16 +111,18 @@ public final class InputReader {
     }
   }
 
-  private static long readRange(
+  private long readRange(
       InputLayout layout,
       OpenFile file,
       long startByte,
       long endByte,
       ReaderMemory memory,
-      RecordWriter writer) {
+      RecordWriter target) {
     if (startByte >= endByte) {
       return 0;
     }
+    RecordWriter writer =
+        PartitionWriter.wrapWriter(file.getLocation(), layout.selection(), target);
     checkContainer(file, layout.getFormat());
     TextLayout text = layout.text();
     if (text == null) {
@@ -117,7 +134,8 @@ public final class InputReader {
               () -> memory.getSegment(ParquetReader.WORKSPACE_BYTES),
               writer);
     }
-    return new TextSplitReader(openText(file, memory), layout.selection(), text)
+    return new TextSplitReader(
+            openText(file, memory), layout.selection(), text, requiresTerminators)
         .readSplit(startByte, endByte, writer);
   }
 
@@ -172,12 +190,13 @@ public final class InputReader {
       fieldCount = mainSchema.columns().size() - (mainSchema.weighted() ? 1 : 0);
     }
     List<SourceField> fields =
-        Collections.nCopies(fieldCount, new SourceField("", SourceField.Kind.NUMBER, () -> ""));
+        Collections.nCopies(
+            fieldCount, new SourceField("", SourceField.Kind.NUMBER, false, () -> ""));
     InputRequest defaults = new InputRequest(request.shape(), InputOptions.DEFAULTS, mainSchema);
-    TextDialect dialect = new TextDialect(InputFormat.TEXT, ',', false, false);
+    TextDialect dialect = new TextDialect(InputFormat.TEXT, ',');
     return new InputLayout(
         new ColumnResolver("", defaults, fields).resolveColumns(),
-        new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0),
+        new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0, true),
         FileSignature.PLAIN,
         false);
   }

@@ -66,7 +66,7 @@ class EdgeTextTest {
         "note,Src,Dst,Latency (ms)\n\"a,\"\"b\"\"\",1,2,0.5\n,2,3,1234.25\n5\" disk,3,4,-2\n",
         "source,target,weight,note\n1,2,0.5,\"a\n7,8,9,b\"\n2,3,1234.25,\n3,4,-2,\"\n\"\n",
         "," + HEADER + "0,1,2,0.5\n1,2,3,1234.25\n2,3,4,-2\n",
-        HEADER + "1.0,2.0,5e-1\n+2,03,1.23425E+3\n3e0,4.000000000000000000e+00,-2.\n",
+        HEADER + "1.0,2.0,5e-1\n+2,3,1.23425E+3\n3e0,4.000000000000000000e+00,-2.\n",
         "5\n3\n" + SPACED,
         "5 3\n" + SPACED,
         "3\n" + SPACED,
@@ -163,7 +163,6 @@ class EdgeTextTest {
         "1.234.567.890",
         "12,34,567",
         "63 516.00",
-        "\u221263516",
         "'63516",
         "63516\u00a0",
         "\u200b63516"
@@ -279,12 +278,13 @@ class EdgeTextTest {
         .isEqualTo(EXPECTED);
     assertThat(createEdges(HEADER, HEADER + "a,b,1\n").readRows())
         .containsExactly(List.of("a", "b", 1.0));
-    createEdges(CLEAN, "target,source,weight\n" + RECORDS)
-        .assertRefused(INPUT_MALFORMED, "part-1, line 1:", "target,source,weight");
-    createEdges(CLEAN, RECORDS).assertRefused(INPUT_MALFORMED, "part-1", "same header");
+    createEdges(CLEAN, "target,source,cost\n" + RECORDS)
+        .assertRefused(INPUT_MALFORMED, "part-1, line 1:", "target,source,cost");
+    createEdges(CLEAN, RECORDS).assertRefused(INPUT_MALFORMED, "part-1", "needs a header");
     createEdges("Title\n" + CLEAN, "1,2,3\n")
-        .assertRefused(INPUT_MALFORMED, "part-1", "same header");
-    createEdges("source,target\n", CLEAN).assertRefused(INPUT_MALFORMED, "part-0", "same header");
+        .assertRefused(INPUT_MALFORMED, "part-1", "needs a header");
+    createEdges("source,target\n", CLEAN)
+        .assertRefused(INPUT_MALFORMED, "part-0", "needs a header");
     createEdges(RECORDS, CLEAN).assertRefused(INPUT_MALFORMED, "part-1, line 1:");
     createEdges("a,b\nb,c\n", "source,target\nc,d\n")
         .assertRefused(INPUT_MALFORMED, "part-1, line 1:");
@@ -315,7 +315,8 @@ class EdgeTextTest {
   @Test
   void refusesRowIdAsInferredWeight() {
     String text = "id,source,target\n0,1,2\n1,2,3\n";
-    createEdges(text).assertRefused(INPUT_AMBIGUOUS, "row identifier", "--columns");
+    createEdges(text)
+        .assertRefused(INPUT_AMBIGUOUS, "--columns source,target,id or --columns source,target ");
     assertThat(createEdges(text).setOption("columns", "source,target").readRows())
         .containsExactly(List.of(1L, 2L), List.of(2L, 3L));
     assertThat(createEdges(text).setOption("weight-column", "id").readRows())

@@ -75,7 +75,9 @@ final class MemoryInput {
             options.get("weight-column"),
             options.get("id-type"),
             options.get("metric"),
-            null);
+            null,
+            options.get("quoting"),
+            options.get("decimal-mark"));
     InputLayout layout = reader.inspectInput(List.copyOf(parts.keySet()), shape, inputOptions);
     return RecordCodec.decode(InputLayout.class, RecordCodec.encode(InputLayout.class, layout));
   }

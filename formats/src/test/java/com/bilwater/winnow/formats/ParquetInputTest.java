@@ -210,6 +210,7 @@ class ParquetInputTest {
   void refusesSelectedTemporalColumns(String literal) throws Exception {
     byte[] bytes = exportQuery("SELECT 1 a, 2 b, %s AS created".formatted(literal), "");
     new MemoryInput(InputShape.EDGES, bytes)
+        .setOption("columns", "a,b,created")
         .assertRefused(INPUT_MALFORMED, "created", "date or time");
     new MemoryInput(InputShape.POINTS, bytes)
         .assertRefused(INPUT_AMBIGUOUS, "created", "--columns");
@@ -289,7 +290,7 @@ class ParquetInputTest {
   @Test
   void refusesMismatchedAndDamagedFiles() throws Exception {
     byte[] bytes = exportQuery("SELECT 1 a, 2 b", "");
-    new MemoryInput(InputShape.EDGES, bytes, exportQuery("SELECT 1 b, 2 a", ""))
+    new MemoryInput(InputShape.EDGES, bytes, exportQuery("SELECT 1 b, 2 c", ""))
         .assertRefused(INPUT_MALFORMED, "part-1", "differ");
     new MemoryInput(InputShape.EDGES, bytes, "a,b\n".getBytes(StandardCharsets.UTF_8))
         .assertRefused(INPUT_MALFORMED, "part-1", "not Parquet");

@@ -39,7 +39,16 @@ final class GraphFiles {
     stringIds = input.getSchema().getTypes().getFirst() == ColumnType.STRING;
     InputOptions resultOptions =
         new InputOptions(
-            null, null, null, null, null, stringIds ? "string" : "integer", null, null);
+            null,
+            null,
+            null,
+            null,
+            null,
+            stringIds ? "string" : "integer",
+            null,
+            null,
+            "doubled",
+            null);
     new FileInput(store, resultLocation, InputShape.EDGES, resultOptions)
         .readRecords(this::addResultEdges);
   }

@@ -91,7 +91,7 @@ public final class ResultVerifier {
     List<String> columns =
         IntStream.rangeClosed(1, dimensionCount + 2).mapToObj(Integer::toString).toList();
     InputOptions options =
-        new InputOptions(null, null, null, columns, null, null, "euclidean", null);
+        new InputOptions(null, null, null, columns, null, null, "euclidean", null, "doubled", null);
     List<ClusteringChecker.Center> centers = new ArrayList<>();
     new FileInput(store, resultLocation, InputShape.POINTS, options)
         .readRecords(

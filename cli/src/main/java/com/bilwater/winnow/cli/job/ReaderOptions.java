@@ -45,6 +45,18 @@ public final class ReaderOptions {
   private @Nullable String delimiter;
 
   @Option(
+      names = "--quoting",
+      paramLabel = "STYLE",
+      description = "A quote inside quotes: doubled, backslash, or none. Default: detected.")
+  private @Nullable String quoting;
+
+  @Option(
+      names = "--decimal-mark",
+      paramLabel = "MARK",
+      description = "point or comma. Default: detected.")
+  private @Nullable String decimalMark;
+
+  @Option(
       names = "--header",
       paramLabel = "true|false",
       arity = "0..1",
@@ -69,6 +81,8 @@ public final class ReaderOptions {
         weightColumn,
         idType,
         metric,
-        workerParts);
+        workerParts,
+        quoting,
+        decimalMark);
   }
 }

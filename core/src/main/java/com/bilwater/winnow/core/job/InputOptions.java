@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param idType {@code integer} or {@code string}
  * @param metric {@code euclidean} or {@code geographic}
  * @param workerParts the name of a {@link WorkerPartMode}; null selects {@code verify}
+ * @param quoting {@code doubled}, {@code backslash} or {@code none}
+ * @param decimalMark {@code point} or {@code comma}
  */
 public record InputOptions(
     @Nullable String format,
@@ -19,7 +21,9 @@ public record InputOptions(
     @Nullable String weightColumn,
     @Nullable String idType,
     @Nullable String metric,
-    @Nullable String workerParts) {
+    @Nullable String workerParts,
+    @Nullable String quoting,
+    @Nullable String decimalMark) {
   public static final InputOptions DEFAULTS =
-      new InputOptions(null, null, null, null, null, null, null, null);
+      new InputOptions(null, null, null, null, null, null, null, null, null, null);
 }

@@ -109,6 +109,6 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
   SourceField toSourceField() {
     boolean numeric = isReadable() && (!isBinary() || isDecimal());
     return new SourceField(
-        name, numeric ? SourceField.Kind.NUMBER : SourceField.Kind.TEXT, this::describeType);
+        name, numeric ? SourceField.Kind.NUMBER : SourceField.Kind.TEXT, false, this::describeType);
   }
 }

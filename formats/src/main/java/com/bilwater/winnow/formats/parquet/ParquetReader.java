@@ -65,8 +65,7 @@ public final class ParquetReader {
       if (footer.getColumns().isEmpty()) {
         return 0;
       }
-      checkColumns(footer, selection);
-      RowGroupReader reader = new RowGroupReader(file, footer.getColumns(), selection, writer);
+      RowGroupReader reader = null;
       long rowIndex = 0;
       long recordCount = 0;
       for (int index = 0; index < footer.getRowGroupCount(); index++) {
@@ -76,12 +75,22 @@ public final class ParquetReader {
             Math.clamp(
                 ColumnReader.getStartByte(group.chunks().getFirst()), 0, file.getSizeBytes() - 1);
         if (groupStart >= startByte && groupStart < endByte && group.rowCount() > 0) {
+          if (reader == null) {
+            ColumnSelection part =
+                selection.matchPart(
+                    file.getLocation(),
+                    footer.getColumns().stream().map(ParquetColumn::toSourceField).toList());
+            checkColumns(footer, part);
+            reader = new RowGroupReader(file, footer.getColumns(), part, writer);
+          }
           reader.readRowGroup(group, rowIndex, workspace.get());
           recordCount += group.rowCount();
         }
         rowIndex += group.rowCount();
       }
-      reader.flushBatch();
+      if (reader != null) {
+        reader.flushBatch();
+      }
       return recordCount;
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
@@ -89,11 +98,7 @@ public final class ParquetReader {
   }
 
   private void checkColumns(ParquetFooter footer, ColumnSelection selection) {
-    List<String> names = footer.getColumns().stream().map(ParquetColumn::name).toList();
-    if (!selection.hasFieldNames(names)) {
-      throw InputErrors.createMalformed(file.getLocation(), selection.describeMismatch(names));
-    }
-    for (int field : selection.fieldIndexes()) {
+    for (int field : selection.getStoredFields()) {
       ParquetColumn column = footer.getColumns().get(field);
       if (!column.isReadable()) {
         throw InputErrors.createMalformed(

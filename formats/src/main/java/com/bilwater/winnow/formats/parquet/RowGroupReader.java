@@ -39,7 +39,11 @@ final class RowGroupReader {
     List<ColumnReader> readers = new ArrayList<>();
     List<MemorySegment> slices = divideWorkspace(group, workspace);
     try {
-      for (int field : selection.fieldIndexes()) {
+      for (int column = 0; column < selection.fieldIndexes().size(); column++) {
+        if (!selection.isStored(column)) {
+          continue;
+        }
+        int field = selection.fieldIndexes().get(column);
         long valueCount = group.chunks().get(field).getNum_values();
         if (valueCount != group.rowCount()) {
           throw new ParquetException(
@@ -47,7 +51,7 @@ final class RowGroupReader {
                   .formatted(group.rowCount(), columns.get(field).name(), valueCount));
         }
         ValueConverter converter =
-            new ValueConverter(columns.get(field), selection.schema(), batch, readers.size());
+            new ValueConverter(columns.get(field), selection.schema(), batch, column);
         readers.add(
             new ColumnReader(
                 file,
@@ -77,10 +81,10 @@ final class RowGroupReader {
    */
   private List<MemorySegment> divideWorkspace(
       ParquetFooter.RowGroupMetadata group, MemorySegment workspace) {
-    int columnCount = selection.fieldIndexes().size();
+    int columnCount = Math.max(1, selection.getStoredFields().size());
     long smallChunkBytes = workspace.byteSize() / columnCount / 4;
     long[] dictionarySizes =
-        selection.fieldIndexes().stream()
+        selection.getStoredFields().stream()
             .map(group.chunks()::get)
             .mapToLong(
                 chunk ->

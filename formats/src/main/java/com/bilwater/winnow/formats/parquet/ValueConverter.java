@@ -162,6 +162,6 @@ final class ValueConverter {
         .formatted(
             InputErrors.quoteText(text),
             textParser.describeExpectedValue(),
-            textParser.describeRemedy());
+            textParser.describeRemedy(text));
   }
 }

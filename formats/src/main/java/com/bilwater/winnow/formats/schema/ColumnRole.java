@@ -1,25 +1,59 @@
 package com.bilwater.winnow.formats.schema;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** The meanings that header names have, ignoring letter case, spaces and punctuation. */
+/**
+ * The meanings that header names have, ignoring letter case, spaces and punctuation.
+ *
+ * <p>Only a whole name selects a column for a role. A name that merely contains one of the role's
+ * words, as {@code cost_center} does, selects nothing, but makes every other choice ambiguous.
+ */
 public enum ColumnRole {
-  SOURCE("(source|src|from)(node|vertex|site|host)?(id|ip|name)?|(node|vertex|site|host|id)[1a]|u"),
-  TARGET(
-      "(target|tgt|dst|dest|destination|to)(node|vertex|site|host)?(id|ip|name)?|(node|vertex|site|host|id)[2b]|v"),
-  WEIGHT("(weight|latency|rtt|distance|cost|length)(ms|us|s|m|km)?|w"),
-  LATITUDE("(latitude|lat)(deg|degrees)?"),
-  LONGITUDE("(longitude|long|lon|lng)(deg|degrees)?"),
-  ROW_ID("(row|point|viewer|user)?id|index|unnamed0");
+  SOURCE(Words.createEndpointRegex("source|src|from|origin", "start", "[1a]", "u"), ""),
+  TARGET(Words.createEndpointRegex("target|tgt|dst|dest|destination|to", "end", "[2b]", "v"), ""),
+  WEIGHT(
+      "(%1$s){0,2}(((%2$s)s?|traveltime)(%1$s|%3$s|s|m){0,3}|(time)?(%3$s))|w"
+          .formatted(Words.QUALIFIERS, Words.WEIGHTS, Words.UNITS),
+      Words.WEIGHTS + "|" + Words.UNITS),
+  LATITUDE("(latitude|lat)(" + Words.DEGREES + ")?", "latitude|lat|\\p{L}+latitude"),
+  LONGITUDE(
+      "(longitude|long|lon|lng)(" + Words.DEGREES + ")?",
+      "longitude|long|lon|lng|\\p{L}+longitude"),
+  /** A number or key of the row itself, which is no endpoint. */
+  ROW_NUMBER("(row|record|edge|link)(id|no|number|index)?|index|idx|unnamed0", ""),
+  /** A key or a category, which is no coordinate. */
+  IDENTIFIER("(point|viewer|user|customer|client|item)id|label|class|cluster", "id|uuid|idx|key"),
+  TIMESTAMP("time", "timestamp|ts|date|datetime|epoch");
 
-  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+  private static final Pattern WORD_BOUNDARY =
+      Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{L})(?=\\p{N})");
+  private static final Pattern DEGREES = Pattern.compile(Words.DEGREES);
 
   private final Pattern namePattern;
+  private final Pattern wordPattern;
 
-  ColumnRole(String nameRegex) {
-    namePattern = Pattern.compile(nameRegex, Pattern.CASE_INSENSITIVE);
+  /** The parts that several patterns share. */
+  private static final class Words {
+    static final String WEIGHTS =
+        "weight|latency|rtt|ping|delay|duration|distance|dist|cost|length|value";
+    static final String UNITS =
+        "ns|us|ms|sec|secs|seconds|minutes|hours|meters|metres|km|miles|millis|micros";
+    static final String QUALIFIERS =
+        "avg|average|mean|median|min|max|total|p[0-9]{2}|edge|link|travel|in";
+    static final String DEGREES = "deg|degrees|dd";
+
+    static String createEndpointRegex(String words, String prefix, String suffix, String letter) {
+      return "(%1$s)(%5$s)?(id|ip|name)?|%2$s((%5$s)(id)?|id)|(%5$s|id)%3$s|%4$s"
+          .formatted(words, prefix, suffix, letter, "node|vertex|site|host");
+    }
+  }
+
+  ColumnRole(String nameRegex, String wordRegex) {
+    namePattern = Pattern.compile(nameRegex);
+    wordPattern = Pattern.compile(wordRegex);
   }
 
   /** Returns whether {@code names} include a source and a target, or a latitude and a longitude. */
@@ -33,7 +67,39 @@ public enum ColumnRole {
   }
 
   boolean matchesName(String name) {
-    return namePattern.matcher(PUNCTUATION.matcher(name).replaceAll("")).matches();
+    return namePattern.matcher(String.join("", splitWords(name))).matches();
+  }
+
+  /** Returns whether {@code name} has this role, or contains one of its words. */
+  boolean resemblesName(String name) {
+    return matchesName(name) || splitWords(name).stream().anyMatch(wordPattern.asMatchPredicate());
+  }
+
+  /**
+   * Returns whether two names are a latitude and a longitude after the same prefix, as {@code
+   * stop_lat} and {@code stop_lon} are. A suffix may be a unit, as in {@code lat_rad}.
+   */
+  static boolean isPosition(String latitudeName, String longitudeName) {
+    List<String> latitude = splitCoordinateName(latitudeName);
+    List<String> longitude = splitCoordinateName(longitudeName);
+    return !latitude.isEmpty()
+        && !longitude.isEmpty()
+        && LATITUDE.matchesName(latitude.getLast())
+        && LONGITUDE.matchesName(longitude.getLast())
+        && latitude
+            .subList(0, latitude.size() - 1)
+            .equals(longitude.subList(0, longitude.size() - 1));
+  }
+
+  private static List<String> splitCoordinateName(String name) {
+    return splitWords(name).stream().filter(DEGREES.asMatchPredicate().negate()).toList();
+  }
+
+  private static List<String> splitWords(String name) {
+    return Arrays.stream(WORD_BOUNDARY.split(name))
+        .filter(word -> !word.isEmpty())
+        .map(word -> word.toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   String getCanonicalName() {

@@ -2,35 +2,154 @@ package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.source.InputErrors;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * The fields of a file that a job reads.
  *
- * @param fieldIndexes the 0-based field of each column of {@code schema}
+ * @param fieldIndexes the 0-based field of each column of {@code schema}, or {@link #NOT_STORED}; a
+ *     list field occurs once for each of its values
  * @param fieldNames the names of all fields of the file; empty strings if it has no header
+ * @param partitionKeys by column, the key of each column that is not stored
  */
 public record ColumnSelection(
-    InputSchema schema, List<Integer> fieldIndexes, List<String> fieldNames) {
-  /** Returns the name in the file of {@code column}, or else its 1-based index. */
+    InputSchema schema,
+    List<Integer> fieldIndexes,
+    List<String> fieldNames,
+    Map<Integer, String> partitionKeys,
+    Evidence evidence) {
+  /** The field index of a column whose value is in the path of the file. */
+  public static final int NOT_STORED = -1;
+
+  /**
+   * What the selection assumes about the other rows and parts.
+   *
+   * @param fieldTypes the type of each column's field; empty if any type is valid
+   * @param indexFields the fields that are row indexes, which a part may lack
+   * @param columnsInferred whether the names chose the columns, so that a further name could too
+   * @param idTypeInferred whether the first records chose the id type, which later ones must fit
+   */
+  public record Evidence(
+      List<String> fieldTypes,
+      Set<Integer> indexFields,
+      boolean columnsInferred,
+      boolean idTypeInferred) {}
+
+  /** Selects stored fields of any type. */
+  public ColumnSelection(InputSchema schema, List<Integer> fieldIndexes, List<String> fieldNames) {
+    this(
+        schema,
+        fieldIndexes,
+        fieldNames,
+        Map.of(),
+        new Evidence(List.of(), Set.of(), false, false));
+  }
+
+  public boolean isStored(int column) {
+    return fieldIndexes.get(column) != NOT_STORED;
+  }
+
+  /** Returns the field indexes of the stored columns. */
+  public List<Integer> getStoredFields() {
+    return fieldIndexes.stream().filter(field -> field != NOT_STORED).toList();
+  }
+
+  /** Returns the name in the file or its path of {@code column}, or else its 1-based index. */
   public String describeColumn(int column) {
     int field = fieldIndexes.get(column);
+    String name = partitionKeys.get(column);
+    if (name != null) {
+      return name;
+    }
     return fieldNames.get(field).isEmpty() ? Integer.toString(field + 1) : fieldNames.get(field);
   }
 
-  /** Returns whether {@code names} equal the field names, apart from letter case. */
-  public boolean hasFieldNames(List<String> names) {
-    return names.size() == fieldNames.size()
-        && IntStream.range(0, names.size())
-            .allMatch(field -> names.get(field).equalsIgnoreCase(fieldNames.get(field)));
+  /** Returns the same columns in a part with typed {@code fields}, which may have another order. */
+  public ColumnSelection matchPart(String location, List<SourceField> fields) {
+    ColumnSelection part;
+    try {
+      part = matchNames(fields);
+    } catch (ColumnMismatchException e) {
+      throw e.toRefusal(location);
+    }
+    for (int column = 0; column < evidence.fieldTypes().size(); column++) {
+      String expectedType = evidence.fieldTypes().get(column);
+      String type =
+          isStored(column)
+              ? fields.get(part.fieldIndexes.get(column)).describeType()
+              : expectedType;
+      if (!type.equals(expectedType)) {
+        throw InputErrors.createMalformed(
+            location,
+            "column %s has %s, but in the first part it has %s; export all parts with the same types and units"
+                .formatted(InputErrors.quoteText(describeColumn(column)), type, expectedType));
+      }
+    }
+    return part;
   }
 
-  /** Describes the mismatch between the field names and those of another part. */
-  public String describeMismatch(List<String> names) {
-    return "the columns %s differ from the columns %s of the first part; all parts must have the same header"
-        .formatted(
-            InputErrors.quoteText(String.join(",", names)),
-            InputErrors.quoteText(String.join(",", fieldNames)));
+  /** As {@link #matchPart}, but without regard to the types of {@code fields}. */
+  public ColumnSelection matchNames(List<SourceField> fields) throws ColumnMismatchException {
+    List<String> names = fields.stream().map(SourceField::name).toList();
+    List<String> expectedKeys = foldNames(fieldNames);
+    List<String> keys = foldNames(names);
+    if (keys.equals(expectedKeys)) {
+      return this;
+    }
+    Map<String, Integer> uniqueFields = indexUniqueKeys(keys);
+    Map<String, Integer> expectedUniqueFields = indexUniqueKeys(expectedKeys);
+    List<Integer> indexes = new ArrayList<>();
+    for (int field : fieldIndexes) {
+      String key = field == NOT_STORED ? null : expectedKeys.get(field);
+      Integer partField = uniqueFields.get(key);
+      if (key != null && (partField == null || !expectedUniqueFields.containsKey(key))) {
+        throw createMismatch(
+            names, "every part needs a header with one column " + InputErrors.quoteText(key));
+      }
+      indexes.add(partField == null ? NOT_STORED : partField);
+    }
+    if (evidence.columnsInferred()) {
+      Set<String> expectedDataKeys = new HashSet<>(expectedKeys);
+      Set<String> dataKeys = new HashSet<>(keys);
+      IntStream.range(0, keys.size())
+          .filter(field -> fields.get(field).isUnnamedIndex())
+          .forEach(field -> dataKeys.remove(keys.get(field)));
+      evidence.indexFields().forEach(field -> expectedDataKeys.remove(expectedKeys.get(field)));
+      if (!dataKeys.equals(expectedDataKeys)) {
+        throw createMismatch(
+            names, "give all parts the same columns, or select some with --columns");
+      }
+    }
+    return new ColumnSelection(schema, List.copyOf(indexes), names, partitionKeys, evidence);
+  }
+
+  private static List<String> foldNames(List<String> names) {
+    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+  }
+
+  private static Map<String, Integer> indexUniqueKeys(List<String> keys) {
+    Map<String, Integer> fields = new HashMap<>();
+    for (int field = 0; field < keys.size(); field++) {
+      fields.merge(keys.get(field), field, (_, _) -> NOT_STORED);
+    }
+    fields.values().removeAll(Collections.singleton(NOT_STORED));
+    return fields;
+  }
+
+  private ColumnMismatchException createMismatch(List<String> names, String remedy) {
+    return new ColumnMismatchException(
+        "the columns %s differ from the columns %s of the first part; %s"
+            .formatted(
+                InputErrors.quoteText(String.join(",", names)),
+                InputErrors.quoteText(String.join(",", fieldNames)),
+                remedy));
   }
 }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
+import java.util.Collections;
 import java.util.regex.Pattern;
 
 /** Recognizes numbers that a spreadsheet or a locale has formatted for display. */
@@ -14,10 +15,11 @@ public final class DigitGrouping {
       Pattern.compile("[+-]?" + createGroupsRegex(UNAMBIGUOUS_SEPARATOR));
   private static final Pattern FORMATTED_NUMBER =
       Pattern.compile(
-          "%s[+\\-\\u2212]?(?:[0-9]+|%s)(?:[.,][0-9]+)?%s"
+          "%s[+\\-\\u2212]?(?:[0-9]+|%s)(?:(?!\\1)[.,][0-9]+)?%s"
               .formatted(PADDING, createGroupsRegex(UNAMBIGUOUS_SEPARATOR + "|[.,]"), PADDING));
   private static final Pattern IPV4_ADDRESS =
-      Pattern.compile("[0-2]?[0-9]{1,2}(\\.[0-2][0-9]{2}){3}");
+      Pattern.compile(
+          String.join("\\.", Collections.nCopies(4, "(25[0-5]|2[0-4][0-9]|[01]?[0-9]{1,2})")));
 
   private DigitGrouping() {}
 

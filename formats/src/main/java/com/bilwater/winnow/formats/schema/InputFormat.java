@@ -18,6 +18,8 @@ public enum InputFormat {
   MATRIX_MARKET("matrix-market", "matrixmarket", "mtx"),
   /** An edge list after a vertex count and an edge count. */
   COUNTED_EDGES("counted-edges"),
+  /** An edge list whose third field is a Python dictionary of attributes. */
+  NETWORKX("networkx"),
   PARQUET("parquet");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
@@ -53,7 +55,12 @@ public enum InputFormat {
     return this == DIMACS || this == MATRIX_MARKET || this == COUNTED_EDGES;
   }
 
-  public boolean isGraphFormat() {
+  /** Returns whether the format defines ids as integers. */
+  public boolean hasNumberedVertices() {
     return hasCountLines() || this == KONECT;
+  }
+
+  public boolean isGraphFormat() {
+    return hasNumberedVertices() || this == NETWORKX;
   }
 }

@@ -20,6 +20,8 @@ public record InputRequest(
   public InputRequest {
     checkChoice("--id-type", options.idType(), List.of("integer", "string"));
     checkChoice("--metric", options.metric(), List.of("euclidean", "geographic"));
+    checkChoice("--quoting", options.quoting(), List.of("doubled", "backslash", "none"));
+    checkChoice("--decimal-mark", options.decimalMark(), List.of("point", "comma"));
   }
 
   private static void checkChoice(String option, @Nullable String value, List<String> choices) {

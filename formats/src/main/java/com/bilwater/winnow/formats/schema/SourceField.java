@@ -1,19 +1,77 @@
 package com.bilwater.winnow.formats.schema;
 
+import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * A column as a file stores it.
  *
  * @param name the column's name, or empty if it has none
+ * @param unit the unit that the stored type declares, such as {@code ns}, or empty
+ * @param index whether the file marks the column as a row index instead of data
+ * @param valueCount the length of a list of numbers; 1 for any other column
  * @param example describes the value of the first record, or the stored type, for error messages
  */
-public record SourceField(String name, Kind kind, Supplier<String> example) {
-  /** What the first record, or the stored type, shows about a column. */
+public record SourceField(
+    String name, Kind kind, String unit, boolean index, int valueCount, Supplier<String> example) {
+  private static final Pattern DIGITS = Pattern.compile("[+-]?[0-9]+");
+  private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_[0-9]+__");
+
+  /** What the first records, or the stored type, show about a column. */
   public enum Kind {
     NUMBER,
-    /** Digits beyond the signed 64-bit range: a valid number, and a string when used as an id. */
+    /**
+     * Digits beyond the signed 64-bit range, or with a leading zero: a valid number, and a string
+     * when used as an id.
+     */
     LARGE_INTEGER,
-    TEXT
+    TEXT;
+
+    /** Classifies a value of a text file or a partition directory. */
+    public static Kind classifyValue(String value) {
+      if (isLabel(value)) {
+        return TEXT;
+      }
+      byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+      return DIGITS.matcher(value).matches()
+              && (IdForms.hasLeadingZero(bytes, 0, bytes.length)
+                  || !new NumberParser((byte) '.').parseInteger(bytes, 0, bytes.length))
+          ? LARGE_INTEGER
+          : NUMBER;
+    }
+  }
+
+  private static final Pattern MISSING_VALUE =
+      Pattern.compile(
+          "|[-?]|[+-]?(nan|inf|infinity)|n/?a|<na>|null|none|\\\\n|#n/a|#.*[!?]",
+          Pattern.CASE_INSENSITIVE);
+
+  /** Creates a column of single values without a unit. */
+  public SourceField(String name, Kind kind, boolean index, Supplier<String> example) {
+    this(name, kind, "", index, 1, example);
+  }
+
+  /** Returns whether {@code value} is text that does not stand for a number or a missing one. */
+  public static boolean isLabel(String value) {
+    return !DigitGrouping.isNumeric(value) && !MISSING_VALUE.matcher(value).matches();
+  }
+
+  /**
+   * Returns whether the column only numbers the rows, as the unnamed index of a data frame does.
+   */
+  boolean isUnnamedIndex() {
+    return (index && name.isEmpty()) || PANDAS_INDEX.matcher(name).matches();
+  }
+
+  boolean isData() {
+    return !index && !isUnnamedIndex();
+  }
+
+  /** Describes the type. The parts of an input must agree in this description. */
+  String describeType() {
+    return (valueCount == 1 ? "" : "lists of " + valueCount + " ")
+        + (kind == Kind.TEXT ? "strings" : "numbers")
+        + (unit.isEmpty() ? "" : " in the unit " + unit);
   }
 }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.schema;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.job.InputSchema;
+import java.nio.charset.StandardCharsets;
 
 /** Converts text to the type of one column of a schema, and validates it. */
 public final class ValueParser {
@@ -10,8 +11,16 @@ public final class ValueParser {
   private final ColumnType type;
   private final ValueRange range;
   private final NumberParser numbers;
+  private final boolean idTypeInferred;
 
+  /** Creates a parser for typed input, which takes every id of the column's type literally. */
   public ValueParser(InputSchema schema, int column, byte decimalPoint) {
+    this(schema, column, decimalPoint, false);
+  }
+
+  /** If {@code idTypeInferred}, then the {@link IdForms} with a second reading are invalid. */
+  public ValueParser(InputSchema schema, int column, byte decimalPoint, boolean idTypeInferred) {
+    this.idTypeInferred = idTypeInferred;
     this.column = column;
     type = schema.columns().get(column).type();
     range = ValueRange.forColumn(schema, column);
@@ -20,6 +29,9 @@ public final class ValueParser {
 
   /** Stores the value in {@code row} of {@code batch}; returns false if it is invalid. */
   public boolean storeValue(byte[] bytes, int start, int end, RecordBatch batch, int row) {
+    if (isAmbiguousId(bytes, start, end)) {
+      return false;
+    }
     if (type == ColumnType.STRING) {
       if (start == end || end - start > InputLimits.MAX_ID_BYTES) {
         return false;
@@ -37,6 +49,23 @@ public final class ValueParser {
     return valid;
   }
 
+  /** Returns whether the field is an id that only {@code --id-type} makes valid. */
+  public boolean isAmbiguousId(byte[] bytes, int start, int end) {
+    return idTypeInferred
+        && start < end
+        && (type == ColumnType.STRING
+            ? IdForms.isNullMarker(bytes, start, end)
+            : type == ColumnType.INT64 && IdForms.hasLeadingZero(bytes, start, end));
+  }
+
+  /** Describes the readings of a value for which {@link #isAmbiguousId} holds. */
+  public String describeAmbiguousId() {
+    return type == ColumnType.STRING
+        ? "may be a null or an id; remove the row, or pass --id-type string to read it as an id"
+        : "has a leading zero, but the ids of the first records are integers; pass --id-type"
+            + " string to keep such zeros or --id-type integer to ignore them";
+  }
+
   /** Describes the valid values, for an error message. */
   public String describeExpectedValue() {
     return switch (type) {
@@ -46,10 +75,19 @@ public final class ValueParser {
     };
   }
 
-  /** Returns the usual remedy for an invalid value. */
-  public String describeRemedy() {
-    return type == ColumnType.INT64
-        ? "correct the row, or pass --id-type string to read ids as text"
+  /** Returns the remedy for the invalid value {@code text}. */
+  public String describeRemedy(String text) {
+    if (text.indexOf('\u2212') >= 0 && type != ColumnType.STRING) {
+      return "write the minus sign U+2212 as \"-\""
+          + (type == ColumnType.INT64 ? ", or pass --id-type string" : "");
+    }
+    if (type == ColumnType.INT64) {
+      return "correct the row, or pass --id-type string to read ids as text";
+    }
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    double value = numbers.parseDouble(bytes, 0, bytes.length);
+    return range.equals(ValueRange.LONGITUDE) && value > 180 && value <= 360
+        ? "subtract 360 from the longitudes above 180"
         : "correct or remove the row";
   }
 }

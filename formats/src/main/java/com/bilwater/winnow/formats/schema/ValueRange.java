@@ -9,8 +9,7 @@ public record ValueRange(double min, double max, String description) {
       new ValueRange(-Double.MAX_VALUE, Double.MAX_VALUE, "a finite number");
 
   private static final ValueRange LATITUDE = new ValueRange(-90, 90, "a latitude in [-90, 90]");
-  private static final ValueRange LONGITUDE =
-      new ValueRange(-180, 180, "a longitude in [-180, 180]");
+  static final ValueRange LONGITUDE = new ValueRange(-180, 180, "a longitude in [-180, 180]");
   private static final ValueRange POINT_WEIGHT =
       new ValueRange(0, Double.MAX_VALUE, "a finite weight of at least 0");
 

@@ -4,12 +4,13 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.HeaderDetector.Table;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -17,6 +18,11 @@ import java.util.stream.Stream;
 final class AmbiguityChecks {
   /** The fewest records that count as evidence about the first row. */
   private static final int MIN_EVIDENCE_ROWS = 3;
+
+  /** What database clients print below a header: a separator line, or the type of each column. */
+  private static final Pattern SECOND_HEADER =
+      Pattern.compile(
+          "(?i)[-=_+:]{2,}|(nullable\\(|lowcardinality\\()*+(u?int[0-9]*|(big|small)int|integer|long|(fixed)?string|str|n?(var)?char|text|uuid|ipv[46])(\\([0-9]+)?\\)*");
 
   private final TextFile text;
   private final InputRequest request;
@@ -38,6 +44,10 @@ final class AmbiguityChecks {
   void checkTable(int delimiter) {
     InputOptions options = request.options();
     boolean headerless = table.headerStyle() == HeaderStyle.NONE;
+    if (headerless && options.header() == null && isPossibleNumberedHeader()) {
+      throw createError(
+          "may be a record or a header of column numbers; pass --header=true or --header=false");
+    }
     if (request.isGraph()) {
       if (request.getRequestedColumns().isEmpty()
           && (headerless ? isDenseMatrix() : isLabeledMatrix())) {
@@ -64,29 +74,38 @@ final class AmbiguityChecks {
             "may be two ids with a thousands separator or three numbers; pass --delimiter tab or"
                 + " --delimiter whitespace");
       }
-      if (options.idType() == null
-          && firstRecord.getWidth() == 2
-          && firstRecord.countNumbers() == 0
-          && holdsForOtherRecords(Row::hasOnlyCounts)) {
-        throw createError(
-            "may be a second header row, such as units, or the only edge between string ids; remove"
-                + " the row or pass --id-type string");
-      }
-    } else if (headerless) {
-      if (options.header() == null
-          && isIndexSequence()
-          && holdsForOtherRecords(row -> row.fields().stream().noneMatch(NumberParser::isCount))) {
-        throw createError(
-            "may be a point or a header of column numbers; pass --header=true or --header=false");
-      }
-      if (delimiter == ','
-          && options.delimiter() == null
-          && table.titleCount() > 0
-          && table.records().stream().allMatch(AmbiguityChecks::isPossibleDecimal)) {
-        throw createError(
-            "may be two integers or one number with a decimal comma; pass --delimiter comma for two"
-                + " columns or --delimiter semicolon for one");
-      }
+    } else if (headerless
+        && delimiter == ','
+        && options.delimiter() == null
+        && table.titleCount() > 0
+        && table.records().stream().allMatch(AmbiguityChecks::isPossibleDecimal)) {
+      throw createError(
+          "may be two integers or one number with a decimal comma; pass --delimiter comma for two"
+              + " columns or --delimiter semicolon for one");
+    }
+  }
+
+  /** Refuses a second header row, which no numeric column exposes in a graph without weights. */
+  void checkFirstIds(List<Integer> idFields) {
+    List<String> ids = idFields.stream().map(firstRecord::getField).toList();
+    if (ids.isEmpty() || !ids.stream().allMatch(SourceField::isLabel)) {
+      return;
+    }
+    if (table.headerStyle() != HeaderStyle.NONE
+        && ids.stream().allMatch(SECOND_HEADER.asMatchPredicate())) {
+      throw createError(
+          "may be a separator line or column types instead of an edge; remove the row, or move it"
+              + " down if it is an edge");
+    }
+    if (request.options().idType() == null
+        && firstRecord.countNumbers() == 0
+        && otherRecords.size() >= MIN_EVIDENCE_ROWS
+        && otherRecords.stream()
+            .allMatch(
+                row -> idFields.stream().map(row::getField).allMatch(NumberParser::isCount))) {
+      throw createError(
+          "may be a second header row, such as units, or the only edge between string ids; remove"
+              + " the row or pass --id-type string");
     }
   }
 
@@ -100,14 +119,16 @@ final class AmbiguityChecks {
     return NumberParser.isNumber(String.join(",", row.fields()));
   }
 
-  private boolean holdsForOtherRecords(Predicate<Row> condition) {
-    return otherRecords.size() >= MIN_EVIDENCE_ROWS && otherRecords.stream().allMatch(condition);
-  }
-
-  private boolean isIndexSequence() {
+  /** Returns whether the first row is 0,1,... and has the only integer of one of its columns. */
+  private boolean isPossibleNumberedHeader() {
     return firstRecord.getWidth() > 1
+        && HeaderDetector.isIndexSequence(firstRecord.fields())
+        && otherRecords.size() > 1
         && IntStream.range(0, firstRecord.getWidth())
-            .allMatch(field -> firstRecord.getField(field).equals(Integer.toString(field)));
+            .anyMatch(
+                field ->
+                    otherRecords.stream()
+                        .noneMatch(row -> row.getField(field).matches("-?[0-9]+")));
   }
 
   /** Three rows of three numbers count as a matrix only if it is symmetric with a zero diagonal. */

@@ -64,12 +64,19 @@ final class ColumnDecoder {
     return row;
   }
 
-  /** Decodes integers of at most 19 digits that follow {@code separator} into {@code target}. */
-  void decodeIntegers(int fieldCount, byte separator, long[] target, int startRow) {
+  /**
+   * Decodes integers of at most 19 digits that follow {@code separator} into {@code target}. With
+   * {@code checksLeadingZeros}, a field such as 007 is a defect.
+   */
+  void decodeIntegers(
+      int fieldCount, byte separator, boolean checksLeadingZeros, long[] target, int startRow) {
     startColumn(fieldCount, separator);
     gatherWords(bounds.getText());
     accumulateDigits();
     checkDigitCounts(quoteLength, 1, MAX_INTEGER_DIGITS);
+    if (checksLeadingZeros) {
+      checkLeadingZeros(bounds.getText());
+    }
     consumePrefixes();
     System.arraycopy(cells, VALUES, target, startRow, count);
   }
@@ -159,7 +166,7 @@ final class ColumnDecoder {
   private void startColumn(int fieldCount, byte separator) {
     count = fieldCount;
     separatorByte = separator ^ '0';
-    quoteLength = bounds.getText()[bounds.getEnd(0) - 1] == '"' ? 1 : 0;
+    quoteLength = dialect.isQuote(bounds.getText()[bounds.getEnd(0) - 1]) ? 1 : 0;
     if (quoteLength > 0) {
       skipOptionalByte('"');
       System.arraycopy(cells, MATCHES, cells, CLOSING_QUOTES, count);
@@ -268,6 +275,15 @@ final class ColumnDecoder {
     for (int row = 0; row < count; row++) {
       long length = cells[ENDS + row] - cells[STARTS + row];
       cells[ERRORS + row] = (length - minLength) | (maxLength - length) | cells[VALUES + row];
+    }
+  }
+
+  private void checkLeadingZeros(byte[] text) {
+    for (int row = 0; row < count; row++) {
+      if (text[(int) cells[STARTS + row]] == '0'
+          && cells[ENDS + row] - cells[STARTS + row] > 1 + quoteLength) {
+        cells[ERRORS + row] = -1;
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
 import com.bilwater.winnow.formats.source.InputErrors;
+import java.nio.charset.StandardCharsets;
 
 /** Validates and stores the unquoted values of one column. */
 final class FieldParser {
@@ -19,6 +20,7 @@ final class FieldParser {
   private final ValueRange range;
   private final TextDialect dialect;
   private final ValueParser values;
+  private final boolean idTypeInferred;
   private final long minId;
   private final long maxId;
 
@@ -28,7 +30,9 @@ final class FieldParser {
     this.dialect = dialect;
     type = selection.schema().columns().get(column).type();
     range = ValueRange.forColumn(selection.schema(), column);
-    values = new ValueParser(selection.schema(), column, dialect.getDecimalPoint());
+    idTypeInferred =
+        selection.evidence().idTypeInferred() && !dialect.format().hasNumberedVertices();
+    values = new ValueParser(selection.schema(), column, dialect.getDecimalPoint(), idTypeInferred);
     long vertexCount = selection.schema().declaredVertexCount();
     minId = vertexCount == 0 ? Long.MIN_VALUE : 0;
     maxId = vertexCount == 0 ? Long.MAX_VALUE : vertexCount;
@@ -40,6 +44,10 @@ final class FieldParser {
 
   ColumnType getType() {
     return type;
+  }
+
+  boolean isIdTypeInferred() {
+    return idTypeInferred;
   }
 
   /** Stores the value in {@code row} of {@code batch}; returns false if it is invalid. */
@@ -71,6 +79,10 @@ final class FieldParser {
     if (text.isEmpty()) {
       return new LineException(subject + "is missing; fill in the empty field or remove the row");
     }
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (values.isAmbiguousId(bytes, 0, bytes.length)) {
+      return new LineException(ErrorCode.INPUT_AMBIGUOUS, subject + values.describeAmbiguousId());
+    }
     if (type == ColumnType.STRING) {
       return new LineException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
@@ -79,24 +91,32 @@ final class FieldParser {
                   .formatted(InputLimits.MAX_ID_BYTES));
     }
     String expected = values.describeExpectedValue();
-    String remedy = values.describeRemedy();
+    String remedy = values.describeRemedy(text);
     if (type == ColumnType.INT64 && minId > Long.MIN_VALUE) {
       expected = "an id of the %d vertices that the file declares".formatted(maxId);
     } else if (text.equalsIgnoreCase(name)) {
       remedy = "remove the repeated header, or pass the parts as a directory";
-    } else if (type == ColumnType.FLOAT64
-        && DigitGrouping.isFormattedNumber(text)
-        && (!NumberParser.isNumber(text) || text.indexOf(dialect.getDecimalPoint()) < 0)) {
-      remedy =
-          "a decimal comma or thousands separator is ambiguous here, so write all numbers like"
-              + " 1234.5";
-    } else if (type == ColumnType.INT64
-        && DigitGrouping.isFormattedNumber(text)
-        && !text.matches("[+-]?[0-9]+")) {
-      remedy =
-          "an integer id is written like 1234567, without a thousands separator or a fraction; "
-              + remedy;
+    } else if (text.indexOf('\u2212') < 0 && DigitGrouping.isFormattedNumber(text)) {
+      remedy = describeNumberForm(text, remedy);
     }
     return new LineException("%sis not %s; %s".formatted(subject, expected, remedy));
+  }
+
+  /** Returns the remedy for a number that is invalid, perhaps only for its separators. */
+  private String describeNumberForm(String text, String remedy) {
+    if (type == ColumnType.INT64) {
+      return text.matches("[+-]?[0-9]+")
+          ? remedy
+          : "an integer id is written like 1234567, without a thousands separator or a fraction; "
+              + remedy;
+    }
+    if (!NumberParser.isNumber(text)) {
+      return "write all numbers like 1234.5, without a thousands separator or padding";
+    }
+    String otherMark = dialect.decimalComma() ? "." : ",";
+    return text.contains(otherMark)
+        ? "\"%s\" may be a decimal mark or a thousands separator; pass --decimal-mark %s, or remove the thousands separators"
+            .formatted(otherMark, dialect.decimalComma() ? "point" : "comma")
+        : remedy;
   }
 }

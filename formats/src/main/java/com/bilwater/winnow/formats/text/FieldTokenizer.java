@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.io.IOException;
@@ -8,10 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Splits a line into fields, without their padding and quotes. A quote is special only at the start
- * of a field, and two quotes inside a quoted field stand for one.
+ * of a field, and is escaped inside a quoted field as the dialect defines.
  */
 final class FieldTokenizer {
   /** The result of splitting a line. */
@@ -21,6 +24,12 @@ final class FieldTokenizer {
     TEXT_AFTER_QUOTE,
     TOO_MANY_FIELDS
   }
+
+  /** The weight in the attributes of a NetworkX edge, which NumPy may wrap as np.float64(2.5). */
+  private static final Pattern WEIGHT_ATTRIBUTE =
+      Pattern.compile("(?:^\\{|, )'weight': (?:np\\.\\w+\\()?([^,)}]*)");
+
+  private static final int ATTRIBUTES_FIELD = 2;
 
   private final TextDialect dialect;
   private byte[] values = new byte[256];
@@ -42,15 +51,10 @@ final class FieldTokenizer {
       case UNCLOSED_QUOTE ->
           throw new LineException(
               dialect.multiline() ? ErrorCode.INPUT_MALFORMED : ErrorCode.INPUT_AMBIGUOUS,
-              "a quote is not closed in %s%s"
-                  .formatted(
-                      InputErrors.quoteText(lines.getLineText()),
-                      dialect.multiline()
-                          ? ""
-                          : "; if quoted fields contain line breaks, pass --format rfc4180"));
+              describeUnclosedQuote(lines.getLineText(), dialect));
       case TEXT_AFTER_QUOTE ->
           throw new LineException(
-              "text follows a closing quote in %s; write a quote inside a quoted field as two quotes"
+              "text follows a closing quote in %s; pass --quoting doubled if a quoted field writes a quote as \"\", --quoting backslash if as \\\", or --quoting none if quotes are ordinary characters"
                   .formatted(InputErrors.quoteText(lines.getLineText())));
       case TOO_MANY_FIELDS ->
           throw new LineException(
@@ -59,8 +63,17 @@ final class FieldTokenizer {
     }
   }
 
-  /** Extends the line until it has one more quote that is not doubled; false if there is none. */
-  static boolean extendToQuote(LineBuffer lines) throws IOException {
+  static String describeUnclosedQuote(String line, TextDialect dialect) {
+    return "a quote is not closed in %s; pass %s--quoting none if quotes are ordinary characters"
+        .formatted(
+            InputErrors.quoteText(line),
+            dialect.multiline()
+                ? ""
+                : "--format rfc4180 if quoted fields contain line breaks, or ");
+  }
+
+  /** Extends the line until it has one more quote that is not escaped; false if there is none. */
+  private boolean extendToQuote(LineBuffer lines) throws IOException {
     int length = lines.getLineEnd() - lines.getLineStart();
     while (lines.extendLine()) {
       if (findClosingQuote(lines.getBytes(), lines.getLineStart() + length, lines.getLineEnd())
@@ -86,12 +99,17 @@ final class FieldTokenizer {
     int position = skipPadding(bytes, start, end);
     while (fieldCount < InputLimits.MAX_FIELD_COUNT) {
       int fieldEnd;
-      if (position < end && bytes[position] == '"') {
+      if (position < end && dialect.isQuote(bytes[position])) {
         fieldEnd = findClosingQuote(bytes, position + 1, end) + 1;
         if (fieldEnd > end) {
           return Outcome.UNCLOSED_QUOTE;
         }
         addQuotedField(bytes, position + 1, fieldEnd - 1);
+      } else if (dialect.format() == InputFormat.NETWORKX
+          && fieldCount == ATTRIBUTES_FIELD
+          && position < end
+          && bytes[position] == '{') {
+        fieldEnd = addWeightAttribute(bytes, position, end);
       } else {
         fieldEnd = addPlainField(bytes, position, end);
       }
@@ -115,13 +133,13 @@ final class FieldTokenizer {
     return position;
   }
 
-  private static int findClosingQuote(byte[] bytes, int start, int end) {
+  private int findClosingQuote(byte[] bytes, int start, int end) {
     int position = start;
     while (position < end) {
-      if (bytes[position] != '"') {
-        position++;
-      } else if (position + 1 < end && bytes[position + 1] == '"') {
+      if (isEscapeSequence(bytes, position, end)) {
         position += 2;
+      } else if (bytes[position] != '"') {
+        position++;
       } else {
         break;
       }
@@ -129,12 +147,31 @@ final class FieldTokenizer {
     return position;
   }
 
+  /** An escape character applies only to a quote and to itself. */
+  private boolean isEscapeSequence(byte[] bytes, int position, int end) {
+    return dialect.isEscape(bytes[position])
+        && position + 1 < end
+        && (bytes[position + 1] == '"' || bytes[position + 1] == bytes[position]);
+  }
+
   private void addQuotedField(byte[] bytes, int start, int end) {
     int valueEnd = offsets[fieldCount];
-    for (int position = start; position < end; position += bytes[position] == '"' ? 2 : 1) {
+    for (int position = start; position < end; position++) {
+      position += isEscapeSequence(bytes, position, end) ? 1 : 0;
       values[valueEnd++] = bytes[position];
     }
     endField(valueEnd);
+  }
+
+  /** Adds the weight of a dictionary; else all of it, which is no number, or nothing for {}. */
+  private int addWeightAttribute(byte[] bytes, int start, int end) {
+    String attributes = new String(bytes, start, end - start, StandardCharsets.ISO_8859_1).strip();
+    Matcher weight = WEIGHT_ATTRIBUTE.matcher(attributes);
+    String value = attributes.endsWith("}") && weight.find() ? weight.group(1) : attributes;
+    byte[] valueBytes = (value.equals("{}") ? "" : value).getBytes(StandardCharsets.ISO_8859_1);
+    System.arraycopy(valueBytes, 0, values, offsets[fieldCount], valueBytes.length);
+    endField(offsets[fieldCount] + valueBytes.length);
+    return end;
   }
 
   private int addPlainField(byte[] bytes, int start, int end) {

@@ -1,26 +1,26 @@
 package com.bilwater.winnow.formats.text;
 
+import static com.bilwater.winnow.formats.schema.SourceField.isLabel;
+
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.DigitGrouping;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Separates the titles and the header of a sample from its records. A row is skipped only if it
  * cannot be a record, so a malformed first record is reported instead of dropped.
  */
 final class HeaderDetector {
-  private static final Pattern MISSING_VALUE =
-      Pattern.compile(
-          "|[-?]|[+-]?(nan|inf|infinity)|n/?a|null|none|\\\\n|#n/a|#.*[!?]",
-          Pattern.CASE_INSENSITIVE);
-
   private static final Pattern VERTEX_NAME = Pattern.compile("(?i).|.*[12ab]");
 
   private final TextFile text;
@@ -53,7 +53,7 @@ final class HeaderDetector {
       return fields.size() == 1 && Character.isLetter(fields.getFirst().codePointAt(0));
     }
     boolean hasOnlyLabels =
-        fields.stream().limit(Math.max(fieldCount, 3)).allMatch(HeaderDetector::isLabel);
+        fields.stream().limit(Math.max(fieldCount, 3)).allMatch(SourceField::isLabel);
     return hasOnlyLabels && (fields.size() == 1 || fields.size() > fieldCount);
   }
 
@@ -66,15 +66,39 @@ final class HeaderDetector {
         : List.of();
   }
 
-  /** Returns whether {@code field} is text that does not stand for a number or a missing one. */
-  static boolean isLabel(String field) {
-    return !DigitGrouping.isNumeric(field) && !MISSING_VALUE.matcher(field).matches();
+  /** Describes the columns of a header, of which an unnamed first one is a row index. */
+  static List<SourceField> describeNames(List<String> names) {
+    boolean hasRowIndex = names.size() > 1 && names.lastIndexOf("") == 0;
+    return names.stream()
+        .map(
+            name ->
+                new SourceField(
+                    name, SourceField.Kind.TEXT, hasRowIndex && name.isEmpty(), () -> ""))
+        .toList();
+  }
+
+  /** Returns the column names that the fields of a header in {@code style} stand for. */
+  static List<String> getColumnNames(List<String> fields, HeaderStyle style) {
+    return style == HeaderStyle.SHORT_ROW
+        ? Stream.concat(Stream.of(""), fields.stream()).toList()
+        : fields;
+  }
+
+  /** Returns whether {@code fields} are 0, 1, 2 and so on, as pandas names columns by default. */
+  static boolean isIndexSequence(List<String> fields) {
+    return !fields.isEmpty()
+        && IntStream.range(0, fields.size())
+            .allMatch(field -> fields.get(field).equals(Integer.toString(field)));
   }
 
   /** Detects the table; {@code lastComment} is the comment before its first row, or empty. */
   Table detectTable(String lastComment) {
     Boolean headerOption = request.options().header();
     boolean headerAllowed = headerOption == null || headerOption;
+    if (headerAllowed && hasRowNames()) {
+      HeaderStyle style = HeaderStyle.SHORT_ROW;
+      return new Table(0, style, getColumnNames(rows.getFirst().fields(), style), getRowsAfter(0));
+    }
     for (int index = 0;
         headerAllowed && index < rows.size() && !resemblesRecord(rows.get(index));
         index++) {
@@ -122,6 +146,26 @@ final class HeaderDetector {
     return createTableWithoutHeader(first);
   }
 
+  /** Returns whether each row after the header has one more field: a quoted, rising row number. */
+  private boolean hasRowNames() {
+    if (rows.size() < 2
+        || !rows.getFirst().startsWithQuote()
+        || rows.getFirst().countNumbers() > 0) {
+      return false;
+    }
+    long previous = 0;
+    for (Row row : getRowsAfter(0)) {
+      if (!row.startsWithQuote()
+          || row.getWidth() != rows.getFirst().getWidth() + 1
+          || !NumberParser.isCount(row.getField(0))
+          || Long.parseLong(row.getField(0)) <= previous) {
+        return false;
+      }
+      previous = Long.parseLong(row.getField(0));
+    }
+    return true;
+  }
+
   /** Refuses string pairs above the header, as in a file that was sorted with its header. */
   private void checkRowsAboveHeader(int headerIndex) {
     Row header = rows.get(headerIndex);
@@ -165,7 +209,7 @@ final class HeaderDetector {
 
   /** Returns whether known column names, such as u,v or host1,host2, may also be string ids. */
   static boolean resemblesVertexNames(List<String> fields) {
-    return VERTEX_NAME.matcher(removeByteOrderMark(fields.getFirst())).matches();
+    return VERTEX_NAME.matcher(fields.getFirst()).matches();
   }
 
   /** Decides by contrast: a header has text in the columns in which the other rows have numbers. */
@@ -173,8 +217,11 @@ final class HeaderDetector {
     Row candidate = rows.get(index);
     List<Row> records = getRowsAfter(index);
     if (candidate.countNumbers() > 0) {
-      // Years and other numbers may name columns beside the recognized ones.
-      return candidate.getWidth() > 3 && ColumnRole.containsKnownPair(candidate.fields());
+      // Numbers name the columns after an unnamed row index, or beside recognized names.
+      return (candidate.getField(0).isEmpty()
+              && isIndexSequence(candidate.fields().subList(1, candidate.getWidth()))
+              && records.stream().noneMatch(row -> row.getField(0).isEmpty()))
+          || (candidate.getWidth() > 3 && ColumnRole.containsKnownPair(candidate.fields()));
     }
     boolean hasContrast = false;
     for (int field = 0; field < candidate.getWidth(); field++) {
@@ -220,7 +267,7 @@ final class HeaderDetector {
     return rows.stream()
         .anyMatch(
             row ->
-                !isRepetition(row, candidate)
+                !row.fields().equals(candidate.fields())
                     && (ids.contains(row.getField(0)) || ids.contains(row.getField(1))));
   }
 
@@ -234,20 +281,8 @@ final class HeaderDetector {
             .anyMatch(
                 row ->
                     maskDigits(row).equals(form)
-                        && (!isRepetition(row, candidate)
+                        && (!row.fields().equals(candidate.fields())
                             || !ColumnRole.containsKnownPair(row.fields())));
-  }
-
-  private static boolean isRepetition(Row row, Row candidate) {
-    return removeByteOrderMark(String.join(",", row.fields()))
-        .equals(String.join(",", candidate.fields()));
-  }
-
-  /**
-   * Concatenation keeps the mark before each part's header, and so the quotes of its first name.
-   */
-  private static String removeByteOrderMark(String line) {
-    return line.replaceFirst("^\ufeff(?:\"([^\"]*)\")?", "$1");
   }
 
   private static String maskDigits(Row row) {

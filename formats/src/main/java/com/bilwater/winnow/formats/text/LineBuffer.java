@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.formats.source.InputErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -26,9 +27,10 @@ final class LineBuffer {
   private int lineStart = PADDING_BYTES;
   private int lineEnd = PADDING_BYTES;
   private boolean exhausted;
+  private boolean requiresTerminators;
 
   /** Buffers about {@code expectedBytes} of a stream whose first byte has {@code startOffset}. */
-  LineBuffer(InputStream input, long startOffset, long expectedBytes) throws IOException {
+  LineBuffer(InputStream input, long startOffset, long expectedBytes) {
     this.input = input;
     bytes =
         new byte
@@ -36,12 +38,26 @@ final class LineBuffer {
                 + MIN_CAPACITY
                 + 2 * PADDING_BYTES];
     arrayOffset = startOffset - PADDING_BYTES;
-    if (startOffset == 0) {
-      requestBytes(BYTE_ORDER_MARK.length);
-      if (Arrays.equals(bytes, position, position + 3, BYTE_ORDER_MARK, 0, 3)) {
-        position += BYTE_ORDER_MARK.length;
-      }
-    }
+  }
+
+  /** Makes a last line without a terminator an error. */
+  void requireTerminators() {
+    requiresTerminators = true;
+  }
+
+  /**
+   * Returns whether a byte order mark, which concatenation leaves in a file, is at {@code start}.
+   */
+  static boolean hasByteOrderMark(byte[] bytes, int start, int end) {
+    return bytes[start] == BYTE_ORDER_MARK[0]
+        && end - start >= BYTE_ORDER_MARK.length
+        && Arrays.equals(
+            bytes,
+            start,
+            start + BYTE_ORDER_MARK.length,
+            BYTE_ORDER_MARK,
+            0,
+            BYTE_ORDER_MARK.length);
   }
 
   /** Returns the array, which every method that reads may replace or shift. */
@@ -91,10 +107,14 @@ final class LineBuffer {
     position += byteCount;
   }
 
-  /** Consumes the next line; returns false at the end of the stream. */
+  /** Consumes the next line, without a byte order mark; returns false at the end of the stream. */
   boolean readLine() throws IOException {
     lineStart = position;
-    return extendLine();
+    boolean hasLine = extendLine();
+    if (hasByteOrderMark(bytes, lineStart, lineEnd)) {
+      lineStart += BYTE_ORDER_MARK.length;
+    }
+    return hasLine;
   }
 
   /** Appends the next line to the current one; returns false at the end of the stream. */
@@ -116,6 +136,11 @@ final class LineBuffer {
     if (position < limit) {
       position +=
           position + 1 < limit && bytes[position] == '\r' && bytes[position + 1] == '\n' ? 2 : 1;
+    } else if (requiresTerminators && lineEnd > lineStart) {
+      throw new LineException(
+          ErrorCode.INPUT_INCOMPLETE,
+          "the last line %s has no line terminator, so it may be partly written; submit the job when the file is complete, or end the file with a line break"
+              .formatted(InputErrors.quoteText(getLineText())));
     }
     return getOffset() > startOffset;
   }

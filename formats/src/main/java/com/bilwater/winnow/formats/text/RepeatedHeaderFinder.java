@@ -5,7 +5,6 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,22 +13,17 @@ import org.jspecify.annotations.Nullable;
  * records. In other inputs a numeric column refuses them.
  */
 final class RepeatedHeaderFinder {
-  /** Concatenation keeps a byte order mark, after which quotes are part of the value. */
-  private static final List<String> NAME_FORMATS = List.of("%s", "\ufeff%s", "\ufeff\"%s\"");
-
-  private final byte[][][] spellingsByColumn = new byte[2][NAME_FORMATS.size()][];
+  private final byte[][] names;
 
   /** False for names such as a,b, below which A,B is a plausible edge. */
   private final boolean ignoresCase;
 
   private RepeatedHeaderFinder(List<String> columnNames) {
     ignoresCase = !HeaderDetector.resemblesVertexNames(columnNames);
-    for (int column = 0; column < spellingsByColumn.length; column++) {
-      String name = columnNames.get(column);
-      Arrays.setAll(
-          spellingsByColumn[column],
-          index -> NAME_FORMATS.get(index).formatted(name).getBytes(StandardCharsets.UTF_8));
-    }
+    names =
+        columnNames.stream()
+            .map(name -> name.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
   }
 
   /** Returns null if {@code selection} has a numeric column, or the input has no header. */
@@ -40,7 +34,13 @@ final class RepeatedHeaderFinder {
     return selection.fieldNames().stream().allMatch(String::isEmpty)
         ? null
         : new RepeatedHeaderFinder(
-            selection.fieldIndexes().stream().map(selection.fieldNames()::get).toList());
+            selection.fieldIndexes().stream()
+                .map(
+                    field ->
+                        field == ColumnSelection.NOT_STORED
+                            ? ""
+                            : selection.fieldNames().get(field))
+                .toList());
   }
 
   /**
@@ -56,15 +56,10 @@ final class RepeatedHeaderFinder {
 
   private boolean isColumnName(RecordBatch batch, int column, int row) {
     StringColumn ids = batch.getStrings(column);
-    for (byte[] spelling : spellingsByColumn[column]) {
-      if (hasValue(ids, row, spelling)) {
-        return true;
-      }
+    byte[] value = names[column];
+    if (value.length == 0) {
+      return names[1 - column].length > 0; // A partition column is not in the header.
     }
-    return false;
-  }
-
-  private boolean hasValue(StringColumn ids, int row, byte[] value) {
     if (ids.getLength(row) != value.length) {
       return false;
     }

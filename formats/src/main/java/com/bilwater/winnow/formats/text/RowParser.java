@@ -19,11 +19,12 @@ final class RowParser {
   RowParser(ColumnSelection selection, TextDialect dialect) {
     this.dialect = dialect;
     tokenizer = new FieldTokenizer(dialect);
-    int descriptorCount = dialect.format() == InputFormat.DIMACS ? 1 : 0;
-    fieldParsers = new FieldParser[descriptorCount + selection.fieldNames().size()];
+    fieldParsers = new FieldParser[selection.fieldNames().size()];
     for (int column = 0; column < selection.fieldIndexes().size(); column++) {
-      fieldParsers[descriptorCount + selection.fieldIndexes().get(column)] =
-          new FieldParser(selection, column, dialect);
+      if (selection.isStored(column)) {
+        fieldParsers[selection.fieldIndexes().get(column)] =
+            new FieldParser(selection, column, dialect);
+      }
     }
     trialBatch = new RecordBatch(selection.schema().getTypes(), 1);
     headerFinder = RepeatedHeaderFinder.createFinder(selection);
@@ -134,6 +135,11 @@ final class RowParser {
       return new LineException(
           "the DIMACS line %s is not an arc (a), an edge (e) or a comment (c)"
               .formatted(quotedLine));
+    }
+    if (tokenizer.getFieldCount() == 1) {
+      return new LineException(
+          "the row %s lacks the delimiter of the input (%s), so it has 1 field, but %d are expected; remove the row, or pass --delimiter"
+              .formatted(quotedLine, dialect.describeDelimiter(), fieldParsers.length));
     }
     boolean missing = tokenizer.getFieldCount() < fieldParsers.length;
     return new LineException(

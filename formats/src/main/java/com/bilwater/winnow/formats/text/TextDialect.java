@@ -9,14 +9,32 @@ import com.bilwater.winnow.formats.schema.InputFormat;
  * @param multiline whether a quoted field may contain line breaks
  */
 public record TextDialect(
-    InputFormat format, int delimiter, boolean decimalComma, boolean multiline) {
+    InputFormat format, int delimiter, Quoting quoting, boolean decimalComma, boolean multiline) {
   public static final int WHITESPACE = ' ';
+
+  /** The values of {@code --quoting}: how a quoted field contains a quote. */
+  public enum Quoting {
+    DOUBLED,
+    BACKSLASH,
+    /** A quote is an ordinary character. */
+    NONE
+  }
+
+  /** Creates a dialect with doubled quotes, decimal points and one line per record. */
+  public TextDialect(InputFormat format, int delimiter) {
+    this(format, delimiter, Quoting.DOUBLED, false, false);
+  }
+
+  TextDialect withQuoting(Quoting newQuoting, boolean hasLineBreaks) {
+    return new TextDialect(format, delimiter, newQuoting, decimalComma, hasLineBreaks);
+  }
 
   public String describeDelimiter() {
     return switch (delimiter) {
       case WHITESPACE -> "space";
       case '\t' -> "tab";
-      default -> Character.toString(delimiter);
+      default ->
+          Character.isISOControl(delimiter) ? "byte " + delimiter : Character.toString(delimiter);
     };
   }
 
@@ -31,5 +49,14 @@ public record TextDialect(
 
   boolean isDelimiter(byte value) {
     return value == delimiter || (value == '\t' && delimiter == WHITESPACE);
+  }
+
+  boolean isQuote(byte value) {
+    return value == '"' && quoting != Quoting.NONE;
+  }
+
+  /** Returns whether {@code value} may start an escape sequence in a quoted field. */
+  boolean isEscape(byte value) {
+    return value == (quoting == Quoting.BACKSLASH ? '\\' : '"');
   }
 }

@@ -10,18 +10,15 @@ import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.HeaderDetector.Table;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Detects the layout and the columns of a text file from its first 200 rows or 32 KiB. */
 public final class TextInspector {
-  private static final Pattern DIGITS = Pattern.compile("[+-]?[0-9]+");
-
   private final TextFile text;
   private final InputRequest request;
   private final String location;
@@ -39,17 +36,18 @@ public final class TextInspector {
   public @Nullable Inspection inspectFile() {
     InputFormat requestedFormat = InputFormat.parseOption(request.options().format());
     InputFormat format = Objects.requireNonNullElse(requestedFormat, InputFormat.TEXT);
-    TextSample sample = TextSample.readSample(text, new TextDialect(format, ',', false, false));
+    TextSample sample = TextSample.readSample(text, new TextDialect(format, ','));
     if (requestedFormat == null) {
+      String problem =
+          sample.lines().isEmpty()
+              ? null
+              : ForeignFormats.findProblem(sample.lines().getFirst().getText());
+      if (problem != null) {
+        throw InputErrors.createMalformed(location, problem);
+      }
       format = DialectDetector.detectFormat(sample);
     }
-    TextDialect dialect =
-        new TextDialect(
-            format, DialectDetector.detectDelimiter(sample, format, request), false, false);
-    if (format == InputFormat.RFC4180
-        || (!format.isGraphFormat() && sample.hasUnclosedQuote(dialect))) {
-      dialect = new TextDialect(format, dialect.delimiter(), false, true);
-    }
+    TextDialect dialect = DialectDetector.detectDialect(text, sample, format, request);
     if (dialect.multiline() || format == InputFormat.DIMACS) {
       sample = TextSample.readSample(text, dialect);
     }
@@ -57,7 +55,7 @@ public final class TextInspector {
     if (requestedFormat == null
         && format == InputFormat.TEXT
         && hasCountLines(rows, sample.complete())) {
-      dialect = new TextDialect(InputFormat.COUNTED_EDGES, dialect.delimiter(), false, false);
+      dialect = new TextDialect(InputFormat.COUNTED_EDGES, dialect.delimiter());
     }
     return dialect.format().isGraphFormat() && !rows.isEmpty()
         ? inspectGraph(sample, dialect, rows)
@@ -122,7 +120,7 @@ public final class TextInspector {
                 rows.stream().limit(countLineCount).flatMap(row -> row.fields().stream()).toList());
     List<Row> records = rows.subList(countLineCount, rows.size());
     int fieldCount =
-        Math.max(2, TextSample.findCommonWidth(records) - (format == InputFormat.DIMACS ? 1 : 0));
+        Math.max(format == InputFormat.DIMACS ? 3 : 2, TextSample.findCommonWidth(records));
     if (format == InputFormat.MATRIX_MARKET && banner.contains("coordinate")) {
       fieldCount = banner.contains("pattern") ? 2 : 3;
     }
@@ -131,15 +129,32 @@ public final class TextInspector {
         format == InputFormat.KONECT
             ? Math.min(fieldCount, banner.contains("unweighted") ? 2 : 3)
             : fieldCount;
+    boolean hasTextIds = format == InputFormat.COUNTED_EDGES || format == InputFormat.NETWORKX;
     List<SourceField> fields =
-        format == InputFormat.COUNTED_EDGES
-            ? describeFields(List.of(), fieldCount, records)
-            : describeFields(List.of(), fieldCount, List.of());
+        describeFields(List.of(), fieldCount, hasTextIds ? records : List.of());
+    if (format == InputFormat.DIMACS) {
+      fields.set(0, new SourceField("", SourceField.Kind.TEXT, true, () -> ""));
+    }
     ColumnSelection selection =
         new ColumnResolver(location, request, fields)
             .resolveEdges(edgeFieldCount, counts.vertexCount());
+    if (format == InputFormat.DIMACS && selection.fieldIndexes().contains(0)) {
+      throw InputErrors.createInvalidParameter(
+          location
+              + ": --columns selects column 1, which is the letter of a DIMACS line; pass --columns"
+              + " 2,3,4 or --columns 2,3");
+    }
     return new Inspection(
-        selection, new TextLayout(dialect, HeaderStyle.NONE, countLineCount), !records.isEmpty());
+        selection, createLayout(dialect, HeaderStyle.NONE, countLineCount), !records.isEmpty());
+  }
+
+  private TextLayout createLayout(
+      TextDialect dialect, HeaderStyle headerStyle, int titleLineCount) {
+    return new TextLayout(
+        dialect,
+        headerStyle,
+        titleLineCount,
+        InputFormat.parseOption(request.options().format()) == null);
   }
 
   private void checkGraphBanner(InputFormat format, List<String> banner) {
@@ -169,23 +184,14 @@ public final class TextInspector {
 
   private @Nullable Inspection inspectTable(
       TextSample sample, TextDialect dialect, List<Row> rows) {
-    if (!rows.isEmpty()
-        && request.options().format() == null
-        && sample
-            .lines()
-            .getFirst()
-            .getText()
-            .matches("(?s)\\s*(\\[?\\s*\\{\\s*(\".*)?|\\[(\\s*\\[.*)?|<[?!a-z].*)")) {
-      throw InputErrors.createMalformed(
-          location,
-          "the file is JSON, XML or HTML; export it as CSV or Parquet, or pass --format text");
-    }
     Table table =
         new HeaderDetector(text, request, dialect, rows).detectTable(sample.lastComment());
     List<Row> records = table.records();
     TextSample.Line comment = sample.possibleRecord();
-    if (!records.isEmpty()) {
-      new AmbiguityChecks(text, request, table, sample.complete()).checkTable(dialect.delimiter());
+    AmbiguityChecks checks =
+        records.isEmpty() ? null : new AmbiguityChecks(text, request, table, sample.complete());
+    if (checks != null) {
+      checks.checkTable(dialect.delimiter());
     } else if (comment != null
         && !HeaderDetector.splitComment(comment.getText(), dialect).equals(table.names())) {
       throw InputErrors.createAmbiguous(
@@ -199,31 +205,50 @@ public final class TextInspector {
             ? TextSample.findCommonWidth(records.reversed())
             : table.names().size();
     ColumnSelection selection =
-        new ColumnResolver(location, request, describeFields(table.names(), fieldCount, records))
+        new ColumnResolver(
+                location,
+                request,
+                describeFields(table.names(), fieldCount, records),
+                fieldCount > 1 ? " (delimiter: " + dialect.describeDelimiter() + ")" : "")
             .resolveColumns();
+    int idCount = request.isGraph() ? 2 : 0;
+    if (checks != null) {
+      checks.checkFirstIds(listStoredFields(selection, 0, idCount));
+    }
     List<Integer> numberFields =
-        selection.fieldIndexes().stream().skip(request.isGraph() ? 2 : 0).toList();
+        listStoredFields(selection, idCount, selection.fieldIndexes().size());
     TextDialect resolvedDialect =
         new TextDialect(
             dialect.format(),
             dialect.delimiter(),
-            DialectDetector.hasDecimalComma(records, numberFields),
+            dialect.quoting(),
+            DialectDetector.hasDecimalComma(request, records, numberFields),
             dialect.multiline());
     return new Inspection(
         selection,
-        new TextLayout(resolvedDialect, table.headerStyle(), table.titleCount()),
+        createLayout(resolvedDialect, table.headerStyle(), table.titleCount()),
         !records.isEmpty());
   }
 
+  private static List<Integer> listStoredFields(
+      ColumnSelection selection, int startColumn, int endColumn) {
+    return selection.fieldIndexes().subList(startColumn, endColumn).stream()
+        .filter(field -> field != ColumnSelection.NOT_STORED)
+        .toList();
+  }
+
   private List<SourceField> describeFields(List<String> names, int fieldCount, List<Row> records) {
+    List<SourceField> header =
+        HeaderDetector.describeNames(names.isEmpty() ? Collections.nCopies(fieldCount, "") : names);
     List<SourceField> fields = new ArrayList<>();
     for (int field = 0; field < fieldCount; field++) {
       String value = records.isEmpty() ? "" : records.getFirst().getField(field);
       long offset = records.isEmpty() ? 0 : records.getFirst().offset();
       fields.add(
           new SourceField(
-              names.isEmpty() ? "" : names.get(field),
+              header.get(field).name(),
               classifyField(value, field, records),
+              header.get(field).index(),
               () ->
                   "%s has the value %s"
                       .formatted(text.describeLine(offset), InputErrors.quoteText(value))));
@@ -232,17 +257,19 @@ public final class TextInspector {
   }
 
   private SourceField.Kind classifyField(String firstValue, int field, List<Row> records) {
-    if (HeaderDetector.isLabel(firstValue)) {
-      // A coordinate column with numbers has a malformed first value, which the reader reports.
-      boolean hasCoordinates =
-          !request.isGraph()
-              && records.stream().anyMatch(row -> NumberParser.isNumber(row.getField(field)));
-      return hasCoordinates ? SourceField.Kind.NUMBER : SourceField.Kind.TEXT;
+    SourceField.Kind kind = SourceField.Kind.classifyValue(firstValue);
+    List<String> values = records.stream().map(row -> row.getField(field)).toList();
+    if (request.isGraph()) {
+      // In a column of postal codes, only some values have a leading zero.
+      return kind == SourceField.Kind.NUMBER
+              && values.stream().allMatch(NumberParser::isCount)
+              && values.stream().anyMatch(value -> value.length() > 1 && value.startsWith("0"))
+          ? SourceField.Kind.LARGE_INTEGER
+          : kind;
     }
-    byte[] bytes = firstValue.getBytes(StandardCharsets.UTF_8);
-    boolean overflows =
-        DIGITS.matcher(firstValue).matches()
-            && !new NumberParser((byte) '.').parseInteger(bytes, 0, bytes.length);
-    return overflows ? SourceField.Kind.LARGE_INTEGER : SourceField.Kind.NUMBER;
+    // A coordinate column with numbers has a malformed first value, which the reader reports.
+    return kind == SourceField.Kind.TEXT && values.stream().anyMatch(NumberParser::isNumber)
+        ? SourceField.Kind.NUMBER
+        : kind;
   }
 }

@@ -41,7 +41,7 @@ record TextSample(
   }
 
   /** A line's stripped fields, without trailing empty ones. */
-  record Row(long offset, List<String> fields) {
+  record Row(long offset, List<String> fields, boolean startsWithQuote) {
     int getWidth() {
       return fields.size();
     }
@@ -114,23 +114,23 @@ record TextSample(
     List<Row> rows = new ArrayList<>();
     for (Line line : lines) {
       FieldTokenizer.Outcome outcome = tokenizer.splitLine(line.bytes(), 0, line.bytes().length);
+      boolean startsWithQuote = dialect.isQuote(line.bytes()[0]);
       if (outcome == FieldTokenizer.Outcome.UNCLOSED_QUOTE
           || outcome == FieldTokenizer.Outcome.TEXT_AFTER_QUOTE) {
-        rows.add(new Row(line.offset(), List.of(line.getText())));
+        rows.add(new Row(line.offset(), List.of(line.getText()), startsWithQuote));
       } else if (tokenizer.getUsedFieldCount() > 0) {
-        rows.add(new Row(line.offset(), tokenizer.getTexts()));
+        rows.add(new Row(line.offset(), tokenizer.getTexts(), startsWithQuote));
       }
     }
     return rows;
   }
 
-  boolean hasUnclosedQuote(TextDialect dialect) {
+  /** Returns the lines that {@code dialect} splits with {@code outcome}. */
+  List<Line> filterLines(TextDialect dialect, FieldTokenizer.Outcome outcome) {
     FieldTokenizer tokenizer = new FieldTokenizer(dialect);
     return lines.stream()
-        .anyMatch(
-            line ->
-                tokenizer.splitLine(line.bytes(), 0, line.bytes().length)
-                    == FieldTokenizer.Outcome.UNCLOSED_QUOTE);
+        .filter(line -> tokenizer.splitLine(line.bytes(), 0, line.bytes().length) == outcome)
+        .toList();
   }
 
   /** Returns the most frequent field count; ties go to the count that reaches it last. */

@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.formats.schema.ColumnMismatchException;
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.source.InputErrors;
@@ -19,16 +20,23 @@ import java.util.List;
  */
 public final class TextSplitReader {
   private final TextFile text;
-  private final ColumnSelection selection;
+  private final ColumnSelection inputSelection;
   private final TextLayout layout;
-  private final RowParser rowParser;
+  private final boolean requiresTerminators;
   private final FieldTokenizer tokenizer;
+
+  /** Reads the columns in the order of this file's header, once that is known. */
+  private RowParser rowParser;
+
   private DeclaredCounts declaredCounts = DeclaredCounts.NONE;
 
-  public TextSplitReader(TextFile text, ColumnSelection selection, TextLayout layout) {
-    this.selection = selection;
+  /** Creates a reader; if {@code requiresTerminators}, it refuses an unterminated last line. */
+  public TextSplitReader(
+      TextFile text, ColumnSelection selection, TextLayout layout, boolean requiresTerminators) {
+    this.inputSelection = selection;
     this.layout = layout;
     this.text = text;
+    this.requiresTerminators = requiresTerminators;
     rowParser = new RowParser(selection, layout.dialect());
     tokenizer = new FieldTokenizer(layout.dialect());
   }
@@ -42,7 +50,7 @@ public final class TextSplitReader {
     if (startByte == 0) {
       long endOffset = splittable ? endByte : Long.MAX_VALUE;
       long recordCount =
-          text.readLines(
+          readLines(
               0,
               endOffset,
               lines -> {
@@ -53,10 +61,10 @@ public final class TextSplitReader {
       return recordCount;
     }
     if (splittable) {
-      long preambleEnd = text.readLines(0, 0, this::skipPreamble);
+      long preambleEnd = readLines(0, 0, this::skipPreamble);
       long firstByte = Math.max(startByte - 1, preambleEnd);
       if (firstByte < endByte) {
-        return text.readLines(
+        return readLines(
             firstByte,
             endByte - firstByte,
             lines -> {
@@ -71,9 +79,21 @@ public final class TextSplitReader {
     return 0;
   }
 
+  private long readLines(long startByte, long expectedBytes, TextFile.LineConsumer<Long> consumer) {
+    return text.readLines(
+        startByte,
+        expectedBytes,
+        lines -> {
+          if (requiresTerminators) {
+            lines.requireTerminators();
+          }
+          return consumer.consumeLines(lines);
+        });
+  }
+
   private long scanRecords(LineBuffer lines, long endOffset, RecordWriter writer)
       throws IOException {
-    List<ColumnType> types = selection.schema().getTypes();
+    List<ColumnType> types = inputSelection.schema().getTypes();
     long maxRowCount = (endOffset - lines.getOffset()) / (2L * types.size()) + 1;
     RecordBatch batch =
         new RecordBatch(
@@ -84,14 +104,27 @@ public final class TextSplitReader {
 
   /** Consumes and checks the title, count and header lines, and returns the offset after them. */
   private long skipPreamble(LineBuffer lines) throws IOException {
+    checkFormat(lines);
     if (layout.dialect().format().hasCountLines()) {
       skipCountLines(lines);
-    } else if (layout.headerStyle() == TextLayout.HeaderStyle.ROW) {
+    } else if (layout.headerStyle() == TextLayout.HeaderStyle.ROW
+        || layout.headerStyle() == TextLayout.HeaderStyle.SHORT_ROW) {
       skipHeaderRow(lines);
     } else {
       skipTitles(lines);
     }
     return lines.getOffset();
+  }
+
+  /** Refuses a file of another format among the parts, such as the manifest of an export. */
+  private void checkFormat(LineBuffer lines) throws IOException {
+    if (layout.formatInferred() && lines.readLine()) {
+      String problem = ForeignFormats.findProblem(lines.getLineText());
+      if (problem != null) {
+        throw InputErrors.createMalformed(text.file().getLocation(), problem);
+      }
+      lines.unreadLine();
+    }
   }
 
   private void skipCountLines(LineBuffer lines) throws IOException {
@@ -104,38 +137,48 @@ public final class TextSplitReader {
     }
     declaredCounts =
         DeclaredCounts.parseFields(text.file().getLocation(), layout.dialect().format(), fields);
-    if (declaredCounts.vertexCount() != selection.schema().declaredVertexCount()) {
+    if (declaredCounts.vertexCount() != inputSelection.schema().declaredVertexCount()) {
       throw new LineException(
           "the file declares %d vertices, but the first part declares %d; all parts must belong to one graph"
-              .formatted(declaredCounts.vertexCount(), selection.schema().declaredVertexCount()));
+              .formatted(
+                  declaredCounts.vertexCount(), inputSelection.schema().declaredVertexCount()));
     }
   }
 
   private void skipHeaderRow(LineBuffer lines) throws IOException {
-    List<String> unexpectedNames = null;
-    long unexpectedOffset = 0;
+    ColumnMismatchException mismatch = null;
+    long mismatchOffset = 0;
     for (int line = 0; readContentLine(lines); line++) {
       if (layout.dialect().multiline()) {
         tokenizer.splitRecord(lines);
       }
-      List<String> names = tokenizer.getTexts();
-      if (selection.hasFieldNames(names)) {
+      List<String> fields = tokenizer.getTexts();
+      try {
+        selectColumns(HeaderDetector.getColumnNames(fields, layout.headerStyle()));
         return;
+      } catch (ColumnMismatchException e) {
+        if (line > layout.titleLineCount()) {
+          break;
+        }
+        mismatch = e;
+        mismatchOffset = lines.getLineOffset();
       }
-      if (line > layout.titleLineCount()) {
-        break;
-      }
-      unexpectedNames = names;
-      unexpectedOffset = lines.getLineOffset();
       // A part may have one more title than the first part.
       if (line == layout.titleLineCount()
-          && !HeaderDetector.isTitle(names, rowParser.getFieldCount(), layout.dialect())) {
+          && !HeaderDetector.isTitle(fields, rowParser.getFieldCount(), layout.dialect())) {
         break;
       }
     }
-    if (unexpectedNames != null) {
-      throw InputErrors.createMalformed(
-          text.describeLine(unexpectedOffset), selection.describeMismatch(unexpectedNames));
+    if (mismatch != null) {
+      throw mismatch.toRefusal(text.describeLine(mismatchOffset));
+    }
+  }
+
+  private void selectColumns(List<String> names) throws ColumnMismatchException {
+    if (!names.equals(inputSelection.fieldNames())) {
+      rowParser =
+          new RowParser(
+              inputSelection.matchNames(HeaderDetector.describeNames(names)), layout.dialect());
     }
   }
 
@@ -176,12 +219,19 @@ public final class TextSplitReader {
       return false;
     }
     List<String> names = HeaderDetector.splitComment(lines.getLineText(), layout.dialect());
-    if (!selection.hasFieldNames(names)
-        && names.size() == rowParser.getFieldCount()
-        && ColumnRole.containsKnownPair(names)) {
-      throw new LineException(selection.describeMismatch(names));
+    // A sentence may contain the names too.
+    if (names.size() != inputSelection.fieldNames().size()) {
+      return false;
     }
-    return selection.hasFieldNames(names);
+    try {
+      selectColumns(names);
+      return true;
+    } catch (ColumnMismatchException e) {
+      if (ColumnRole.containsKnownPair(names)) {
+        throw e.toRefusal(text.describeLine(lines.getLineOffset()));
+      }
+      return false;
+    }
   }
 
   /** Reads and splits the next line that is neither a comment nor empty. */

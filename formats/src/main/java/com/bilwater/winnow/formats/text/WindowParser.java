@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.formats.schema.IdForms;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
 
@@ -16,6 +17,9 @@ import com.bilwater.winnow.formats.schema.InputLimits;
 final class WindowParser {
   private static final int MIN_VECTOR_ROWS = 32;
   private static final int MAX_VECTOR_DECIMAL_BYTES = 23;
+
+  /** A quote, padding, a comment marker and the first byte of a byte order mark. */
+  private static final boolean[] SPECIAL_FIRST_BYTES = markSpecialFirstBytes();
 
   private final TextDialect dialect;
   private final RowParser rowParser;
@@ -103,7 +107,8 @@ final class WindowParser {
   private boolean decodeNumbers(FieldParser parser, byte separator, int count) {
     int offset = batch.getRowCount();
     if (parser.getType() == ColumnType.INT64) {
-      decoder.decodeIntegers(count, separator, batch.getLongs(parser.getColumn()), offset);
+      decoder.decodeIntegers(
+          count, separator, parser.isIdTypeInferred(), batch.getLongs(parser.getColumn()), offset);
       return true;
     }
     if (parser.getType() == ColumnType.FLOAT64
@@ -180,7 +185,9 @@ final class WindowParser {
         return row;
       }
       int end = bounds.getEnd(row);
-      if (!isPlainText(text, start, end) || end - start > InputLimits.MAX_ID_BYTES) {
+      if (!isPlainText(text, start, end)
+          || end - start > InputLimits.MAX_ID_BYTES
+          || IdForms.isNullMarker(text, start, end)) {
         return row;
       }
       strings.setValue(offset + row, text, start, end - start);
@@ -216,12 +223,16 @@ final class WindowParser {
   }
 
   private static boolean isPlainText(byte[] text, int start, int end) {
-    byte first = text[start];
-    return start < end
-        && first != '"'
-        && first != ' '
-        && text[end - 1] != ' '
-        && !LineKind.isCommentMarker(first);
+    return start < end && !SPECIAL_FIRST_BYTES[text[start] & 0xff] && text[end - 1] != ' ';
+  }
+
+  private static boolean[] markSpecialFirstBytes() {
+    boolean[] special = new boolean[1 << Byte.SIZE];
+    for (int value = 0; value < special.length; value++) {
+      special[value] =
+          value == '"' || value == ' ' || value == 0xef || LineKind.isCommentMarker((byte) value);
+    }
+    return special;
   }
 
   /**
@@ -230,7 +241,9 @@ final class WindowParser {
   private boolean parseField(int field, int row) {
     int start = bounds.getStart(row);
     int end = bounds.getEnd(row);
-    if (text[start - 1] != getSeparator(field) || isDescriptor(field)) {
+    if (text[start - 1] != getSeparator(field)
+        || isDescriptor(field)
+        || LineBuffer.hasByteOrderMark(text, start, end)) {
       return false;
     }
     while (start < end && text[start] == ' ') {
@@ -246,12 +259,14 @@ final class WindowParser {
           && dialect.delimiter() != TextDialect.WHITESPACE
           && (field > 0 || dialect.delimiter() != '\t');
     }
-    if (text[start] == '"') {
+    if (dialect.isQuote(text[start])) {
       int closingQuote = ++start;
-      while (closingQuote < end && text[closingQuote] != '"') {
+      while (closingQuote < end
+          && text[closingQuote] != '"'
+          && !dialect.isEscape(text[closingQuote])) {
         closingQuote++;
       }
-      if (closingQuote != --end) {
+      if (closingQuote != --end || text[end] != '"') {
         return false;
       }
     } else if (field == 0 && LineKind.isCommentMarker(text[start])) {

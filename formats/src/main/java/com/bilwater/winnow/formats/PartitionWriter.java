@@ -1,0 +1,119 @@
+package com.bilwater.winnow.formats;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.PartitionValues;
+import com.bilwater.winnow.formats.schema.ValueParser;
+import com.bilwater.winnow.formats.source.InputErrors;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+
+/** Completes the batches of one file with the values of its partition directories. */
+final class PartitionWriter implements RecordWriter {
+  private final String location;
+  private final ColumnSelection selection;
+  private final RecordWriter writer;
+  private final List<ColumnType> types;
+  private final RecordBatch constants;
+  private final RecordBatch output;
+  private boolean hasConstants;
+
+  private PartitionWriter(String location, ColumnSelection selection, RecordWriter writer) {
+    this.location = location;
+    this.selection = selection;
+    this.writer = writer;
+    types = selection.schema().getTypes();
+    constants = new RecordBatch(types, 1);
+    output = new RecordBatch(types);
+  }
+
+  private void storeConstants() {
+    Map<String, String> values = PartitionValues.parseLocation(location);
+    for (int column = 0; column < types.size(); column++) {
+      if (!selection.isStored(column)) {
+        String key = selection.describeColumn(column);
+        String value = values.get(key);
+        if (value == null) {
+          throw InputErrors.createMalformed(
+              location,
+              "the path has no directory %s=VALUE, but that of the first part has; partition all parts by the same columns"
+                  .formatted(key));
+        }
+        storeConstant(column, value);
+      }
+    }
+  }
+
+  private void storeConstant(int column, String value) {
+    ValueParser parser =
+        new ValueParser(
+            selection.schema(), column, (byte) '.', selection.evidence().idTypeInferred());
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    String subject =
+        "the value %s of partition column %s "
+            .formatted(InputErrors.quoteText(value), selection.describeColumn(column));
+    if (parser.isAmbiguousId(bytes, 0, bytes.length)) {
+      throw InputErrors.createAmbiguous(location, subject + parser.describeAmbiguousId());
+    }
+    if (!parser.storeValue(bytes, 0, bytes.length, constants, 0)) {
+      throw InputErrors.createMalformed(
+          location,
+          "%sis not %s; %s"
+              .formatted(subject, parser.describeExpectedValue(), parser.describeRemedy(value)));
+    }
+  }
+
+  /** Returns {@code writer} itself if the file stores every column. */
+  static RecordWriter wrapWriter(String location, ColumnSelection selection, RecordWriter writer) {
+    return selection.partitionKeys().isEmpty()
+        ? writer
+        : new PartitionWriter(location, selection, writer);
+  }
+
+  /** Copies the rows, because long constant ids may need several batches. */
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    // A part without records needs no valid partition.
+    if (!hasConstants) {
+      storeConstants();
+      hasConstants = true;
+    }
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      int stringBytes = 0;
+      for (int column = 0; column < types.size(); column++) {
+        boolean stored = selection.isStored(column);
+        stringBytes =
+            Math.max(stringBytes, copyValue(stored ? batch : constants, column, stored ? row : 0));
+      }
+      output.setRowCount(output.getRowCount() + 1);
+      if (row + 1 == batch.getRowCount()
+          || stringBytes > RecordBatch.MAX_STRING_BYTES - InputLimits.MAX_ID_BYTES) {
+        writer.writeBatch(output);
+        output.setRowCount(0);
+      }
+    }
+  }
+
+  /** Appends a value to the output, and returns the string bytes of its column. */
+  private int copyValue(RecordBatch source, int column, int row) {
+    int outputRow = output.getRowCount();
+    switch (types.get(column)) {
+      case INT64 -> output.getLongs(column)[outputRow] = source.getLongs(column)[row];
+      case FLOAT64 -> output.getDoubles(column)[outputRow] = source.getDoubles(column)[row];
+      case STRING -> {
+        StringColumn strings = source.getStrings(column);
+        output
+            .getStrings(column)
+            .setValue(
+                outputRow, strings.getBytes(), strings.getOffset(row), strings.getLength(row));
+        return output.getStrings(column).getOffset(outputRow + 1);
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,237 @@
+package com.bilwater.winnow.formats.schema;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.source.InputErrors;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The stored fields of a file followed by its partition columns, and how options refer to them. */
+final class FieldTable {
+  static final int ABSENT = -1;
+  static final int MAX_READING_COUNT = 8;
+
+  private static final Pattern INDEX = Pattern.compile("[1-9][0-9]{0,8}");
+  private static final Pattern SHELL_WORD = Pattern.compile("[\\w.,:+-]*");
+
+  private static final int MAX_OPTION_LENGTH = 1000;
+
+  private final String location;
+  private final InputRequest request;
+  private final List<SourceField> fields;
+  private final List<String> names;
+  private final int storedCount;
+  private final String syntax;
+
+  /** Creates the table; {@code syntax} follows the list of the fields in messages. */
+  FieldTable(String location, InputRequest request, List<SourceField> storedFields, String syntax) {
+    this.location = location;
+    this.request = request;
+    this.syntax = syntax;
+    storedCount = storedFields.size();
+    fields = new ArrayList<>(storedFields);
+    for (Map.Entry<String, String> entry : PartitionValues.parseLocation(location).entrySet()) {
+      if (storedFields.stream()
+          .map(SourceField::name)
+          .noneMatch(entry.getKey()::equalsIgnoreCase)) {
+        fields.add(
+            new SourceField(
+                entry.getKey(),
+                SourceField.Kind.classifyValue(entry.getValue()),
+                false,
+                entry::toString));
+      }
+    }
+    names = fields.stream().map(SourceField::name).toList();
+  }
+
+  String getLocation() {
+    return location;
+  }
+
+  SourceField getField(int field) {
+    return fields.get(field);
+  }
+
+  String getName(int field) {
+    return names.get(field);
+  }
+
+  /** Lists the stored fields that have a meaning, which an unnamed row index has not. */
+  List<Integer> listStoredFields() {
+    return IntStream.range(0, storedCount)
+        .filter(field -> !fields.get(field).isUnnamedIndex())
+        .boxed()
+        .toList();
+  }
+
+  List<Integer> listPartitionFields() {
+    return IntStream.range(storedCount, fields.size()).boxed().toList();
+  }
+
+  List<Integer> filterNames(List<Integer> candidates, Predicate<String> filter) {
+    return candidates.stream().filter(field -> filter.test(names.get(field))).toList();
+  }
+
+  List<Integer> filterFields(List<Integer> candidates, Predicate<SourceField> filter) {
+    return candidates.stream().filter(field -> filter.test(fields.get(field))).toList();
+  }
+
+  /** Returns the only candidate with the name of {@code role}, else the only one with a synonym. */
+  int findRole(ColumnRole role, List<Integer> candidates) {
+    List<Integer> matches = filterNames(candidates, role.getCanonicalName()::equalsIgnoreCase);
+    if (matches.isEmpty()) {
+      matches = filterNames(candidates, role::matchesName);
+    }
+    return matches.size() == 1 ? matches.getFirst() : ABSENT;
+  }
+
+  static List<Integer> excludeFields(List<Integer> candidates, List<Integer> excludedFields) {
+    Set<Integer> excluded = Set.copyOf(excludedFields);
+    return candidates.stream().filter(field -> !excluded.contains(field)).toList();
+  }
+
+  static List<Integer> joinFields(List<Integer> first, List<Integer> second) {
+    List<Integer> joined = new ArrayList<>(first);
+    joined.addAll(second);
+    return joined;
+  }
+
+  /** Returns the fields of {@code --columns}, whose numbers are all names or else all indexes. */
+  List<Integer> findRequestedFields() {
+    List<String> columns = request.getRequestedColumns().stream().map(String::strip).toList();
+    boolean numbersAreNames =
+        columns.stream().filter(INDEX.asMatchPredicate()).allMatch(names::contains);
+    return columns.stream().map(column -> findField("--columns", column, numbersAreNames)).toList();
+  }
+
+  int findWeightField() {
+    String column = request.options().weightColumn();
+    return column == null ? ABSENT : findField("--weight-column", column.strip(), true);
+  }
+
+  private int findField(String option, String column, boolean numbersAreNames) {
+    List<Integer> matches =
+        filterNames(
+            IntStream.range(0, names.size()).boxed().toList(),
+            names.contains(column) ? column::equals : column::equalsIgnoreCase);
+    boolean isIndex = INDEX.matcher(column).matches() && Integer.parseInt(column) <= storedCount;
+    if (matches.size() == 1 && (numbersAreNames || !isIndex)) {
+      return matches.getFirst();
+    }
+    if (isIndex) {
+      return Integer.parseInt(column) - 1;
+    }
+    throw InputErrors.createInvalidParameter(
+        "%s: %s has the value %s, which matches %d columns; the file has %s; pass a unique name or a 1-based index"
+            .formatted(
+                location, option, InputErrors.quoteText(column), matches.size(), describeFields()));
+  }
+
+  /** Creates the selection in which {@code selectedFields} supply the columns of the schema. */
+  ColumnSelection createSelection(InputSchema schema, List<Integer> selectedFields) {
+    if (Set.copyOf(selectedFields).size() < selectedFields.size()) {
+      throw InputErrors.createInvalidParameter(
+          "--columns and --weight-column select the 1-based indexes %s, but a column may be selected only once"
+              .formatted(selectedFields.stream().map(field -> field + 1).toList()));
+    }
+    List<Integer> indexes = new ArrayList<>();
+    List<String> types = new ArrayList<>();
+    Map<Integer, String> partitionKeys = new HashMap<>();
+    for (int field : selectedFields) {
+      SourceField source = fields.get(field);
+      if (field >= storedCount) {
+        partitionKeys.put(indexes.size(), source.name());
+      }
+      indexes.addAll(
+          Collections.nCopies(
+              source.valueCount(), field < storedCount ? field : ColumnSelection.NOT_STORED));
+      types.addAll(Collections.nCopies(source.valueCount(), source.describeType()));
+    }
+    return new ColumnSelection(
+        schema,
+        List.copyOf(indexes),
+        List.copyOf(names.subList(0, storedCount)),
+        Map.copyOf(partitionKeys),
+        new ColumnSelection.Evidence(
+            List.copyOf(types),
+            IntStream.range(0, storedCount)
+                .filter(field -> fields.get(field).isUnnamedIndex())
+                .boxed()
+                .collect(Collectors.toUnmodifiableSet()),
+            request.getRequestedColumns().isEmpty(),
+            request.options().idType() == null));
+  }
+
+  /** Refuses a list in a role that needs one value. */
+  void checkSingleValue(int field) {
+    if (fields.get(field).valueCount() != 1) {
+      throw InputErrors.createMalformed(
+          location,
+          "column %s has %s, but only the coordinates of points may be a list"
+              .formatted(describeField(field), fields.get(field).describeType()));
+    }
+  }
+
+  /** Creates the refusal of a file whose columns allow the given {@code --columns} options. */
+  WinnowException createAmbiguity(String problem, List<String> readings) {
+    return InputErrors.createAmbiguous(
+        location,
+        "%s; the file has %s; pass %s"
+            .formatted(
+                problem,
+                describeFields(),
+                readings.stream()
+                    .distinct()
+                    .limit(MAX_READING_COUNT)
+                    .collect(Collectors.joining(" or "))));
+  }
+
+  /** Returns the option that selects {@code selectedFields}, as it is typed in a shell. */
+  String formatOption(List<Integer> selectedFields) {
+    String value =
+        selectedFields.stream()
+            .limit(MAX_OPTION_LENGTH)
+            .map(field -> hasUsableName(field) ? names.get(field) : Integer.toString(field + 1))
+            .collect(Collectors.joining(","));
+    if (value.length() > MAX_OPTION_LENGTH) {
+      value = value.substring(0, MAX_OPTION_LENGTH) + "...";
+    }
+    return "--columns "
+        + (SHELL_WORD.matcher(value).matches() ? value : "'" + value.replace("'", "'\\''") + "'");
+  }
+
+  private boolean hasUsableName(int field) {
+    String name = names.get(field);
+    return name.matches("[^,\\p{Cc}]+") && names.indexOf(name) == names.lastIndexOf(name);
+  }
+
+  String describeField(int field) {
+    return names.get(field).isEmpty()
+        ? Integer.toString(field + 1)
+        : InputErrors.quoteText(names.get(field));
+  }
+
+  String describeFields() {
+    List<String> storedNames = names.subList(0, storedCount);
+    return storedCount
+        + (storedCount == 1 ? " column " : " columns ")
+        + (storedNames.stream().allMatch(String::isEmpty)
+            ? "without a header"
+            : InputErrors.quoteText(String.join(",", storedNames)))
+        + syntax
+        + (storedCount == names.size()
+            ? ""
+            : ", and its path has the partition columns "
+                + InputErrors.quoteText(
+                    String.join(",", names.subList(storedCount, names.size()))));
+  }
+}

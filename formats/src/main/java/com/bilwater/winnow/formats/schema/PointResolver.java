@@ -1,0 +1,233 @@
+package com.bilwater.winnow.formats.schema;
+
+import static com.bilwater.winnow.formats.schema.FieldTable.ABSENT;
+import static com.bilwater.winnow.formats.schema.FieldTable.excludeFields;
+import static com.bilwater.winnow.formats.schema.FieldTable.joinFields;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.source.InputErrors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Selects the coordinates, the weight and the metric; see {@link ColumnResolver}. */
+final class PointResolver {
+  private static final List<ColumnRole> GEOGRAPHIC_ROLES =
+      List.of(ColumnRole.LATITUDE, ColumnRole.LONGITUDE);
+
+  private final FieldTable table;
+  private final InputRequest request;
+
+  PointResolver(FieldTable table, InputRequest request) {
+    this.table = table;
+    this.request = request;
+  }
+
+  ColumnSelection resolvePoints() {
+    int weight = table.findWeightField();
+    List<Integer> requested = table.findRequestedFields();
+    List<Integer> fields =
+        excludeFields(
+            requested.isEmpty()
+                ? joinFields(table.listStoredFields(), table.listPartitionFields())
+                : requested,
+            List.of(weight));
+    String metric = request.options().metric();
+    boolean geographic = "geographic".equalsIgnoreCase(metric);
+    if (requested.isEmpty() || (fields.size() == 2 && (metric == null || geographic))) {
+      List<Integer> position = findPosition(fields, geographic);
+      if (!position.isEmpty()) {
+        fields = position;
+        geographic |= metric == null;
+      } else if (requested.isEmpty()) {
+        fields = inferCoordinates(fields, geographic);
+      }
+    }
+    checkDimensionCount(countValues(fields), geographic);
+    List<Column> columns = new ArrayList<>();
+    for (int field : fields) {
+      addColumns(
+          columns,
+          field,
+          geographic ? GEOGRAPHIC_ROLES.get(columns.size()).getCanonicalName() : "x" + (field + 1));
+    }
+    if (weight != ABSENT) {
+      table.checkSingleValue(weight);
+      fields = joinFields(fields, List.of(weight));
+      addColumns(columns, weight, "weight");
+    }
+    return table.createSelection(
+        new InputSchema(List.copyOf(columns), weight != ABSENT, geographic, 0), fields);
+  }
+
+  /**
+   * Returns the latitude and the longitude among {@code candidates}, or no field. If the metric is
+   * known to be {@code geographic}, a word of the names is enough to order two candidates.
+   */
+  private List<Integer> findPosition(List<Integer> candidates, boolean geographic) {
+    List<Integer> plain =
+        GEOGRAPHIC_ROLES.stream().map(role -> table.findRole(role, candidates)).toList();
+    if (!plain.contains(ABSENT)) {
+      return plain;
+    }
+    List<Integer> latitudes = table.filterNames(candidates, ColumnRole.LATITUDE::resemblesName);
+    List<Integer> longitudes =
+        excludeFields(
+            table.filterNames(candidates, ColumnRole.LONGITUDE::resemblesName), latitudes);
+    if (geographic && candidates.size() == 2 && (latitudes.size() == 1 || longitudes.size() == 1)) {
+      return latitudes.size() == 1
+          ? joinFields(latitudes, excludeFields(candidates, latitudes))
+          : joinFields(excludeFields(candidates, longitudes), longitudes);
+    }
+    if (latitudes.isEmpty() || longitudes.isEmpty()) {
+      return List.of();
+    }
+    List<List<Integer>> positions = new ArrayList<>();
+    for (int rank = 0; rank < Math.min(latitudes.size(), longitudes.size()); rank++) {
+      positions.add(List.of(latitudes.get(rank), longitudes.get(rank)));
+    }
+    if (latitudes.size() + longitudes.size() == 2
+        && ColumnRole.isPosition(
+            table.getName(latitudes.getFirst()), table.getName(longitudes.getFirst()))) {
+      return positions.getFirst();
+    }
+    if ("euclidean".equalsIgnoreCase(request.options().metric())) {
+      return List.of();
+    }
+    throw table.createAmbiguity(
+        "the names do not identify one latitude and one longitude in degrees",
+        Stream.concat(
+                positions.stream()
+                    .limit(FieldTable.MAX_READING_COUNT - 1)
+                    .map(position -> table.formatOption(position) + " --metric geographic"),
+                Stream.of("--metric euclidean"))
+            .toList());
+  }
+
+  /** Returns the stored data fields among {@code candidates}, if each can only be a coordinate. */
+  private List<Integer> inferCoordinates(List<Integer> candidates, boolean geographic) {
+    List<Integer> fields =
+        table.filterFields(
+            excludeFields(candidates, table.listPartitionFields()), SourceField::isData);
+    List<Integer> numbers =
+        table.filterFields(fields, field -> field.kind() != SourceField.Kind.TEXT);
+    List<Integer> coordinates =
+        fields.size() == 1 ? numbers : table.filterNames(numbers, name -> !hasOtherRole(name));
+    if (coordinates.size() < fields.size()) {
+      int field = excludeFields(fields, coordinates).getFirst();
+      List<String> readings =
+          Stream.of(coordinates, numbers)
+              .filter(reading -> !reading.isEmpty())
+              .map(table::formatOption)
+              .toList();
+      throw table.createAmbiguity(
+          "column %s %s"
+              .formatted(
+                  table.describeField(field),
+                  numbers.contains(field)
+                      ? "may be an identifier, a category or a time instead of a coordinate"
+                      : "is not numeric (%s)".formatted(table.getField(field).example().get())),
+          readings.isEmpty() ? List.of("--columns with numeric columns") : readings);
+    }
+    if (geographic && fields.size() == 2 && !table.getName(fields.getFirst()).isEmpty()) {
+      throw table.createAmbiguity(
+          "the names do not show which column is the latitude, which --columns lists first",
+          List.of(table.formatOption(fields), table.formatOption(fields.reversed())));
+    }
+    return fields;
+  }
+
+  private static boolean hasOtherRole(String name) {
+    return Stream.of(ColumnRole.ROW_NUMBER, ColumnRole.IDENTIFIER, ColumnRole.TIMESTAMP)
+        .anyMatch(role -> role.resemblesName(name));
+  }
+
+  private long countValues(List<Integer> fields) {
+    return fields.stream().mapToLong(field -> table.getField(field).valueCount()).sum();
+  }
+
+  private void checkDimensionCount(long dimensionCount, boolean geographic) {
+    if (dimensionCount > InputLimits.MAX_DIMENSION_COUNT) {
+      throw InputErrors.createLimitExceeded(
+          table.getLocation(),
+          "the points have %d dimensions, but the limit is %d; select fewer with --columns"
+              .formatted(dimensionCount, InputLimits.MAX_DIMENSION_COUNT));
+    }
+    if (dimensionCount == 0 || (geographic && dimensionCount != 2)) {
+      throw InputErrors.createInvalidParameter(
+          "%s: %s, but %d are selected from %s; pass --columns"
+              .formatted(
+                  table.getLocation(),
+                  geographic
+                      ? "--metric geographic needs 2 columns, latitude and longitude"
+                      : "points need a coordinate column",
+                  dimensionCount,
+                  table.describeFields()));
+    }
+  }
+
+  private void addColumns(List<Column> columns, int field, String defaultName) {
+    String name = table.getName(field).isEmpty() ? defaultName : table.getName(field);
+    int valueCount = table.getField(field).valueCount();
+    for (int index = 0; index < valueCount; index++) {
+      columns.add(new Column(valueCount == 1 ? name : name + "_" + index, ColumnType.FLOAT64));
+    }
+  }
+
+  /** Finds the coordinates of the main input by name, else by position. */
+  ColumnSelection resolveSidePoints(InputSchema mainSchema) {
+    List<Column> coordinates =
+        List.copyOf(
+            mainSchema
+                .columns()
+                .subList(0, mainSchema.columns().size() - (mainSchema.weighted() ? 1 : 0)));
+    List<Integer> candidates = table.listStoredFields();
+    List<Integer> countFields = table.filterNames(candidates, "point_count"::equals);
+    boolean isResult =
+        candidates.size() > coordinates.size()
+            && table.getName(candidates.getFirst()).equalsIgnoreCase("center");
+    if (isResult) {
+      candidates =
+          candidates.subList(
+              1,
+              countFields.isEmpty()
+                  ? candidates.size()
+                  : candidates.indexOf(countFields.getLast()));
+    }
+    List<Integer> fields = findNamedCoordinates(coordinates, candidates);
+    if (mainSchema.geographic() && (fields.size() < 2 || candidates.size() == 2)) {
+      List<Integer> position = findPosition(candidates, true);
+      fields = position.isEmpty() ? fields : position;
+    }
+    if (fields.isEmpty()) {
+      fields = table.filterFields(candidates, SourceField::isData);
+    }
+    if (countValues(fields) != coordinates.size()
+        || (isResult && !countFields.isEmpty() && candidates.size() != fields.size())) {
+      throw InputErrors.createMalformed(
+          table.getLocation(),
+          "the file has %s, but must have the %d coordinates of the main input, %s"
+              .formatted(
+                  table.describeFields(),
+                  coordinates.size(),
+                  InputErrors.quoteText(
+                      coordinates.stream().map(Column::name).collect(Collectors.joining(",")))));
+    }
+    return table.createSelection(
+        new InputSchema(coordinates, false, mainSchema.geographic(), 0), fields);
+  }
+
+  private List<Integer> findNamedCoordinates(List<Column> coordinates, List<Integer> candidates) {
+    List<Integer> fields = new ArrayList<>();
+    for (Column coordinate : coordinates) {
+      table.filterNames(candidates, coordinate.name()::equalsIgnoreCase).stream()
+          .filter(field -> !fields.contains(field))
+          .findFirst()
+          .ifPresent(fields::add);
+    }
+    return fields;
+  }
+}
