@@ -15,6 +15,7 @@ import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
@@ -161,6 +162,18 @@ public final class WinnowClient {
     return coordinators.requestJson(
         new Request("POST", "/v1/workers/" + encodeComponent(action), selector, 0),
         ClusterStatus.class);
+  }
+
+  /** Starts reading and repairing every replica of the retained results. */
+  public ReplicaCheck startReplicaCheck() throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("POST", "/v1/cluster/check", null, 0), ReplicaCheck.class);
+  }
+
+  /** Returns the progress of the latest {@link #startReplicaCheck}. */
+  public ReplicaCheck getReplicaCheck() throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("GET", "/v1/cluster/check", null, 0), ReplicaCheck.class);
   }
 
   /** Downloads the primary table of a succeeded job; see {@link #downloadTable}. */

@@ -67,7 +67,8 @@ final class SimulatedFleet implements AutoCloseable {
     final Set<JobLease> leases = ConcurrentHashMap.newKeySet();
     final Set<Long> activeJobIds = ConcurrentHashMap.newKeySet();
     final Set<Long> storedJobIds = new HashSet<>();
-    final HeldJobSelector heldJobs = new HeldJobSelector(() -> activeJobIds, () -> storedJobIds);
+    final HeldJobSelector heldJobs =
+        new HeldJobSelector(() -> activeJobIds, () -> storedJobIds, _ -> 0);
 
     Worker(WorkerInfo info, CoordinatorClient coordinators) {
       this.info = info;
@@ -241,7 +242,7 @@ final class SimulatedFleet implements AutoCloseable {
               JobCounters.ZERO));
     }
     requests.add(new CatalogMessage.PublishResult(lease, createResult(random), JobCounters.ZERO));
-    int index = assignment.result() == null ? assignment.manifests().size() : requests.size() - 1;
+    int index = assignment.manifests().size();
     while (index < requests.size()
         && callUntilAnswered(worker, requests.get(index)) instanceof Message.Ack) {
       index++;

@@ -22,8 +22,8 @@ import picocli.CommandLine.Parameters;
 /** {@code winnow cluster}. */
 @Command(
     name = "cluster",
-    description = "Start, inspect, drain and stop clusters.",
-    subcommands = ClusterUpCommand.class)
+    description = "Start, inspect, check, drain and stop clusters.",
+    subcommands = {ClusterUpCommand.class, ClusterCheckCommand.class})
 public final class ClusterCommand {
   private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(5);
   private static final int DRAIN_POLL_MILLIS = 250;

@@ -39,7 +39,7 @@ public sealed interface CatalogMessage extends Message {
       JobCounters counters)
       implements DriverRequest {}
 
-  /** Moves a job to SUCCEEDED, or records the replicas after a repair, and ends the lease. */
+  /** Moves a job to SUCCEEDED and ends the lease. */
   record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters)
       implements DriverRequest {}
 

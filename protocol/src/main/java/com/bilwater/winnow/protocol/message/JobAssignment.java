@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param maxInputFraction the job's own fraction, or else the cluster's
  * @param upload the files that the client sees and offers to upload, if any
  * @param manifests none before acceptance; then the input's, and one for each committed round
- * @param result if set, the job has succeeded and the driver only restores the result's replicas.
- *     Coordinators assign this when a worker that holds one restarts, drains, goes down or reports
- *     damage.
  * @param listingsByLocation the worker parts that earlier drivers found; empty after acceptance
  */
 public record JobAssignment(
@@ -25,7 +22,6 @@ public record JobAssignment(
     double maxInputFraction,
     @Nullable UploadOffer upload,
     List<ManifestPointer> manifests,
-    @Nullable ResultManifest result,
     JobCounters counters,
     Map<String, ListingDigest> listingsByLocation) {
   /** Returns a copy that a driver can keep for the whole job without retaining the listing. */
@@ -37,7 +33,6 @@ public record JobAssignment(
         maxInputFraction,
         null,
         manifests,
-        result,
         counters,
         listingsByLocation);
   }

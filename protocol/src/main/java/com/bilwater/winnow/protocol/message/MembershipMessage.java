@@ -46,8 +46,9 @@ public sealed interface MembershipMessage extends Message {
    * Asks whether a job has ended.
    *
    * @param collectedEpoch the {@link RetiredJob#lastEpoch} that the worker has applied, or -1
+   * @param blockCount the job's replicas on the worker, which the leader compares with the result
    */
-  record HeldJob(long jobId, int collectedEpoch) {}
+  record HeldJob(long jobId, int collectedEpoch, int blockCount) {}
 
   /** What a worker currently uses. */
   record WorkerUsage(
@@ -64,7 +65,7 @@ public sealed interface MembershipMessage extends Message {
    * @param suspectAddresses at most 256 addresses of workers that are suspect or down
    * @param revokedLeases drivers in the heartbeat that must stop
    * @param retiredJobs the {@code heldJobs} that a committed entry has ended or deleted after their
-   *     {@code collectedEpoch}, and that no driver is repairing
+   *     {@code collectedEpoch}, and that no repair is using
    * @param intervalMillis the delay before the next heartbeat: about 100 in a small cluster
    */
   record HeartbeatReply(

@@ -1,5 +1,8 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.hash.Hashing;
+import java.util.Comparator;
+
 /**
  * A registered worker.
  *
@@ -22,6 +25,10 @@ public record WorkerInfo(
     long taskMemoryBytes,
     long diskBytes,
     State state) {
+  /** The order of the ring along which further replicas are placed, which defines the copysets. */
+  public static final Comparator<WorkerInfo> RING_ORDER =
+      Comparator.comparingLong(worker -> Hashing.mixBits(worker.id().hashCode()));
+
   /** Returns the space that jobs can reserve. The rest is for small jobs and for reruns. */
   public long getReservableDiskBytes() {
     return diskBytes - diskBytes / 10;

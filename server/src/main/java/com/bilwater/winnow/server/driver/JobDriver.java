@@ -117,9 +117,7 @@ public final class JobDriver {
           "workers on at least 2 machines; " + engine.workers.getUpMachineCount() + " are up");
       return null;
     }
-    if (job.result() != null) {
-      return new RepairPhase(engine, job.result());
-    }
+
     Algorithm algorithm = algorithms.getAlgorithm(job.spec().type());
     if (algorithm.getVersion() != job.algorithmVersion()) {
       throw new WinnowException(

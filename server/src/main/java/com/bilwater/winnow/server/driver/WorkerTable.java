@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver;
 
-import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
@@ -102,7 +101,7 @@ final class WorkerTable {
     }
     upMachineCount = upMachineIds.size();
     severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
-    ring.sort(Comparator.comparingLong(worker -> Hashing.mixBits(worker.info.id().hashCode())));
+    ring.sort(Comparator.comparing(worker -> worker.info, WorkerInfo.RING_ORDER));
     for (int index = 0; index < ring.size(); index++) {
       WorkerState worker = ring.get(index);
       worker.ringIndex = index;

@@ -248,6 +248,13 @@ final class BlockStore {
     return new TreeSet<>(jobs.keySet());
   }
 
+  synchronized int countReplicas(long jobId) {
+    JobBlocks job = jobs.get(jobId);
+    return job == null
+        ? 0
+        : (int) job.blocks.values().stream().filter(block -> !block.isCacheOnly()).count();
+  }
+
   synchronized List<StoredBlock> getBlocks() {
     return jobs.values().stream().flatMap(job -> job.blocks.values().stream()).toList();
   }

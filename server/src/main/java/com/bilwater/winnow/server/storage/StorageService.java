@@ -9,6 +9,8 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
@@ -119,6 +121,21 @@ public final class StorageService implements AutoCloseable {
   /** Returns the jobs with blocks or other state here, including those with a retained result. */
   public Set<Long> getJobIds() {
     return store.getJobIds();
+  }
+
+  /** Returns the number of a job's complete blocks, except cached broadcast blocks. */
+  public int countReplicas(long jobId) {
+    return store.countReplicas(jobId);
+  }
+
+  /** Discards the blocks whose file no longer exists, which reports their jobs as damaged. */
+  public void discardMissingBlocks() {
+    for (StoredBlock block : store.getBlocks()) {
+      Path file = store.getDirectory().getFilePath(block);
+      if (Files.notExists(file)) {
+        var _ = store.discardBlock(block, new NoSuchFileException(file.toString()));
+      }
+    }
   }
 
   /** Deletes a fenced job's blocks, complete or not, except {@code retainedBlockIds}. */

@@ -126,7 +126,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     int algorithmVersion = algorithms.getAlgorithm(spec.type()).getVersion();
     JobAssignment assignment =
         new JobAssignment(
-            lease, spec, algorithmVersion, 1, upload, List.of(), null, JobCounters.ZERO, Map.of());
+            lease, spec, algorithmVersion, 1, upload, List.of(), JobCounters.ZERO, Map.of());
     Message request = new DriverMessage.StartDriver(assignment, host.incarnation());
     CoordinatorClient.requireReply(
         client.call(host.address(), request, TIMEOUT), Message.Ack.class);

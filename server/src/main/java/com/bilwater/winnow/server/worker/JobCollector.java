@@ -37,7 +37,8 @@ final class JobCollector implements AutoCloseable {
   JobCollector(EpochFences fences, StorageService storage) {
     this.fences = fences;
     this.storage = storage;
-    selector = new HeldJobSelector(fences::getActiveJobIds, storage::getJobIds);
+    selector =
+        new HeldJobSelector(fences::getActiveJobIds, storage::getJobIds, storage::countReplicas);
   }
 
   /** Returns the jobs that the next heartbeat asks about. */

@@ -73,6 +73,14 @@ public final class CoordinatorFixtures {
 
   public static MembershipMessage.Heartbeat createHeartbeat(
       WorkerInfo worker, Long membershipVersion, Collection<JobLease> leases) {
+    return createHeartbeat(worker, membershipVersion, leases, List.of());
+  }
+
+  public static MembershipMessage.Heartbeat createHeartbeat(
+      WorkerInfo worker,
+      Long membershipVersion,
+      Collection<JobLease> leases,
+      List<MembershipMessage.HeldJob> heldJobs) {
     List<DriverProgress> drivers =
         leases.stream()
             .map(
@@ -85,10 +93,10 @@ public final class CoordinatorFixtures {
         membershipVersion,
         true,
         false,
-        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1),
+        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20),
         drivers,
         List.of(),
-        List.of());
+        heldJobs);
   }
 
   public static CatalogMessage.AcceptJob createAcceptance(JobLease lease) {

@@ -85,6 +85,16 @@ final class InvariantChecker {
     if (!(record instanceof CatalogRecord.ApplyDriverRequest(var request))) {
       cluster.loop.logEvent("commits", record);
       Reason rejection = cluster.catalog.applyRecord(record, time);
+      if (record instanceof CatalogRecord.FinishRepair finish
+          && rejection == null
+          && finish.loss() == null) {
+        SimulatedJob job = cluster.getJob(finish.lease().jobId());
+        for (ResultManifest.Replicas replicas :
+            cluster.catalog.getResult(job.id).decodeManifest().blocks()) {
+          addEssentialBlock(
+              "Repair", job.blocks.get(replicas.block().blockId()), replicas.workerIds().size());
+        }
+      }
       if (record instanceof CatalogRecord.MarkWorkerDown
           || record instanceof CatalogRecord.SetWorkerMode) {
         minUpMachineCount = Math.min(minUpMachineCount, countUpMachines());
@@ -243,8 +253,15 @@ final class InvariantChecker {
   private @Nullable String findMisplacedBlock() {
     for (SimulatedJob job : cluster.jobsByName.values()) {
       boolean resultLost = job.essentialBlocks.stream().anyMatch(block -> block.lost);
+      JobEntry entry = cluster.catalog.findJobByRequestId(job.spec.name());
+      if (!resultLost && entry.getResult() != null && entry.getReason() != null) {
+        return "Repair: the intact result of job " + entry.id() + " has " + entry.getReason();
+      }
       for (SimulatedBlock block : job.essentialBlocks) {
         int machineCount = block.countMachines(replica -> replica.durable);
+        if (!resultLost && block.replicas.size() > getFullReplicaCount()) {
+          return "Surplus: result " + block + " keeps " + block.replicas.size() + " replicas";
+        }
         if (!resultLost && machineCount < getFullReplicaCount()) {
           return "Repair: result " + block + " stays on " + machineCount + " machines";
         }

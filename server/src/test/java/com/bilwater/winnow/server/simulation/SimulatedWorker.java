@@ -46,7 +46,12 @@ final class SimulatedWorker extends SimulatedProcess {
         new HeldJobSelector(
             fences::getActiveJobIds,
             () ->
-                disk.listBlocks(_ -> true).stream().map(block -> block.job.id).distinct().toList());
+                disk.listBlocks(_ -> true).stream().map(block -> block.job.id).distinct().toList(),
+            jobId ->
+                (int)
+                    disk.listBlocks(replica -> replica.complete).stream()
+                        .filter(block -> block.job.id == jobId)
+                        .count());
     storage = new SimulatedStorage(this);
     executor = new SimulatedExecutor(this);
     fences.addListener(this::stopStaleDrivers);

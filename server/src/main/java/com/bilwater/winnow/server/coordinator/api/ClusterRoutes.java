@@ -29,6 +29,14 @@ final class ClusterRoutes {
     JsonBodies.sendValue(call, readStatus(peers.listCoordinators(), _ -> true));
   }
 
+  void startCheck(HttpCall call) throws IOException {
+    JsonBodies.sendValue(call, service.readLinearizable(leader -> leader.getAudit().startCheck()));
+  }
+
+  void getCheck(HttpCall call) throws IOException {
+    JsonBodies.sendValue(call, service.readLinearizable(leader -> leader.getAudit().getProgress()));
+  }
+
   private ClusterStatus readStatus(
       List<ClusterStatus.Node> coordinators, Predicate<ClusterStatus.Node> workerFilter) {
     return service.readLinearizable(

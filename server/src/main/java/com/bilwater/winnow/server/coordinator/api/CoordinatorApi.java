@@ -63,6 +63,8 @@ public final class CoordinatorApi {
 
     ClusterRoutes cluster = new ClusterRoutes(service, peers);
     addLeaderRoute("GET", "/v1/cluster", cluster::getStatus);
+    addLeaderRoute("POST", "/v1/cluster/check", cluster::startCheck);
+    addLeaderRoute("GET", "/v1/cluster/check", cluster::getCheck);
     addLeaderRoute(
         "POST",
         "/v1/workers/drain",

@@ -90,6 +90,10 @@ public final class Catalog {
           updateJob(jobId, job -> JobTransitions.endJob(job, reason, time));
       case CatalogRecord.RequestRepair(List<Long> jobIds) ->
           jobIds.forEach(jobId -> updateJob(jobId, job -> job.withRepairRequested(true)));
+      case CatalogRecord.StartRepair(JobLease lease) ->
+          updateJob(lease.jobId(), job -> JobTransitions.startRepair(job, lease));
+      case CatalogRecord.FinishRepair finish ->
+          updateJob(finish.lease().jobId(), job -> JobTransitions.finishRepair(job, finish, time));
       case CatalogRecord.DeleteJobs(List<Long> jobIds) -> jobIds.forEach(this::deleteJob);
     }
   }

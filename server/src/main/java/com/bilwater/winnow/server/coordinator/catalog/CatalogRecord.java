@@ -5,6 +5,7 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.ResultManifest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,19 @@ public sealed interface CatalogRecord {
 
   /** Asks for the replicas of the jobs' results to be checked and restored. */
   record RequestRepair(List<Long> jobIds) implements CatalogRecord {}
+
+  /** Grants {@code lease} to the leader for a repair; rejected unless it is the next epoch. */
+  record StartRepair(JobLease lease) implements CatalogRecord {}
+
+  /**
+   * Ends the lease of a repair.
+   *
+   * @param blocks the new holders of the result's blocks, or null if they are unchanged
+   * @param loss set if some block is available on no worker
+   */
+  record FinishRepair(
+      JobLease lease, @Nullable List<ResultManifest.Replicas> blocks, @Nullable Reason loss)
+      implements CatalogRecord {}
 
   /** Deletes finished jobs and their results. */
   record DeleteJobs(List<Long> jobIds) implements CatalogRecord {}

@@ -58,7 +58,8 @@ public record JobEntry(
   /**
    * The job's latest lease.
    *
-   * @param host null if the lease has ended, or none was granted yet
+   * @param host null if the lease has ended, or none was granted yet; {@link WorkerProcess#LEADER}
+   *     during a repair
    * @param attemptCount the leases granted since a driver last committed anything
    * @param repairRequested whether the result's replicas must be checked once there is a result
    * @param diskBytes the disk space that is reserved for the job until it finishes
@@ -70,7 +71,7 @@ public record JobEntry(
       boolean repairRequested,
       long diskBytes) {}
 
-  /** How the job finished. A SUCCEEDED job has a reason while its latest repair has failed. */
+  /** How the job finished. A SUCCEEDED job has a reason while its result is lost. */
   public record Outcome(
       JobState state, @Nullable Reason reason, @Nullable StoredResult result, LogTime time) {}
 
@@ -102,7 +103,6 @@ public record JobEntry(
 
   /** Returns what the holder of the current lease needs in order to start. */
   public JobAssignment createAssignment() {
-    StoredResult result = getResult();
     return new JobAssignment(
         getLease(),
         submission.spec(),
@@ -110,7 +110,6 @@ public record JobEntry(
         submission.maxInputFraction(),
         execution.upload(),
         execution.manifests(),
-        result == null ? null : result.decodeManifest(),
         execution.counters(),
         execution.listingsByLocation());
   }

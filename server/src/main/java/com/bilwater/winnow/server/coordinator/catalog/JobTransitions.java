@@ -59,6 +59,7 @@ final class JobTransitions {
 
   static JobEntry assignDriver(JobEntry job, CatalogRecord.AssignDriver assign, LogTime time) {
     int epoch = assign.lease().epoch();
+    // Version 1 logs assign the repair of a result to a driver.
     boolean repairing = job.getResult() != null;
     if (epoch != job.driver().epoch() + 1 || (job.isFinished() && !repairing)) {
       return job;
@@ -102,10 +103,14 @@ final class JobTransitions {
     if (currentEpoch && repeated) {
       return job;
     }
-    throw new WinnowException(
+    throw createStaleEpochFailure(job, request.lease());
+  }
+
+  private static WinnowException createStaleEpochFailure(JobEntry job, JobLease lease) {
+    return new WinnowException(
         ErrorCode.STALE_EPOCH,
         "The lease with epoch %d has ended; job %d is %s at epoch %d"
-            .formatted(request.lease().epoch(), job.id(), job.getState(), job.driver().epoch()));
+            .formatted(lease.epoch(), job.id(), job.getState(), job.driver().epoch()));
   }
 
   private static JobEntry applyBatch(JobEntry job, CatalogMessage.CommitBatch batch, LogTime time) {
@@ -222,37 +227,53 @@ final class JobTransitions {
         job,
         job.execution().acceptance() != null && !publish.manifest().tables().isEmpty(),
         "publish " + publish.manifest().tables().size() + " tables");
-    StoredResult result = StoredResult.fromManifest(publish.manifest());
-    JobEntry released = endLease(job, publish.counters());
-    Outcome outcome = job.outcome();
-    if (outcome == null || outcome.result() == null) {
-      return released
-          .withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time))
-          .withEvent(time, "SUCCEEDED", result.summary().recordCount() + " records published");
+    if (job.isFinished()) {
+      return finishRepair(
+          job,
+          new CatalogRecord.FinishRepair(publish.lease(), publish.manifest().blocks(), null),
+          time);
     }
-    requireInOrder(
-        job,
-        result.summary().tables().equals(outcome.result().summary().tables()),
-        "change its published tables");
-    return released
-        .withOutcome(new Outcome(JobState.SUCCEEDED, null, result, outcome.time()))
-        .withEvent(
-            time,
-            "RESULT_REPAIRED",
-            "Replicas of each block: at least " + result.minReplicaCount());
+    StoredResult result = StoredResult.fromManifest(publish.manifest());
+    return endLease(job, publish.counters())
+        .withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time))
+        .withEvent(time, "SUCCEEDED", result.summary().recordCount() + " records published");
   }
 
   private static JobEntry failJob(JobEntry job, CatalogMessage.FailJob fail, LogTime time) {
-    JobEntry released = endLease(job, fail.counters());
-    Outcome outcome = job.outcome();
-    if (outcome == null) {
-      return endJob(released, fail.reason(), time);
+    return job.isFinished()
+        ? finishRepair(job, new CatalogRecord.FinishRepair(fail.lease(), null, fail.reason()), time)
+        : endJob(endLease(job, fail.counters()), fail.reason(), time);
+  }
+
+  static JobEntry startRepair(JobEntry job, JobLease lease) {
+    if (job.getResult() == null || lease.epoch() != job.driver().epoch() + 1) {
+      throw createStaleEpochFailure(job, lease);
     }
-    // A failed repair keeps the result: retiring it would delete the replicas of workers that
-    // return.
-    return released
-        .withOutcome(new Outcome(outcome.state(), fail.reason(), outcome.result(), outcome.time()))
-        .withEvent(time, "REPAIR_FAILED", fail.reason().code() + ": " + fail.reason().message());
+    return job.withRepairRequested(false).withDriver(lease.epoch(), WorkerProcess.LEADER, 0);
+  }
+
+  /** A lost result stays published, so that a worker that returns keeps its replicas. */
+  static JobEntry finishRepair(JobEntry job, CatalogRecord.FinishRepair finish, LogTime time) {
+    Outcome outcome = job.outcome();
+    if (outcome == null
+        || outcome.result() == null
+        || job.driver().host() == null
+        || !finish.lease().equals(job.getLease())) {
+      throw createStaleEpochFailure(job, finish.lease());
+    }
+    StoredResult result =
+        finish.blocks() == null ? outcome.result() : outcome.result().withBlocks(finish.blocks());
+    Reason loss = finish.loss();
+    JobEntry repaired =
+        job.withDriver(job.driver().epoch(), null, 0)
+            .withOutcome(new Outcome(outcome.state(), loss, result, outcome.time()));
+    if (Objects.equals(loss, outcome.reason()) && (loss != null || finish.blocks() == null)) {
+      return repaired;
+    }
+    return loss == null
+        ? repaired.withEvent(
+            time, "RESULT_REPAIRED", "Replicas of each block: at least " + result.minReplicaCount())
+        : repaired.withEvent(time, "REPAIR_FAILED", loss.code() + ": " + loss.message());
   }
 
   static JobEntry endJob(JobEntry job, Reason reason, LogTime time) {

@@ -67,8 +67,10 @@ public record StoredResult(
     return Collections.binarySearch(holderIds, workerId) >= 0;
   }
 
-  /** Returns whether some block may have too few replicas on workers that are up. */
-  public boolean isDegraded(WorkerTable workers) {
-    return minReplicaCount < TARGET_REPLICA_COUNT || !holderIds.stream().allMatch(workers::isUp);
+  StoredResult withBlocks(List<ResultManifest.Replicas> blocks) {
+    ResultManifest manifest = decodeManifest();
+    return fromManifest(
+        new ResultManifest(
+            manifest.tables(), blocks, manifest.metrics(), manifest.maxStoredRecords()));
   }
 }

@@ -62,12 +62,13 @@ final class DriverPlacement {
         : cachedOfferBytesByJobId.computeIfAbsent(job.id(), _ -> measureOffer(offer));
   }
 
-  /** Returns the committed and the reserved slots. */
+  /** Returns the reserved slots, and the committed ones of processes that are still live. */
   private List<Slot> listUsedSlots() {
     List<Slot> slots = new ArrayList<>(reservedSlots);
     for (JobEntry job : catalog.getJobs()) {
-      if (job.driver().host() != null) {
-        slots.add(new Slot(job.driver().host(), getOfferBytes(job)));
+      WorkerProcess host = job.driver().host();
+      if (host != null && catalog.getWorkers().findLiveWorker(host) != null) {
+        slots.add(new Slot(host, getOfferBytes(job)));
       }
     }
     return slots;
@@ -77,8 +78,11 @@ final class DriverPlacement {
    * Reserves a driver slot until {@link #releaseSlot}, or returns null if none is free.
    *
    * @param previousHost avoided, like a suspect worker, unless it has far fewer drivers
+   * @param accepted whether the job may take one more slot per worker. Otherwise jobs that wait for
+   *     its disk space could occupy every slot.
    */
-  @Nullable Slot reserveSlot(@Nullable WorkerProcess previousHost, long offerBytes) {
+  @Nullable Slot reserveSlot(
+      @Nullable WorkerProcess previousHost, long offerBytes, boolean accepted) {
     cachedOfferBytesByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
     Map<String, Integer> driverCounts = new HashMap<>();
     Map<String, Integer> driverCountsByHostName = new HashMap<>();
@@ -101,7 +105,7 @@ final class DriverPlacement {
       if (worker.getState() != WorkerInfo.State.UP
           || detector.isLate(worker)
           || detector.isUnreachable(worker)
-          || driverCount >= MAX_DRIVERS_PER_WORKER
+          || driverCount >= MAX_DRIVERS_PER_WORKER + (accepted ? 1 : 0)
           || (offerBytes > 0
               && otherOfferBytes > 0
               && otherOfferBytes + offerBytes > getMaxListingBytes(worker))) {

@@ -13,7 +13,6 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,27 +23,28 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one driver running for each unfinished job and for each result that needs repair.
+ * Keeps one driver running for each unfinished job.
  *
  * <p>Every decision is derived from the catalog, so a new leader continues without a handover: it
  * repeats StartDriver for each lease, which is idempotent. Replacing a driver is always safe,
- * because the next epoch fences it. Repairs get slots first, but only a few at once; then jobs, by
- * priority and age.
+ * because the next epoch fences it. Jobs get slots by priority and age, but accepted ones first,
+ * because others may wait for the disk space that they hold.
  */
 final class DriverSupervisor {
   static final int MAX_ATTEMPT_COUNT = 20;
 
-  private static final String REPAIR_CAUSE = "result repair";
   private static final long START_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 250;
   private static final long SILENCE_PER_ATTEMPT_MILLIS = 1_000;
   private static final int MAX_FAILED_START_COUNT = 3;
   private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
   static final Comparator<JobEntry> QUEUE_ORDER =
-      Comparator.comparing(JobEntry::isFinished)
-          .thenComparingInt(job -> job.submission().spec().priority())
+      Comparator.comparingInt((JobEntry job) -> job.submission().spec().priority())
           .reversed()
           .thenComparingLong(JobEntry::id);
+  private static final Comparator<JobEntry> SLOT_ORDER =
+      Comparator.comparing((JobEntry job) -> job.getState() == JobState.LOADING)
+          .thenComparing(QUEUE_ORDER);
 
   /** What this leader has observed of the driver that holds one lease. */
   private static final class DriverState {
@@ -62,7 +62,7 @@ final class DriverSupervisor {
   private final RecordAppender appender;
   private final FailureDetector detector;
   private final DriverPlacement placement;
-  private final RepairThrottle repairThrottle;
+  private final DiskQueue diskQueue;
   private final Map<WorkerProcess, Map<JobLease, DriverState>> statesByHost = new HashMap<>();
   private final Set<Long> assigningJobIds = new HashSet<>();
   private int activeJobCount;
@@ -72,56 +72,50 @@ final class DriverSupervisor {
       LeaderEnvironment environment,
       RecordAppender appender,
       FailureDetector detector,
-      DriverPlacement placement) {
+      DriverPlacement placement,
+      DiskQueue diskQueue) {
     this.catalog = catalog;
     this.environment = environment;
     this.appender = appender;
     this.detector = detector;
     this.placement = placement;
-    repairThrottle = new RepairThrottle(catalog);
+    this.diskQueue = diskQueue;
   }
 
   void checkDrivers() {
     statesByHost.values().forEach(states -> states.keySet().removeIf(catalog::isRevoked));
     statesByHost.values().removeIf(Map::isEmpty);
-    Map<JobEntry, String> causesByJob = new TreeMap<>(QUEUE_ORDER);
-    List<JobEntry> waitingRepairs = new ArrayList<>();
-    int runningRepairCount = 0;
+    Map<JobEntry, String> causesByJob = new TreeMap<>(SLOT_ORDER);
     activeJobCount = 0;
     for (JobEntry job : catalog.getJobs()) {
       activeJobCount += job.isFinished() ? 0 : 1;
-      boolean assigning = assigningJobIds.contains(job.id());
-      if (job.isFinished() && (assigning || job.driver().host() != null)) {
-        runningRepairCount++;
+      if (job.isFinished() || assigningJobIds.contains(job.id())) {
+        continue;
       }
-      String cause = assigning ? null : findAssignmentCause(job);
-      if (cause != null && job.isFinished() && job.driver().host() == null) {
-        waitingRepairs.add(job);
-      } else if (cause != null) {
-        causesByJob.put(job, cause);
-      } else if (!assigning) {
+      String cause = findAssignmentCause(job);
+      if (cause == null) {
         startDriver(job.id());
+      } else {
+        causesByJob.put(job, cause);
       }
     }
-    repairThrottle
-        .selectRepairs(waitingRepairs, runningRepairCount, activeJobCount > 0)
-        .forEach(job -> causesByJob.put(job, REPAIR_CAUSE));
     assignDrivers(causesByJob);
   }
 
   private void assignDrivers(Map<JobEntry, String> causesByJob) {
     // A large offer that fits no host holds up only the large offers behind it.
     boolean offersBlocked = false;
+    boolean slotsFull = false;
     for (Map.Entry<JobEntry, String> entry : causesByJob.entrySet()) {
       JobEntry job = entry.getKey();
       long offerBytes = placement.getOfferBytes(job);
       // A failed driver's offer still counts against its host, so its job must not wait here.
       boolean deferred = offersBlocked && offerBytes > 0 && job.driver().host() == null;
-      if (!deferred && !assignDriver(job, offerBytes, entry.getValue())) {
-        if (offerBytes == 0) {
-          return;
-        }
+      if (slotsFull || (!deferred && !assignDriver(job, offerBytes, entry.getValue()))) {
+        slotsFull |= offerBytes == 0;
         offersBlocked = true;
+        // The drivers that occupy the slots may be waiting for this space.
+        diskQueue.releaseReservation(job);
       }
     }
   }
@@ -130,10 +124,7 @@ final class DriverSupervisor {
   private @Nullable String findAssignmentCause(JobEntry job) {
     WorkerProcess host = job.driver().host();
     if (host == null) {
-      if (!job.isFinished()) {
-        return "first driver";
-      }
-      return job.getResult() != null && job.driver().repairRequested() ? REPAIR_CAUSE : null;
+      return "first driver";
     }
     WorkerEntry worker = catalog.getWorkers().findLiveWorker(host);
     if (worker == null) {
@@ -169,7 +160,8 @@ final class DriverSupervisor {
               new CatalogMessage.FailJob(job.getLease(), reason, job.execution().counters())));
       return true;
     }
-    DriverPlacement.Slot slot = placement.reserveSlot(job.driver().host(), offerBytes);
+    DriverPlacement.Slot slot =
+        placement.reserveSlot(job.driver().host(), offerBytes, job.getState() != JobState.LOADING);
     if (slot == null) {
       return false;
     }
@@ -188,7 +180,7 @@ final class DriverSupervisor {
   /** Sends a job's committed assignment to its host, unless that is done or in progress. */
   void startDriver(long jobId) {
     JobEntry job = catalog.findJob(jobId);
-    if (job == null || job.driver().host() == null) {
+    if (job == null || job.isFinished() || job.driver().host() == null) {
       return;
     }
     WorkerProcess host = job.driver().host();

@@ -10,7 +10,6 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
-import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,11 +31,15 @@ public final class FleetView {
   private final Catalog catalog;
   private final FailureDetector detector;
   private final DriverSupervisor supervisor;
-  private long countedCatalogVersion = -1;
-  private long underReplicatedResultBlockCount;
+  private final RepairSupervisor repairs;
   private int downloadRotation;
 
-  FleetView(Catalog catalog, FailureDetector detector, DriverSupervisor supervisor) {
+  FleetView(
+      Catalog catalog,
+      FailureDetector detector,
+      DriverSupervisor supervisor,
+      RepairSupervisor repairs) {
+    this.repairs = repairs;
     this.catalog = catalog;
     this.detector = detector;
     this.supervisor = supervisor;
@@ -91,44 +94,12 @@ public final class FleetView {
     return usage.runningTaskCount() + usage.queuedTaskCount() == 0;
   }
 
-  /**
-   * Returns the number of blocks, of jobs and results, with too few replicas on workers that are
-   * up.
-   */
+  /** Returns the number of blocks, of jobs and results, with too few confirmed replicas. */
   public long countUnderReplicatedBlocks() {
-    long catalogVersion = catalog.getWorkers().getVersion() + catalog.getRetirementVersion();
-    if (catalogVersion != countedCatalogVersion) {
-      countedCatalogVersion = catalogVersion;
-      underReplicatedResultBlockCount = countUnderReplicatedResultBlocks();
-    }
-    long blockCount = underReplicatedResultBlockCount;
+    long blockCount = repairs.countUnderReplicatedBlocks();
     for (JobEntry job : catalog.getJobs()) {
       DriverProgress progress = job.isFinished() ? null : supervisor.findProgress(job);
       blockCount += progress == null ? 0 : progress.underReplicatedBlockCount();
-    }
-    return blockCount;
-  }
-
-  private long countUnderReplicatedResultBlocks() {
-    WorkerTable workers = catalog.getWorkers();
-    long replicaCount =
-        workers.getEntries().stream()
-            .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
-            .map(worker -> worker.getInfo().machineId())
-            .distinct()
-            .limit(StoredResult.TARGET_REPLICA_COUNT)
-            .count();
-    long blockCount = 0;
-    for (JobEntry job : catalog.getJobs()) {
-      StoredResult result = job.getResult();
-      if (result != null && result.isDegraded(workers)) {
-        blockCount +=
-            result.decodeManifest().blocks().stream()
-                .filter(
-                    block ->
-                        block.workerIds().stream().filter(workers::isUp).count() < replicaCount)
-                .count();
-      }
     }
     return blockCount;
   }

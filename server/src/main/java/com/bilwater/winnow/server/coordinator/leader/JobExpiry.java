@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends jobs that exceed a time limit, and deletes finished jobs after their retention period. */
 final class JobExpiry {
+  /** Jobs that ended without a result have a count limit of their own, so they evict no result. */
+  static final int MAX_UNSUCCESSFUL_JOBS = 1_000;
+
   private static final long CLOCK_RECORD_INTERVAL_MILLIS = 60_000;
   private static final long LOADING_NO_WORKER_TIMEOUT_MILLIS = 120_000;
   private static final long ACCEPTED_NO_WORKER_TIMEOUT_MILLIS = 3_600_000;
@@ -37,15 +40,20 @@ final class JobExpiry {
     if (catalog.getWorkers().hasWorkerUp()) {
       workerAvailableMillis = nowMillis;
     }
-    long surplusCount =
-        catalog.getJobs().stream().filter(JobEntry::isFinished).count()
+    long surplusResultCount =
+        catalog.getJobs().stream().filter(job -> job.getResult() != null).count()
             - settings.maxRetainedJobs();
+    long surplusUnsuccessfulCount = countUnsuccessfulJobs(catalog) - MAX_UNSUCCESSFUL_JOBS;
     List<Long> expiredJobIds = new ArrayList<>();
     for (JobEntry job : catalog.getJobs()) {
       if (job.outcome() != null) {
         long ageMillis = nowMillis - job.outcome().time().clusterMillis();
+        boolean succeeded = job.getResult() != null;
+        boolean surplus = (succeeded ? surplusResultCount : surplusUnsuccessfulCount) > 0;
         if (ageMillis >= settings.retentionMillis()
-            || (expiredJobIds.size() < surplusCount && ageMillis >= MIN_RETENTION_MILLIS)) {
+            || (surplus && ageMillis >= MIN_RETENTION_MILLIS)) {
+          surplusResultCount -= succeeded ? 1 : 0;
+          surplusUnsuccessfulCount -= succeeded ? 0 : 1;
           expiredJobIds.add(job.id());
         }
       } else {
@@ -62,6 +70,12 @@ final class JobExpiry {
         && nowMillis - catalog.getClusterMillis() > CLOCK_RECORD_INTERVAL_MILLIS) {
       appender.proposeRecord(new CatalogRecord.AdvanceClock());
     }
+  }
+
+  static long countUnsuccessfulJobs(Catalog catalog) {
+    return catalog.getJobs().stream()
+        .filter(job -> job.isFinished() && job.getResult() == null)
+        .count();
   }
 
   private @Nullable Reason findExceededLimit(JobEntry job, long nowMillis) {

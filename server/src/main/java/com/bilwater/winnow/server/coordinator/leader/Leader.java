@@ -34,6 +34,7 @@ public final class Leader {
   private final FailureDetector detector;
   private final DriverPlacement placement;
   private final DriverSupervisor supervisor;
+  private final RepairSupervisor repairs;
   private final JobExpiry expiry;
   private final WorkerRequestHandler requestHandler;
   private final JobReporter reporter;
@@ -53,11 +54,25 @@ public final class Leader {
         new FailureDetector(
             catalog.getWorkers(), environment, appender, settings.workerTimeoutMillis());
     placement = new DriverPlacement(catalog, detector);
-    supervisor = new DriverSupervisor(catalog, environment, appender, detector, placement);
+    DiskQueue diskQueue = new DiskQueue(catalog, appender);
+    supervisor =
+        new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
+    repairs =
+        new RepairSupervisor(
+            catalog, environment, appender, new ReplicaTargets(catalog.getWorkers(), detector));
     expiry = new JobExpiry(catalog, settings, appender);
-    requestHandler = new WorkerRequestHandler(catalog, settings, appender, detector, supervisor);
+    requestHandler =
+        new WorkerRequestHandler(
+            catalog,
+            settings,
+            appender,
+            detector,
+            supervisor,
+            repairs,
+            diskQueue,
+            new IdentityGuard(catalog.getWorkers(), environment, detector));
     reporter = new JobReporter(catalog, supervisor);
-    fleet = new FleetView(catalog, detector, supervisor);
+    fleet = new FleetView(catalog, detector, supervisor, repairs);
   }
 
   /** Performs the periodic work, in O(workers + jobs) time plus as much for each new driver. */
@@ -65,6 +80,7 @@ public final class Leader {
     initializeCluster();
     detector.checkWorkers(supervisor::isDriverHost);
     supervisor.checkDrivers();
+    repairs.checkResults(supervisor.getActiveJobCount() > 0);
     expiry.checkJobs();
   }
 
@@ -113,7 +129,7 @@ public final class Leader {
     DriverPlacement.Slot slot =
         othersQueued
             ? null
-            : placement.reserveSlot(null, DriverPlacement.measureOffer(request.upload()));
+            : placement.reserveSlot(null, DriverPlacement.measureOffer(request.upload()), false);
     appender.appendRecord(
         new CatalogRecord.SubmitJob(
             request, algorithmVersion, null, slot == null ? null : slot.host()),
@@ -142,5 +158,9 @@ public final class Leader {
 
   public FleetView getFleet() {
     return fleet;
+  }
+
+  public ReplicaAudit getAudit() {
+    return repairs.getAudit();
   }
 }

@@ -11,12 +11,13 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Selects the result repairs that may start. Each inventories every worker, so few run beside
- * active jobs. A result with a block on its last live replica is urgent: it goes first, and is not
- * slowed by active jobs.
+ * Selects the result repairs that may start. They read and copy blocks, so few run beside active
+ * jobs. A result with a block on its last live replica is urgent: it goes first, and is not slowed
+ * by active jobs.
  */
 final class RepairThrottle {
-  private static final int MIN_CONCURRENT_REPAIRS = 4;
+  private static final int MAX_REPAIRS_BESIDE_JOBS = 4;
+  private static final int MIN_CONCURRENT_REPAIRS = 16;
   private static final int WORKERS_PER_REPAIR = 32;
 
   /** Bounds the time for which one check holds up the leader. */
@@ -41,7 +42,7 @@ final class RepairThrottle {
         .filter(this::isUrgent)
         .limit(Math.max(0, maxCount - runningCount))
         .forEach(selected::add);
-    int maxOrdinaryCount = jobsActive ? MIN_CONCURRENT_REPAIRS : maxCount;
+    int maxOrdinaryCount = jobsActive ? MAX_REPAIRS_BESIDE_JOBS : maxCount;
     waitingJobs.stream()
         .filter(job -> !isUrgent(job))
         .limit(Math.max(0, maxOrdinaryCount - runningCount - selected.size()))

@@ -75,7 +75,9 @@ final class SubmissionChecks {
     }
     int loadingFileCount =
         catalog.getJobs().stream().mapToInt(job -> countFiles(job.execution().upload())).sum();
-    if (catalog.getJobs().size() - MAX_QUEUED_JOBS >= settings.maxRetainedJobs()
+    long unsuccessfulCount =
+        Math.min(JobExpiry.MAX_UNSUCCESSFUL_JOBS, JobExpiry.countUnsuccessfulJobs(catalog));
+    if (catalog.getJobs().size() - unsuccessfulCount - MAX_QUEUED_JOBS >= settings.maxRetainedJobs()
         || loadingFileCount + fileCount > 2 * MAX_OFFERED_FILES) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,

@@ -28,7 +28,9 @@ final class WorkerRequestHandler {
   private final RecordAppender appender;
   private final FailureDetector detector;
   private final DriverSupervisor supervisor;
+  private final IdentityGuard identities;
   private final RegistrationQueue registrations;
+  private final RepairSupervisor repairs;
   private final DiskQueue diskQueue;
 
   WorkerRequestHandler(
@@ -36,13 +38,18 @@ final class WorkerRequestHandler {
       LeaderSettings settings,
       RecordAppender appender,
       FailureDetector detector,
-      DriverSupervisor supervisor) {
+      DriverSupervisor supervisor,
+      RepairSupervisor repairs,
+      DiskQueue diskQueue,
+      IdentityGuard identities) {
+    this.identities = identities;
     this.catalog = catalog;
     this.settings = settings;
     this.appender = appender;
     this.detector = detector;
     this.supervisor = supervisor;
-    diskQueue = new DiskQueue(catalog, appender);
+    this.repairs = repairs;
+    this.diskQueue = diskQueue;
     registrations = new RegistrationQueue(catalog.getWorkers(), appender);
   }
 
@@ -61,8 +68,12 @@ final class WorkerRequestHandler {
       }
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
-        registrations.registerWorker(
-            registration, rejection -> onReply.accept(createReply(rejection)));
+        identities.checkRegistration(
+            registration.worker(),
+            () ->
+                registrations.registerWorker(
+                    registration, rejection -> onReply.accept(createReply(rejection))),
+            conflict -> onReply.accept(new Message.Failure(conflict)));
       }
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
       case CatalogMessage.DriverRequest driverRequest ->
@@ -105,18 +116,6 @@ final class WorkerRequestHandler {
           "Worker %s was removed from the cluster; stop it, or restart it to join again"
               .formatted(info.id()));
     }
-    // Not a permanent error: a worker that restarts on another port gets it until its old process
-    // is late.
-    if (!previous.down()
-        && !previous.getInfo().address().equals(info.address())
-        && !detector.isLate(previous)
-        && !(previous.getInfo().machineId().equals(info.machineId())
-            && previous.registration().dataDirectory().equals(registration.dataDirectory()))) {
-      throw new WinnowException(
-          ErrorCode.CLUSTER_UNAVAILABLE,
-          "Worker id %s is in use at %s; give each worker its own id"
-              .formatted(info.id(), previous.getInfo().address()));
-    }
   }
 
   private static String getMajorVersion(String version) {
@@ -140,6 +139,7 @@ final class WorkerRequestHandler {
     }
     detector.recordHeartbeat(worker, heartbeat);
     supervisor.recordProgress(process, heartbeat.drivers());
+    repairs.recordHeldJobs(worker.getId(), heartbeat.heldJobs());
 
     return new MembershipMessage.HeartbeatReply(
         membershipVersion == null ? null : createViewUpdate(membershipVersion),

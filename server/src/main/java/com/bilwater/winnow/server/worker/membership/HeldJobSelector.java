@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -24,13 +25,16 @@ public final class HeldJobSelector {
 
   private final Supplier<? extends Collection<Long>> activeJobIds;
   private final Supplier<? extends Collection<Long>> storedJobIds;
+  private final LongToIntFunction blockCounter;
   private final Queue<Long> activeRotation = new ArrayDeque<>();
   private final Queue<Long> storedRotation = new ArrayDeque<>();
   private final Map<Long, Integer> collectedEpochsByJobId = new HashMap<>();
 
   public HeldJobSelector(
       Supplier<? extends Collection<Long>> activeJobIds,
-      Supplier<? extends Collection<Long>> storedJobIds) {
+      Supplier<? extends Collection<Long>> storedJobIds,
+      LongToIntFunction blockCounter) {
+    this.blockCounter = blockCounter;
     this.activeJobIds = activeJobIds;
     this.storedJobIds = storedJobIds;
   }
@@ -53,7 +57,9 @@ public final class HeldJobSelector {
         .map(
             jobId ->
                 new MembershipMessage.HeldJob(
-                    jobId, collectedEpochsByJobId.getOrDefault(jobId, NOT_COLLECTED)))
+                    jobId,
+                    collectedEpochsByJobId.getOrDefault(jobId, NOT_COLLECTED),
+                    blockCounter.applyAsInt(jobId)))
         .toList();
   }
 

@@ -21,7 +21,6 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
-import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -83,31 +82,6 @@ class JobLifeCycleTest {
     cluster.advanceTime(100);
 
     assertEquals(1, cluster.getLease(thirdJobId).epoch());
-  }
-
-  @Test
-  void activeJobsThrottleRepairsExceptThoseOfALastReplica() {
-    LeaderHarness cluster =
-        new LeaderHarness(
-            IntStream.range(0, 128).mapToObj(index -> "w" + index).toArray(String[]::new));
-    List<Long> ordinaryIds =
-        IntStream.range(0, 6).mapToObj(_ -> cluster.runJob("w0", "w2", "w3")).toList();
-    long urgentId = cluster.runJob("w0", "w1", "w2");
-    long activeId = cluster.submitJob("");
-
-    cluster.workers.get("w0").state = LeaderHarness.ProcessState.KILLED;
-    cluster.advanceTime(2_000);
-    assertEquals(4, ordinaryIds.stream().filter(id -> cluster.getLease(id).epoch() > 1).count());
-    assertEquals(1, cluster.getLease(urgentId).epoch());
-
-    cluster.workers.get("w1").state = LeaderHarness.ProcessState.KILLED;
-    cluster.advanceTime(2_000);
-    assertEquals(2, cluster.getLease(urgentId).epoch());
-    assertEquals(1, cluster.getLease(ordinaryIds.getLast()).epoch());
-
-    cluster.commitRecord(new CatalogRecord.EndJob(activeId, new Reason(ErrorCode.CANCELLED, "")));
-    cluster.advanceTime(100);
-    assertEquals(2, cluster.getLease(ordinaryIds.getLast()).epoch());
   }
 
   @Test
@@ -215,7 +189,7 @@ class JobLifeCycleTest {
     assertEquals(1, cluster.findRetirement(jobId).lastEpoch());
     assertEquals(List.of(9L), cluster.findRetirement(jobId).retainedBlockIds().decodeIds());
     assertNull(cluster.findRetirement(jobId + 1), "a job that a later leader may have created");
-    assertNull(cluster.catalog.findRetirement(new MembershipMessage.HeldJob(jobId, 1)));
+    assertNull(cluster.catalog.findRetirement(new MembershipMessage.HeldJob(jobId, 1, 0)));
   }
 
   @Test
@@ -324,58 +298,44 @@ class JobLifeCycleTest {
   }
 
   @Test
-  void repairsOnlyTheResultsOfARestartedHolderAndKeepsThemIfRepairFails() {
-    long affectedId = cluster.runJob("a", "b", "c");
-    long otherId = cluster.runJob("b", "c", "d");
-    cluster.startWorker("a");
-    cluster.advanceTime(100);
-    assertEquals(1, cluster.getLease(otherId).epoch());
-    assertNotNull(cluster.assignments.getLast().result());
-    assertNull(cluster.findRetirement(affectedId));
+  void refusedSubmissionsEvictNoResult() {
+    long resultId = cluster.runJob("a", "b", "c");
+    IntStream.range(0, JobExpiry.MAX_UNSUCCESSFUL_JOBS + 10)
+        .forEach(_ -> cluster.submitJob("'max_rounds': 0,"));
+    cluster.advanceTime(61_000);
 
+    assertNotNull(cluster.getStatus(resultId).result());
+    assertEquals(JobExpiry.MAX_UNSUCCESSFUL_JOBS + 1, cluster.catalog.getJobs().size());
+  }
+
+  @Test
+  void resumesEveryAcceptedJobAfterARestartWithAllDriverSlotsInUse() throws IOException {
+    List<Long> jobIds = IntStream.range(0, 64).mapToObj(_ -> cluster.submitJob("")).toList();
+    jobIds.forEach(jobId -> cluster.sendAcknowledged(createAcceptance(cluster.getLease(jobId))));
+    IntStream.range(0, 64).forEach(_ -> cluster.submitJob("'priority': 1,"));
+    cluster.failOver();
+    List.of("a", "b", "c", "d").forEach(cluster::startWorker);
+    cluster.advanceTime(200);
+
+    jobIds.forEach(
+        jobId -> assertTrue(cluster.getDriverHost(jobId).leases.contains(new JobLease(jobId, 2))));
+  }
+
+  @Test
+  void jobsThatWaitForDiskSpaceDoNotBlockTheJobsThatHoldIt() {
+    long acceptedId = cluster.submitJob("");
+    cluster.sendAcknowledged(createAcceptance(cluster.getLease(acceptedId)));
+    long loadingId = cluster.submitJob("");
     cluster.sendAcknowledged(
-        new CatalogMessage.FailJob(
-            cluster.getLease(affectedId), new Reason(ErrorCode.RESULT_LOST, ""), JobCounters.ZERO));
-    assertEquals(JobState.SUCCEEDED, cluster.getStatus(affectedId).state());
-    assertEquals(List.of(9L), cluster.findRetirement(affectedId).retainedBlockIds().decodeIds());
-    cluster.startWorker("e");
-    cluster.advanceTime(100);
-    cluster.sendAcknowledged(createPublication(new JobLease(affectedId, 3), "b", "c", "e"));
-    assertNull(cluster.getStatus(affectedId).reason());
-  }
+        new CatalogMessage.ReserveDisk(cluster.getLease(loadingId), 0, 1L << 31));
+    IntStream.range(0, 100).forEach(_ -> cluster.submitJob("'priority': 1,"));
+    cluster.getDriverHost(acceptedId).state = LeaderHarness.ProcessState.KILLED;
+    cluster.getDriverHost(loadingId).state = LeaderHarness.ProcessState.KILLED;
+    cluster.advanceTime(2_000);
 
-  @Test
-  void verifiesAResultWhoseHolderRestartedJustBeforePublication() {
-    JobLease lease = cluster.getLease(cluster.submitJob(""));
-    cluster.sendAcknowledged(createAcceptance(lease));
-    cluster.startWorker("d");
-    cluster.sendAcknowledged(createPublication(lease, "b", "c", "d"));
-    cluster.advanceTime(100);
-    assertNotNull(cluster.assignments.getLast().result());
-  }
-
-  @Test
-  void repairsAResultWhoseDriverMissedAWorkerThatJoinedJustBeforeAcceptance() {
-    JobLease lease = cluster.getLease(cluster.submitJob(""));
-    cluster.startWorker("d");
-    cluster.sendAcknowledged(createAcceptance(lease));
-    cluster.sendAcknowledged(createPublication(lease, "b", "c"));
-    cluster.advanceTime(100);
-    assertNotNull(cluster.assignments.getLast().result());
-  }
-
-  @Test
-  void repeatsARepairWhoseNewHolderRestartedJustBeforePublication() {
-    JobLease lease = cluster.getLease(cluster.submitJob(""));
-    cluster.sendAcknowledged(createAcceptance(lease));
-    cluster.sendAcknowledged(createPublication(lease, "b", "c", "d"));
-    cluster.startWorker("d");
-    cluster.advanceTime(100);
-    JobLease repairLease = cluster.getLease(lease.jobId());
-    cluster.startWorker("e");
-    cluster.sendAcknowledged(createPublication(repairLease, "b", "c", "e"));
-    cluster.advanceTime(100);
-    assertEquals(repairLease.epoch() + 1, cluster.assignments.getLast().lease().epoch());
+    assertTrue(cluster.getDriverHost(acceptedId).leases.contains(new JobLease(acceptedId, 2)));
+    assertEquals("a free driver slot", cluster.getStatus(loadingId).progress().waitingFor());
+    assertEquals(0, cluster.catalog.getJob(loadingId).driver().diskBytes());
   }
 
   @Test

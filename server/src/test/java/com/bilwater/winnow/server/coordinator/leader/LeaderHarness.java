@@ -10,11 +10,14 @@ import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -32,6 +35,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -53,12 +57,14 @@ final class LeaderHarness implements LeaderEnvironment {
   /** A worker that starts and reports drivers, which do nothing. */
   static final class FakeWorker {
     final WorkerInfo info;
+    final FakeBlockStore store;
     final Set<JobLease> leases = new LinkedHashSet<>();
     ProcessState state = ProcessState.RUNNING;
     boolean rejectingDrivers;
     boolean unreachable;
 
-    FakeWorker(WorkerInfo info) {
+    FakeWorker(WorkerInfo info, FakeBlockStore store) {
+      this.store = store;
       this.info = info;
     }
   }
@@ -86,7 +92,11 @@ final class LeaderHarness implements LeaderEnvironment {
 
   void startWorker(String workerId, String address) {
     var registration = CoordinatorFixtures.createRegistration(workerId, ++lastIncarnation, address);
-    workers.put(workerId, new FakeWorker(registration.worker()));
+    FakeWorker previous = workers.get(workerId);
+    workers.put(
+        workerId,
+        new FakeWorker(
+            registration.worker(), previous == null ? new FakeBlockStore() : previous.store));
     sendAcknowledged(registration);
   }
 
@@ -106,7 +116,9 @@ final class LeaderHarness implements LeaderEnvironment {
       runEvents();
       for (FakeWorker worker : workers.values()) {
         if (worker.state == ProcessState.RUNNING
-            && sendRequest(CoordinatorFixtures.createHeartbeat(worker.info, null, worker.leases))
+            && sendRequest(
+                    CoordinatorFixtures.createHeartbeat(
+                        worker.info, null, worker.leases, listHeldJobs(worker)))
                 instanceof MembershipMessage.HeartbeatReply reply) {
           reply.revokedLeases().forEach(worker.leases::remove);
         }
@@ -114,7 +126,27 @@ final class LeaderHarness implements LeaderEnvironment {
     }
   }
 
+  private List<MembershipMessage.HeldJob> listHeldJobs(FakeWorker worker) {
+    return worker.store.blocksByJobId.keySet().stream()
+        .map(catalog::findJob)
+        .filter(Objects::nonNull)
+        .map(job -> new MembershipMessage.HeldJob(job.id(), job.driver().epoch(), 1))
+        .toList();
+  }
+
   Message sendRequest(Message request) {
+    if (request instanceof CatalogMessage.PublishResult publish) {
+      ResultManifest.Replicas replicas = publish.manifest().blocks().getFirst();
+      replicas
+          .workerIds()
+          .forEach(
+              workerId ->
+                  workers
+                      .get(workerId)
+                      .store
+                      .blocksByJobId
+                      .put(publish.lease().jobId(), replicas.block()));
+    }
     List<Message> replies = new ArrayList<>();
     leader.handleRequest(request, replies::add);
     runEvents();
@@ -156,7 +188,7 @@ final class LeaderHarness implements LeaderEnvironment {
   }
 
   MembershipMessage.RetiredJob findRetirement(long jobId) {
-    return catalog.findRetirement(new MembershipMessage.HeldJob(jobId, -1));
+    return catalog.findRetirement(new MembershipMessage.HeldJob(jobId, -1, 0));
   }
 
   JobStatus getStatus(long jobId) {
@@ -210,6 +242,10 @@ final class LeaderHarness implements LeaderEnvironment {
   private Message handleCall(FakeWorker worker, Message request) {
     if (worker.state != ProcessState.RUNNING || worker.unreachable) {
       return new Message.Unreachable(worker.state != ProcessState.KILLED);
+    }
+    if (request instanceof BlockMessage message) {
+      return worker.store.handleRequest(
+          message, address -> workers.get(address.split(":", 2)[0]).store);
     }
     if (worker.rejectingDrivers) {
       return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, "injected failure"));

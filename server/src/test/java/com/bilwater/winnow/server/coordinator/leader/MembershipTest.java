@@ -169,6 +169,27 @@ class MembershipTest {
   }
 
   @Test
+  void admitsAWorkerThatRestartsOnAnotherPortButNoClone() {
+    var original = cluster.catalog.getWorkers().findWorker("a").registration();
+    var moved = CoordinatorFixtures.createRegistration("a", 99, "a:2");
+    var clone =
+        new MembershipMessage.RegisterWorker(
+            moved.worker(), moved.version(), 1, 1, original.dataDirectory());
+    assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, cluster.sendRejected(clone));
+
+    cluster.workers.get("a").state = ProcessState.KILLED;
+    cluster.sendAcknowledged(clone);
+  }
+
+  @Test
+  void clonesWithOneAddressDoNotKeepReplacingEachOther() {
+    var original = cluster.catalog.getWorkers().findWorker("a").registration();
+    cluster.startWorker("a");
+
+    assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, cluster.sendRejected(original));
+  }
+
+  @Test
   void drainEndsOnlyAfterResultsMoveAndEarlierJobsFinish() {
     long resultId = cluster.runJob("a", "b", "c");
     long runningId = cluster.submitJob("");
@@ -176,8 +197,7 @@ class MembershipTest {
     cluster.startWorker("a");
     cluster.advanceTime(200);
     assertEquals(1, cluster.leader.getFleet().countUnderReplicatedBlocks());
-    cluster.sendAcknowledged(
-        CoordinatorFixtures.createPublication(cluster.getLease(resultId), "b", "c"));
+    assertEquals(List.of("b", "c"), cluster.catalog.getResult(resultId).holderIds());
     assertEquals(List.of("DRAINING", "UP", "UP"), cluster.getWorkerStates());
     IntStream.range(0, 4)
         .forEach(_ -> assertNotEquals("a", cluster.getDriverHost(cluster.submitJob("")).info.id()));

@@ -16,7 +16,7 @@ class HeldJobSelectorTest {
   private final List<Long> activeJobIds = new ArrayList<>();
   private final List<Long> storedJobIds = new ArrayList<>();
   private final HeldJobSelector selector =
-      new HeldJobSelector(() -> activeJobIds, () -> storedJobIds);
+      new HeldJobSelector(() -> activeJobIds, () -> storedJobIds, _ -> 2);
 
   @Test
   void selectsActiveJobsAlwaysAndStoredJobsInRotation() {
@@ -28,7 +28,7 @@ class HeldJobSelectorTest {
       List<HeldJob> jobs = selector.selectJobs();
       assertThat(jobs)
           .hasSize(HeldJobSelector.MAX_STORED_JOBS + 1)
-          .contains(new HeldJob(1_000, -1));
+          .contains(new HeldJob(1_000, -1, 2));
       jobs.forEach(job -> selectedIds.add(job.jobId()));
     }
     assertThat(selectedIds).containsAll(storedJobIds);
@@ -38,9 +38,9 @@ class HeldJobSelectorTest {
   void reportsTheCollectedEpochUntilTheJobIsActiveAgain() {
     storedJobIds.add(1L);
     selector.recordCollection(new MembershipMessage.RetiredJob(1, 3, BlockIdSet.EMPTY));
-    assertThat(selector.selectJobs()).containsExactly(new HeldJob(1, 3));
+    assertThat(selector.selectJobs()).containsExactly(new HeldJob(1, 3, 2));
 
     activeJobIds.add(1L);
-    assertThat(selector.selectJobs()).containsExactly(new HeldJob(1, -1));
+    assertThat(selector.selectJobs()).containsExactly(new HeldJob(1, -1, 2));
   }
 }

@@ -1,0 +1,63 @@
+package com.bilwater.winnow.cli.cluster;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.protocol.api.ReplicaCheck;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code winnow cluster check}. */
+@Command(
+    name = "check",
+    description =
+        "Read and verify every replica of the retained results, and restore missing ones.")
+final class ClusterCheckCommand implements Callable<Integer> {
+  private static final int POLL_MILLIS = 250;
+
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    WinnowClient client = connection.createClient();
+    ReplicaCheck check = client.startReplicaCheck();
+    System.err.println("Checking " + check.resultCount() + " results");
+    while (check.pendingResultCount() > 0) {
+      Thread.sleep(POLL_MILLIS);
+      ReplicaCheck progress = client.getReplicaCheck();
+      check = progress.id() == check.id() ? progress : client.startReplicaCheck();
+    }
+    String report = describeCheck(check);
+    output.printResult(check, () -> report);
+    return check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty()
+        ? ExitStatus.SUCCESS
+        : ExitStatus.FAILURE;
+  }
+
+  private static String describeCheck(ReplicaCheck check) {
+    StringBuilder text =
+        new StringBuilder(
+            "Checked %d results: %d replicas intact, %d absent or corrupt\n"
+                .formatted(
+                    check.resultCount(),
+                    check.verifiedReplicaCount(),
+                    check.damagedReplicaCount()));
+    if (!check.underReplicatedJobIds().isEmpty()) {
+      text.append(
+          "Under-replicated, until more workers are up and have disk space: jobs %s\n"
+              .formatted(String.join(", ", check.underReplicatedJobIds())));
+    }
+    if (!check.lostJobIds().isEmpty()) {
+      text.append(
+          "Lost; 'winnow status JOB' gives the remedy: jobs %s\n"
+              .formatted(String.join(", ", check.lostJobIds())));
+    }
+    if (check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty()) {
+      text.append("Every result has its full replication");
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,264 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Starts a {@link ResultRepair} for each result that needs one, and commits its outcome.
+ *
+ * <p>The log requests a repair when a holder restarts, drains, goes down or reports damage, and
+ * keeps the lease of an unfinished one, so a new leader repeats it. The leader also repeats
+ * repairs, at growing intervals, while a result lacks replicas or a heartbeat contradicts its
+ * manifest.
+ */
+final class RepairSupervisor {
+  /** How long the holders of a block may be silent, as during a restart, before it is lost. */
+  static final long LOSS_TIMEOUT_MILLIS = 30_000;
+
+  private static final long MIN_RETRY_DELAY_MILLIS = 1_000;
+  private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
+  private static final long SCAN_INTERVAL_MILLIS = 1_000;
+
+  /** What this leader remembers of a result that has needed a repair recently. */
+  private static final class RepairState {
+    /** Workers outside the manifest that may hold replicas. */
+    final Set<String> otherHolderIds = new TreeSet<>();
+
+    boolean running;
+    boolean retryRequired;
+    long endMillis = Long.MIN_VALUE;
+    long nextRetryMillis = Long.MIN_VALUE;
+    long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    long lossDeadlineMillis = Long.MAX_VALUE;
+  }
+
+  private final Catalog catalog;
+  private final LeaderEnvironment environment;
+  private final RecordAppender appender;
+  private final ReplicaTargets targets;
+  private final ReplicaCensus census;
+  private final ReplicaAudit audit;
+  private final RepairThrottle throttle;
+  private final Map<Long, RepairState> statesByJobId = new HashMap<>();
+  private int runningCount;
+  private long nextScanMillis = Long.MIN_VALUE;
+
+  RepairSupervisor(
+      Catalog catalog,
+      LeaderEnvironment environment,
+      RecordAppender appender,
+      ReplicaTargets targets) {
+    this.catalog = catalog;
+    this.environment = environment;
+    this.appender = appender;
+    this.targets = targets;
+    census = new ReplicaCensus(catalog, targets);
+    audit = new ReplicaAudit(catalog, census, environment);
+    throttle = new RepairThrottle(catalog);
+  }
+
+  ReplicaAudit getAudit() {
+    return audit;
+  }
+
+  /**
+   * Returns the blocks with too few confirmed replicas. None is confirmed until its repair ends.
+   */
+  long countUnderReplicatedBlocks() {
+    long blockCount = 0;
+    for (JobEntry job : catalog.getJobs()) {
+      if (job.getResult() != null) {
+        blockCount +=
+            job.driver().repairRequested() || job.driver().host() != null
+                ? census.countBlocks(job)
+                : census.countUnderReplicatedBlocks(job);
+      }
+    }
+    return blockCount;
+  }
+
+  /** Compares the replicas that a worker has after its garbage collection with the manifests. */
+  void recordHeldJobs(String workerId, List<MembershipMessage.HeldJob> heldJobs) {
+    for (MembershipMessage.HeldJob heldJob : heldJobs) {
+      JobEntry job = catalog.findJob(heldJob.jobId());
+      if (job == null
+          || job.getResult() == null
+          || heldJob.blockCount() == 0
+          || job.driver().epoch() != heldJob.collectedEpoch()) {
+        continue;
+      }
+      int surplusCount = heldJob.blockCount() - census.countReplicas(job, workerId);
+      if (surplusCount < 0
+          || census.hasSurplusReplicas(job)
+          || (surplusCount > 0 && (targets.isRetaining(workerId) || job.getReason() != null))) {
+        RepairState state = getState(job.id());
+        state.retryRequired = true;
+        if (state.otherHolderIds.add(workerId) && job.getReason() != null) {
+          state.nextRetryMillis = Long.MIN_VALUE;
+        }
+      }
+    }
+  }
+
+  void checkResults(boolean jobsActive) {
+    long nowMillis = environment.getTimeMillis();
+    if (nowMillis >= nextScanMillis) {
+      nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+      scanResults(nowMillis);
+    }
+    List<JobEntry> waitingJobs =
+        catalog.getJobs().stream().filter(job -> isRepairDue(job, nowMillis)).toList();
+    throttle.selectRepairs(waitingJobs, runningCount, jobsActive).forEach(this::acquireLease);
+  }
+
+  private void scanResults(long nowMillis) {
+    census.forgetDeletedJobs();
+    statesByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
+    statesByJobId
+        .values()
+        .removeIf(
+            state ->
+                !state.running
+                    && !state.retryRequired
+                    && nowMillis - MAX_RETRY_DELAY_MILLIS > state.nextRetryMillis);
+    int replicaCount = targets.getReachableReplicaCount();
+    for (JobEntry job : catalog.getJobs()) {
+      StoredResult result = job.getResult();
+      if (result != null
+          && job.driver().host() == null
+          && (job.getReason() != null
+              || result.minReplicaCount() < replicaCount
+              || (replicaCount == StoredResult.TARGET_REPLICA_COUNT
+                  && !result.holderIds().stream().allMatch(targets::isRetaining)))) {
+        getState(job.id()).retryRequired = true;
+      }
+    }
+  }
+
+  private boolean isRepairDue(JobEntry job, long nowMillis) {
+    if (job.getResult() == null) {
+      return false;
+    }
+    RepairState state = statesByJobId.get(job.id());
+    if (state != null && state.running) {
+      return false;
+    }
+    if (job.driver().repairRequested()) {
+      // Each worker of a fleet that restarts requests it again.
+      return state == null || nowMillis - MIN_RETRY_DELAY_MILLIS >= state.endMillis;
+    }
+    if (job.driver().host() != null) {
+      return state == null
+          || nowMillis >= Math.min(state.nextRetryMillis, state.lossDeadlineMillis);
+    }
+    return audit.isPending(job.id())
+        || (state != null && state.retryRequired && nowMillis >= state.nextRetryMillis);
+  }
+
+  private void acquireLease(JobEntry job) {
+    RepairState state = getState(job.id());
+    JobLease lease = new JobLease(job.id(), job.driver().epoch() + 1);
+    state.running = true;
+    if (job.driver().repairRequested()) {
+      state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    }
+    runningCount++;
+    appender.appendRecord(
+        new CatalogRecord.StartRepair(lease),
+        rejection -> {
+          JobEntry entry = catalog.findJob(job.id());
+          StoredResult result = entry == null ? null : entry.getResult();
+          if (rejection == null && result != null) {
+            startRepair(lease, result, state);
+          } else {
+            endRepair(state);
+          }
+        });
+  }
+
+  private void startRepair(JobLease lease, StoredResult result, RepairState state) {
+    Set<String> workerIds = new LinkedHashSet<>(result.holderIds());
+    workerIds.addAll(state.otherHolderIds);
+    state.retryRequired = false;
+    boolean audited = audit.isPending(lease.jobId());
+    ResultManifest manifest = result.decodeManifest();
+    new ResultRepair(
+            lease,
+            manifest,
+            audited,
+            environment,
+            targets,
+            outcome -> commitOutcome(lease, manifest, outcome, state, audited))
+        .startRepair(workerIds);
+  }
+
+  private void commitOutcome(
+      JobLease lease,
+      ResultManifest manifest,
+      ResultRepair.Outcome outcome,
+      RepairState state,
+      boolean audited) {
+    ResultManifest.Replicas unavailableBlock = outcome.unavailableBlock();
+    long nowMillis = environment.getTimeMillis();
+    state.lossDeadlineMillis =
+        unavailableBlock == null
+            ? Long.MAX_VALUE
+            : Math.min(state.lossDeadlineMillis, nowMillis + LOSS_TIMEOUT_MILLIS);
+    if (unavailableBlock != null
+        && !unavailableBlock.workerIds().isEmpty()
+        && nowMillis < state.lossDeadlineMillis) {
+      outcome.blocks().forEach(block -> state.otherHolderIds.addAll(block.workerIds()));
+      endRepair(state);
+      return;
+    }
+    appender.appendRecord(
+        new CatalogRecord.FinishRepair(
+            lease,
+            outcome.blocks().equals(manifest.blocks()) ? null : outcome.blocks(),
+            unavailableBlock == null ? null : describeLoss(unavailableBlock)),
+        rejection -> {
+          if (rejection == null && unavailableBlock == null) {
+            state.otherHolderIds.clear();
+          }
+          if (rejection == null && audited) {
+            audit.recordOutcome(lease.jobId(), outcome);
+          }
+          endRepair(state);
+        });
+  }
+
+  private static Reason describeLoss(ResultManifest.Replicas block) {
+    return new Reason(
+        ErrorCode.RESULT_LOST,
+        block.workerIds().isEmpty()
+            ? "Every replica of result block %x is absent or corrupt; submit the job again"
+                .formatted(block.block().blockId())
+            : "Result block %x is only on the workers %s, which do not answer; start one of them, or submit the job again"
+                .formatted(block.block().blockId(), block.workerIds()));
+  }
+
+  private void endRepair(RepairState state) {
+    state.running = false;
+    runningCount--;
+    state.endMillis = environment.getTimeMillis();
+    state.nextRetryMillis = state.endMillis + state.retryDelayMillis;
+    state.retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, state.retryDelayMillis * 3 / 2);
+  }
+
+  private RepairState getState(long jobId) {
+    return statesByJobId.computeIfAbsent(jobId, _ -> new RepairState());
+  }
+}

@@ -1,0 +1,111 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Counts the replicas in the manifests of published results, and decodes each one rarely. */
+final class ReplicaCensus {
+  /** The counts of one manifest. */
+  private static final class Counts {
+    final StoredResult result;
+    final int blockCount;
+    final boolean surplus;
+
+    /** Parallel to {@link StoredResult#holderIds}. */
+    final int[] replicaCounts;
+
+    /** The holders and the replica target from which the next field was computed. */
+    List<String> absentHolderIds = List.of();
+
+    int fullReplicaCount = -1;
+    long underReplicatedBlockCount;
+
+    Counts(StoredResult result) {
+      this.result = result;
+      List<ResultManifest.Replicas> blocks = result.decodeManifest().blocks();
+      blockCount = blocks.size();
+      surplus =
+          blocks.stream()
+              .anyMatch(block -> block.workerIds().size() > StoredResult.TARGET_REPLICA_COUNT);
+      replicaCounts = new int[result.holderIds().size()];
+      for (ResultManifest.Replicas block : blocks) {
+        block
+            .workerIds()
+            .forEach(
+                workerId ->
+                    replicaCounts[Collections.binarySearch(result.holderIds(), workerId)]++);
+      }
+    }
+  }
+
+  private final Catalog catalog;
+  private final ReplicaTargets targets;
+  private final Map<Long, Counts> countsByJobId = new HashMap<>();
+
+  ReplicaCensus(Catalog catalog, ReplicaTargets targets) {
+    this.catalog = catalog;
+    this.targets = targets;
+  }
+
+  int countBlocks(JobEntry job) {
+    return getCounts(job).blockCount;
+  }
+
+  /** Returns whether the job's manifest lists more replicas of some block than it needs. */
+  boolean hasSurplusReplicas(JobEntry job) {
+    return getCounts(job).surplus;
+  }
+
+  /** Returns the number of replicas that the job's manifest lists on {@code workerId}. */
+  int countReplicas(JobEntry job, String workerId) {
+    int index =
+        Collections.binarySearch(Objects.requireNonNull(job.getResult()).holderIds(), workerId);
+    return index < 0 ? 0 : getCounts(job).replicaCounts[index];
+  }
+
+  /** Returns the number of blocks with too few replicas on workers that retain them. */
+  long countUnderReplicatedBlocks(JobEntry job) {
+    StoredResult result = Objects.requireNonNull(job.getResult());
+    List<String> absentIds =
+        result.holderIds().stream().filter(workerId -> !targets.isRetaining(workerId)).toList();
+    if (absentIds.isEmpty()
+        && result.minReplicaCount() >= StoredResult.TARGET_REPLICA_COUNT
+        && job.getReason() == null) {
+      return 0;
+    }
+    Counts counts = getCounts(job);
+    int fullReplicaCount = Math.max(1, targets.getFullReplicaCount());
+    if (!absentIds.equals(counts.absentHolderIds) || fullReplicaCount != counts.fullReplicaCount) {
+      counts.absentHolderIds = absentIds;
+      counts.fullReplicaCount = fullReplicaCount;
+      counts.underReplicatedBlockCount =
+          result.decodeManifest().blocks().stream()
+              .filter(
+                  block ->
+                      block.workerIds().stream().filter(targets::isRetaining).count()
+                          < fullReplicaCount)
+              .count();
+    }
+    // The holders of a lost block may be up, and yet not answer.
+    return Math.max(counts.underReplicatedBlockCount, job.getReason() == null ? 0 : 1);
+  }
+
+  void forgetDeletedJobs() {
+    countsByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Counts getCounts(JobEntry job) {
+    StoredResult result = Objects.requireNonNull(job.getResult());
+    return countsByJobId.compute(
+        job.id(),
+        (_, counts) -> counts != null && counts.result == result ? counts : new Counts(result));
+  }
+}

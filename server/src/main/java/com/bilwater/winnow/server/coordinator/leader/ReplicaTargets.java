@@ -1,0 +1,132 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The workers that can keep replicas of results, and the order in which repairs try them. */
+final class ReplicaTargets {
+  private final WorkerTable workers;
+  private final FailureDetector detector;
+  private final Map<String, List<WorkerInfo>> workersByMachineId = new HashMap<>();
+  private List<WorkerInfo> ring = List.of();
+  private long ringVersion = -1;
+
+  ReplicaTargets(WorkerTable workers, FailureDetector detector) {
+    this.workers = workers;
+    this.detector = detector;
+  }
+
+  /** Returns a worker unless it is down, or neither sends heartbeats nor answers probes. */
+  @Nullable WorkerInfo findAnsweringWorker(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker == null || worker.down() || detector.isUnresponsive(worker)
+        ? null
+        : worker.getInfo();
+  }
+
+  boolean isLive(WorkerInfo worker) {
+    return workers.findLiveWorker(new WorkerProcess(worker.id(), worker.incarnation())) != null;
+  }
+
+  boolean isMember(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null && worker.mode() != WorkerEntry.Mode.REMOVED;
+  }
+
+  boolean isDraining(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null && worker.mode() == WorkerEntry.Mode.DRAINING;
+  }
+
+  /** Returns whether the worker's replicas count toward a block's replication. */
+  boolean isRetaining(String workerId) {
+    return workers.isUp(workerId);
+  }
+
+  /** Returns the replicas per block that the workers allow now. */
+  int getReachableReplicaCount() {
+    return countMachines(worker -> isRetaining(worker.id()));
+  }
+
+  /** Returns the replicas per block that the workers allow when all are up. */
+  int getFullReplicaCount() {
+    return countMachines(_ -> true);
+  }
+
+  private int countMachines(Predicate<WorkerInfo> filter) {
+    return (int)
+        getRing().stream()
+            .filter(filter)
+            .map(WorkerInfo::machineId)
+            .distinct()
+            .limit(StoredResult.TARGET_REPLICA_COUNT)
+            .count();
+  }
+
+  List<WorkerInfo> listWorkersOfMachine(WorkerInfo worker) {
+    var _ = getRing();
+    return workersByMachineId.getOrDefault(worker.machineId(), List.of());
+  }
+
+  /**
+   * Returns the first successor of {@code origin} on the drivers' ring that passes {@code filter}
+   * and has space. One that leaves all replicas in one rack, or is suspect, is the last choice.
+   */
+  @Nullable WorkerInfo selectTarget(
+      WorkerInfo origin, List<WorkerInfo> holders, long byteCount, Predicate<WorkerInfo> filter) {
+    List<WorkerInfo> members = getRing();
+    int position = Collections.binarySearch(members, origin, WorkerInfo.RING_ORDER);
+    int startIndex = Math.abs(position + 1);
+    WorkerInfo fallback = null;
+    for (int step = 0; step < members.size(); step++) {
+      WorkerInfo info = members.get((startIndex + step) % members.size());
+      WorkerEntry worker = Objects.requireNonNull(workers.findWorker(info.id()));
+      if (!isRetaining(info.id()) || detector.isUnresponsive(worker)) {
+        continue;
+      }
+      MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
+      boolean preferred =
+          !detector.isSuspect(worker)
+              && (info.rack().isEmpty()
+                  || holders.stream().anyMatch(holder -> !holder.rack().equals(info.rack())));
+      if ((preferred || fallback == null)
+          && (heartbeat == null || heartbeat.usage().freeDiskBytes() >= byteCount)
+          && filter.test(info)) {
+        if (preferred) {
+          return info;
+        }
+        fallback = info;
+      }
+    }
+    return fallback;
+  }
+
+  /** Returns the workers that have not been removed. */
+  private List<WorkerInfo> getRing() {
+    if (ringVersion != workers.getVersion()) {
+      ringVersion = workers.getVersion();
+      ring =
+          workers.getEntries().stream()
+              .filter(worker -> worker.mode() != WorkerEntry.Mode.REMOVED)
+              .map(WorkerEntry::getInfo)
+              .sorted(WorkerInfo.RING_ORDER)
+              .toList();
+      workersByMachineId.clear();
+      workersByMachineId.putAll(
+          ring.stream().collect(Collectors.groupingBy(WorkerInfo::machineId)));
+    }
+    return ring;
+  }
+}

@@ -1,0 +1,424 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.ResultManifest.Replicas;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One check and repair of a published result, under a lease that fences all earlier ones.
+ *
+ * <p>The possible holders list their replicas first. A block whose holders differ from the manifest
+ * or are too few then has its replicas read and verified, the missing ones copied, and only after
+ * that the surplus ones deleted. A worker that fails a request takes no further part.
+ */
+final class ResultRepair {
+  private static final int MAX_CONCURRENT_BLOCKS = 8;
+  private static final int MAX_TARGETS_PER_BLOCK = 8;
+  private static final int MIN_REPLICA_COUNT = 2;
+  private static final long LIST_TIMEOUT_MILLIS = 5_000;
+  private static final long BLOCK_TIMEOUT_MILLIS = 30_000;
+
+  /**
+   * What a repair has found.
+   *
+   * @param blocks the holders that confirmed each block; for an unavailable block, the former
+   *     holders that did not answer
+   * @param unavailableBlock a block that no worker confirmed, if possible one without any holder
+   * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
+   */
+  record Outcome(
+      List<Replicas> blocks,
+      @Nullable Replicas unavailableBlock,
+      long verifiedReplicaCount,
+      long damagedReplicaCount) {}
+
+  /** A worker process that was asked for its replicas. */
+  private static final class Holder {
+    final WorkerInfo info;
+    final Map<Long, BlockInfo> blocksById = new HashMap<>();
+    final List<Runnable> listingCallbacks = new ArrayList<>();
+    boolean listed;
+    boolean failed;
+    boolean rejectingCopies;
+
+    Holder(WorkerInfo info) {
+      this.info = info;
+    }
+  }
+
+  private final JobLease lease;
+  private final ResultManifest manifest;
+  private final boolean verifyingAll;
+  private final LeaderEnvironment environment;
+  private final ReplicaTargets targets;
+  private final Consumer<Outcome> onOutcome;
+  private final Map<String, Holder> holdersById = new LinkedHashMap<>();
+  private final List<Replicas> repairedBlocks;
+  private @Nullable Replicas unavailableBlock;
+  private int nextBlockIndex;
+  private int activeBlockCount;
+  private boolean startingBlocks;
+  private long lastSequence;
+  private long verifiedReplicaCount;
+  private long damagedReplicaCount;
+
+  ResultRepair(
+      JobLease lease,
+      ResultManifest manifest,
+      boolean verifyingAll,
+      LeaderEnvironment environment,
+      ReplicaTargets targets,
+      Consumer<Outcome> onOutcome) {
+    this.lease = lease;
+    this.manifest = manifest;
+    this.verifyingAll = verifyingAll;
+    this.environment = environment;
+    this.targets = targets;
+    this.onOutcome = onOutcome;
+    repairedBlocks = new ArrayList<>(manifest.blocks());
+    lastSequence = (long) lease.epoch() << Integer.SIZE;
+  }
+
+  /** Starts with the replicas of {@code workerIds}. */
+  void startRepair(Collection<String> workerIds) {
+    listReplicas(
+        workerIds.stream().map(targets::findAnsweringWorker).filter(Objects::nonNull).toList(),
+        this::startBlocks);
+  }
+
+  private void listReplicas(List<WorkerInfo> workers, Runnable onListed) {
+    int[] pendingCount = {workers.size() + 1};
+    Runnable countDown =
+        () -> {
+          if (--pendingCount[0] == 0) {
+            onListed.run();
+          }
+        };
+    for (WorkerInfo worker : workers) {
+      Holder holder = holdersById.computeIfAbsent(worker.id(), _ -> new Holder(worker));
+      if (holder.listed) {
+        countDown.run();
+      } else if (holder.listingCallbacks.add(countDown) && holder.listingCallbacks.size() == 1) {
+        environment.callWorker(
+            worker,
+            new BlockMessage.ListBlocks(lease),
+            LIST_TIMEOUT_MILLIS,
+            reply -> applyListing(holder, reply));
+      }
+    }
+    countDown.run();
+  }
+
+  private static void applyListing(Holder holder, Message reply) {
+    holder.listed = true;
+    if (reply instanceof BlockMessage.BlockList(List<BlockInfo> blocks)) {
+      blocks.forEach(block -> holder.blocksById.put(block.blockId(), block));
+    } else {
+      holder.failed = true;
+    }
+    holder.listingCallbacks.forEach(Runnable::run);
+  }
+
+  private void startBlocks() {
+    startingBlocks = true;
+    while (nextBlockIndex < repairedBlocks.size() && activeBlockCount < MAX_CONCURRENT_BLOCKS) {
+      activeBlockCount++;
+      new BlockRepair(nextBlockIndex++).startRepair();
+    }
+    startingBlocks = false;
+    if (activeBlockCount == 0) {
+      onOutcome.accept(
+          new Outcome(repairedBlocks, unavailableBlock, verifiedReplicaCount, damagedReplicaCount));
+    }
+  }
+
+  private boolean isListed(WorkerInfo worker) {
+    Holder holder = holdersById.get(worker.id());
+    return holder != null && holder.listed;
+  }
+
+  /** Returns whether the process that listed its replicas is still registered and answers. */
+  private boolean isAnswering(Holder holder) {
+    return holder.listed && !holder.failed && targets.isLive(holder.info);
+  }
+
+  private boolean isRetaining(Holder holder) {
+    return isAnswering(holder) && targets.isRetaining(holder.info.id());
+  }
+
+  /** Returns whether the machine of {@code worker} can take {@code block} within the job's cap. */
+  private boolean fitsCap(WorkerInfo worker, BlockInfo block) {
+    long recordCount = block.recordCount();
+    for (WorkerInfo neighbor : targets.listWorkersOfMachine(worker)) {
+      Holder holder = holdersById.get(neighbor.id());
+      Collection<BlockInfo> blocks =
+          holder != null && isAnswering(holder)
+              ? holder.blocksById.values()
+              : manifest.blocks().stream()
+                  .filter(replicas -> replicas.workerIds().contains(neighbor.id()))
+                  .map(Replicas::block)
+                  .toList();
+      recordCount +=
+          blocks.stream().filter(BlockInfo::capped).mapToLong(BlockInfo::recordCount).sum();
+    }
+    return !block.capped() || recordCount <= manifest.maxStoredRecords();
+  }
+
+  /** The steps for one block, with one request at a time. */
+  private final class BlockRepair {
+    private final int blockIndex;
+    private final BlockInfo block;
+    private final List<String> previousIds;
+    private final List<Holder> verifiedHolders = new ArrayList<>();
+    private final List<Holder> keptHolders = new ArrayList<>();
+    private final List<Holder> deletedHolders = new ArrayList<>();
+    private final Set<String> triedTargetIds = new HashSet<>();
+
+    BlockRepair(int blockIndex) {
+      this.blockIndex = blockIndex;
+      block = manifest.blocks().get(blockIndex).block();
+      previousIds = manifest.blocks().get(blockIndex).workerIds();
+    }
+
+    void startRepair() {
+      List<Holder> sources = listSources();
+      sources.stream().filter(this::wasDurable).forEach(this::keepReplica);
+      if (!verifyingAll
+          && keptHolders.size() == sources.size()
+          && sources.size() == previousIds.size()
+          && hasEnoughReplicas()) {
+        finishBlock(previousIds);
+      } else {
+        keptHolders.clear();
+        advanceRepair();
+      }
+    }
+
+    /** Returns the workers that have the block, the preferred ones first. */
+    private List<Holder> listSources() {
+      return holdersById.values().stream()
+          .filter(holder -> holder.blocksById.containsKey(block.blockId()) && isAnswering(holder))
+          .sorted(
+              Comparator.comparing((Holder holder) -> !isRetaining(holder))
+                  .thenComparing(holder -> !wasDurable(holder)))
+          .toList();
+    }
+
+    private boolean wasDurable(Holder holder) {
+      return previousIds.contains(holder.info.id());
+    }
+
+    private boolean canKeep(WorkerInfo worker) {
+      return keptHolders.size() < StoredResult.TARGET_REPLICA_COUNT
+          && keptHolders.stream()
+              .noneMatch(kept -> kept.info.machineId().equals(worker.machineId()));
+    }
+
+    private void keepReplica(Holder holder) {
+      if (isRetaining(holder) && canKeep(holder.info)) {
+        keptHolders.add(holder);
+      }
+    }
+
+    private boolean hasEnoughReplicas() {
+      return keptHolders.size() >= Math.max(MIN_REPLICA_COUNT, targets.getReachableReplicaCount());
+    }
+
+    private void advanceRepair() {
+      List<Holder> sources = listSources();
+      keptHolders.removeIf(holder -> !sources.contains(holder));
+      for (Holder holder : sources) {
+        if (!verifiedHolders.contains(holder) && (verifyingAll || isRetaining(holder))) {
+          verifyReplica(holder);
+          return;
+        }
+      }
+      for (Holder holder : sources) {
+        if (isRetaining(holder) && canKeep(holder.info)) {
+          if (wasDurable(holder)) {
+            keptHolders.add(holder);
+          } else if (triedTargetIds.add(holder.info.id())) {
+            storeReplica(holder, sources);
+            return;
+          }
+        }
+      }
+      WorkerInfo target =
+          sources.isEmpty() || hasEnoughReplicas() || triedTargetIds.size() >= MAX_TARGETS_PER_BLOCK
+              ? null
+              : selectTarget(sources);
+      if (target != null) {
+        copyReplica(target, sources);
+        return;
+      }
+      for (Holder holder : sources) {
+        if (hasEnoughReplicas() && isRetaining(holder) && !keptHolders.contains(holder)) {
+          deleteReplica(holder);
+          return;
+        }
+      }
+      finishBlock(listFinalHolderIds(sources));
+    }
+
+    private void verifyReplica(Holder holder) {
+      callHolder(
+          holder,
+          new BlockMessage.VerifyBlock(lease.jobId(), block.blockId()),
+          reply -> {
+            verifiedHolders.add(holder);
+            if (reply instanceof Message.Ack) {
+              verifiedReplicaCount++;
+            } else if (reply instanceof Message.Failure(Reason reason)
+                && reason.code() == ErrorCode.BLOCK_UNAVAILABLE) {
+              holder.blocksById.remove(block.blockId());
+            } else {
+              holder.failed = true;
+            }
+          });
+    }
+
+    private @Nullable WorkerInfo selectTarget(List<Holder> sources) {
+      return targets.selectTarget(
+          sources.getFirst().info,
+          keptHolders.stream().map(holder -> holder.info).toList(),
+          block.byteCount(),
+          worker -> {
+            Holder holder = holdersById.get(worker.id());
+            return canKeep(worker)
+                && !triedTargetIds.contains(worker.id())
+                && (holder == null
+                    || !holder.listed
+                    || (isAnswering(holder) && !holder.rejectingCopies))
+                && fitsCap(worker, block);
+          });
+    }
+
+    /** Lists the target's machine first, which may hold this block or others under the cap. */
+    private void copyReplica(WorkerInfo target, List<Holder> sources) {
+      List<WorkerInfo> unlistedWorkers =
+          targets.listWorkersOfMachine(target).stream()
+              .filter(worker -> targets.findAnsweringWorker(worker.id()) != null)
+              .filter(worker -> !isListed(worker))
+              .toList();
+      if (unlistedWorkers.isEmpty()) {
+        triedTargetIds.add(target.id());
+        storeReplica(Objects.requireNonNull(holdersById.get(target.id())), sources);
+      } else {
+        listReplicas(unlistedWorkers, this::advanceRepair);
+      }
+    }
+
+    private void storeReplica(Holder holder, List<Holder> sources) {
+      List<String> addresses = sources.stream().map(source -> source.info.address()).toList();
+      // The replica counts against the cap from now on.
+      holder.blocksById.put(block.blockId(), block);
+      callHolder(
+          holder,
+          new BlockMessage.StoreBlock(lease, block.blockId(), addresses, true, ++lastSequence),
+          reply -> {
+            if (reply instanceof BlockMessage.StoreOutcome outcome) {
+              applyStoreOutcome(holder, sources, outcome);
+            } else if (reply instanceof Message.Failure) {
+              holder.rejectingCopies = true;
+              holder.blocksById.remove(block.blockId());
+            } else {
+              holder.failed = true;
+            }
+          });
+    }
+
+    private void applyStoreOutcome(
+        Holder holder, List<Holder> sources, BlockMessage.StoreOutcome outcome) {
+      for (ReplicaFailure failure : outcome.replicaFailures()) {
+        sources.stream()
+            .filter(source -> failure.missing() && source.info.address().equals(failure.address()))
+            .forEach(source -> source.blocksById.remove(block.blockId()));
+      }
+      if (outcome.stored()) {
+        holder.blocksById.put(block.blockId(), block);
+        verifiedHolders.add(holder);
+        keepReplica(holder);
+      } else {
+        holder.blocksById.remove(block.blockId());
+      }
+    }
+
+    private void deleteReplica(Holder holder) {
+      deletedHolders.add(holder);
+      callHolder(
+          holder,
+          new BlockMessage.DeleteBlocks(lease, List.of(block.blockId()), ++lastSequence),
+          reply -> {
+            if (reply instanceof Message.Ack) {
+              holder.blocksById.remove(block.blockId());
+            } else {
+              holder.failed = true;
+            }
+          });
+    }
+
+    private void callHolder(Holder holder, Message request, Consumer<Message> onReply) {
+      environment.callWorker(
+          holder.info, request, BLOCK_TIMEOUT_MILLIS, onReply.andThen(_ -> advanceRepair()));
+    }
+
+    /** A draining worker stays in the manifest, and so is not drained, until others suffice. */
+    private List<String> listFinalHolderIds(List<Holder> sources) {
+      List<String> silentIds = new ArrayList<>();
+      for (String workerId : previousIds) {
+        Holder holder = holdersById.get(workerId);
+        if (holder == null || !isAnswering(holder)) {
+          silentIds.add(workerId);
+        } else if (!sources.contains(holder) && !deletedHolders.contains(holder)) {
+          damagedReplicaCount++;
+        }
+      }
+      if (sources.isEmpty()) {
+        silentIds.removeIf(workerId -> !targets.isMember(workerId));
+        if (unavailableBlock == null || silentIds.isEmpty()) {
+          unavailableBlock = new Replicas(block, silentIds);
+        }
+        return silentIds;
+      }
+      boolean sufficient = hasEnoughReplicas();
+      for (Holder holder : sources) {
+        if (canKeep(holder.info)
+            && (keptHolders.isEmpty()
+                || (wasDurable(holder) && !(sufficient && targets.isDraining(holder.info.id()))))) {
+          keptHolders.add(holder);
+        }
+      }
+      return keptHolders.stream().map(holder -> holder.info.id()).sorted().toList();
+    }
+
+    private void finishBlock(List<String> workerIds) {
+      if (!Set.copyOf(workerIds).equals(Set.copyOf(previousIds))) {
+        repairedBlocks.set(blockIndex, new Replicas(block, workerIds));
+      }
+      activeBlockCount--;
+      if (!startingBlocks) {
+        startBlocks();
+      }
+    }
+  }
+}

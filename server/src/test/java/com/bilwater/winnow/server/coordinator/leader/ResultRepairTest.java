@@ -1,0 +1,194 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.ReplicaCheck;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.leader.LeaderHarness.ProcessState;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ResultRepairTest {
+  private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
+  private final long jobId = cluster.runJob("a", "b", "c");
+
+  @Test
+  void countsNoReplicaOfARestartedHolderUntilItIsRestored() {
+    long otherId = cluster.runJob("b", "c", "d");
+    getStore("a").blocksByJobId.clear();
+    cluster.startWorker("a");
+    assertEquals(1, countUnderReplicatedBlocks());
+
+    cluster.advanceTime(100);
+    assertEquals(0, countUnderReplicatedBlocks());
+    assertReplicaCount(3);
+    assertEquals(1, cluster.getLease(otherId).epoch());
+  }
+
+  @Test
+  void verifiesTheRemainingReplicasWhenAHolderDrains() {
+    getStore("b").corruptJobIds.add(jobId);
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    assertEquals("DRAINING", cluster.getWorkerStates().getFirst());
+
+    cluster.advanceTime(100);
+    assertEquals("DRAINED", cluster.getWorkerStates().getFirst());
+    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
+    assertEquals(List.of("a", "b", "c", "d"), listIntactHolders());
+  }
+
+  @Test
+  void deletesTheSurplusReplicaOfAWorkerThatReturns() {
+    killWorkers("a");
+    cluster.startWorker("a");
+    cluster.advanceTime(2_000);
+
+    assertEquals(List.of("b", "c", "d"), listIntactHolders());
+    assertReplicaCount(3);
+  }
+
+  @Test
+  void keepsTheReturningReplicaIfTheListedOnesAreCorrupt() {
+    killWorkers("a");
+    List.of("b", "c", "d").forEach(workerId -> getStore(workerId).corruptJobIds.add(jobId));
+    cluster.startWorker("a");
+    cluster.advanceTime(2_000);
+
+    assertReplicaCount(3);
+    assertNull(cluster.getStatus(jobId).reason());
+  }
+
+  @Test
+  void reportsAResultAsLostAtOnceIfEveryHolderLacksIt() {
+    List.of("a", "b", "c").forEach(workerId -> getStore(workerId).blocksByJobId.clear());
+    cluster.startWorker("a");
+    cluster.advanceTime(100);
+
+    assertEquals(JobState.SUCCEEDED, cluster.getStatus(jobId).state());
+    assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
+    assertEquals(1, countUnderReplicatedBlocks());
+  }
+
+  @Test
+  void resultsWithoutALiveHolderDelayNoOtherRepairAndRecoverWithOne() {
+    cluster.startWorker("e");
+    IntStream.range(0, 100).forEach(_ -> cluster.runJob("a", "b", "c"));
+    long repairableId = cluster.runJob("a", "b", "d");
+    killWorkers("a", "b", "c");
+    assertEquals(List.of("d", "e"), cluster.catalog.getResult(repairableId).holderIds());
+    assertNull(cluster.getStatus(jobId).reason());
+
+    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
+    assertEquals(List.of(9L), cluster.findRetirement(jobId).retainedBlockIds().decodeIds());
+
+    cluster.startWorker("c");
+    cluster.advanceTime(2_000);
+    assertNull(cluster.getStatus(jobId).reason());
+    assertEquals(0, countUnderReplicatedBlocks());
+  }
+
+  @Test
+  void newLeaderRepeatsAnUnfinishedRepair() throws IOException {
+    getStore("a").blocksByJobId.clear();
+    cluster.commitRecord(new CatalogRecord.StartRepair(new JobLease(jobId, 2)));
+    cluster.failOver();
+    assertEquals(1, countUnderReplicatedBlocks());
+
+    cluster.advanceTime(100);
+    assertEquals(3, cluster.getLease(jobId).epoch());
+    assertReplicaCount(3);
+  }
+
+  @Test
+  void repairsAResultWhoseHolderRestartedJustBeforePublication() {
+    JobLease lease = cluster.getLease(cluster.submitJob(""));
+    cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
+    cluster.startWorker("d");
+    cluster.sendAcknowledged(CoordinatorFixtures.createPublication(lease, "b", "c", "d"));
+    getStore("d").blocksByJobId.clear();
+    cluster.advanceTime(100);
+
+    assertEquals(
+        3,
+        cluster.workers.values().stream()
+            .filter(worker -> worker.store.hasIntactReplica(lease.jobId()))
+            .count());
+  }
+
+  @Test
+  void repeatsARepairThatFoundNoTarget() {
+    cluster.workers.get("d").unreachable = true;
+    killWorkers("a");
+    assertEquals(1, countUnderReplicatedBlocks());
+
+    cluster.workers.get("d").unreachable = false;
+    cluster.advanceTime(5_000);
+    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
+  }
+
+  @Test
+  void activeJobsThrottleRepairsExceptThoseOfALastReplica() {
+    List<Long> ordinaryIds =
+        IntStream.range(0, 6).mapToObj(_ -> cluster.runJob("a", "c", "d")).toList();
+    cluster.submitJob("");
+    cluster.commitRecord(new CatalogRecord.RequestRepair(ordinaryIds));
+    cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+    assertEquals(4, ordinaryIds.stream().filter(id -> cluster.getLease(id).epoch() > 1).count());
+
+    List<Long> urgentIds = IntStream.range(0, 6).mapToObj(_ -> cluster.runJob("a")).toList();
+    cluster.commitRecord(new CatalogRecord.RequestRepair(urgentIds));
+    cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+    assertEquals(6, urgentIds.stream().filter(id -> cluster.getLease(id).epoch() > 1).count());
+    assertEquals(1, cluster.getLease(ordinaryIds.getLast()).epoch());
+  }
+
+  @Test
+  void checkRepairsCorruptReplicasAndListsLostResults() {
+    long lostId = cluster.runJob("b", "c", "d");
+    getStore("a").corruptJobIds.add(jobId);
+    List.of("b", "c", "d").forEach(workerId -> getStore(workerId).corruptJobIds.add(lostId));
+    ReplicaCheck started = cluster.leader.getAudit().startCheck();
+    assertEquals(2, started.pendingResultCount());
+
+    cluster.advanceTime(100);
+    assertEquals(
+        new ReplicaCheck(started.id(), 2, 0, 2, 4, List.of(), List.of(Long.toString(lostId))),
+        cluster.leader.getAudit().getProgress());
+    assertReplicaCount(3);
+  }
+
+  private void killWorkers(String... workerIds) {
+    for (String workerId : workerIds) {
+      cluster.workers.get(workerId).state = ProcessState.KILLED;
+    }
+    cluster.advanceTime(2_000);
+  }
+
+  private FakeBlockStore getStore(String workerId) {
+    return cluster.workers.get(workerId).store;
+  }
+
+  private long countUnderReplicatedBlocks() {
+    return cluster.leader.getFleet().countUnderReplicatedBlocks();
+  }
+
+  private List<String> listIntactHolders() {
+    return cluster.workers.keySet().stream()
+        .filter(workerId -> getStore(workerId).hasIntactReplica(jobId))
+        .toList();
+  }
+
+  private void assertReplicaCount(int expectedCount) {
+    assertEquals(expectedCount, listIntactHolders().size());
+    assertEquals(listIntactHolders(), cluster.catalog.getResult(jobId).holderIds());
+  }
+}
