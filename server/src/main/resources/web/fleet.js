@@ -15,6 +15,7 @@ const NODE_COLUMNS = [
   ["Stored", hideIfDown((node) => formatBytes(node.stored_bytes)), "number"],
   ["Free disk", hideIfDown((node) => formatBytes(node.free_disk_bytes)), "number"],
   ["Heartbeat age", hideIfDown((node) => formatSeconds(node.heartbeat_age_seconds)), "number"],
+  ["Reason", (node) => node.reason ?? ""],
 ];
 
 export async function renderFleet(api, matchesFilter) {

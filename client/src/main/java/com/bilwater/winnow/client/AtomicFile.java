@@ -78,6 +78,10 @@ public final class AtomicFile implements AutoCloseable {
     return new UncheckedIOException("Cannot write " + target + ": " + cause.getMessage(), cause);
   }
 
+  Path getTemporaryFile() {
+    return temporaryFile;
+  }
+
   void truncate() throws IOException {
     channel.truncate(0);
   }

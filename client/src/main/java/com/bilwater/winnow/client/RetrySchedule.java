@@ -3,7 +3,9 @@ package com.bilwater.winnow.client;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.time.Duration;
 
 /**
@@ -19,6 +21,7 @@ final class RetrySchedule {
 
   private long firstFailureNanos;
   private int failureCount;
+  private String lastReply = "";
   private int timeoutMillis = INITIAL_TIMEOUT_MILLIS;
 
   int getTimeoutMillis() {
@@ -28,13 +31,25 @@ final class RetrySchedule {
   /** Sleeps until the next attempt, or throws if attempts have failed for {@code retryTimeout}. */
   void awaitRetry(IOException failure, Duration retryTimeout, String operation)
       throws InterruptedException {
+    // A running node's reply names the cause and the remedy, and a stopped node must not hide it.
+    boolean unreachable =
+        failure instanceof SocketException
+            || failure instanceof SocketTimeoutException
+            || failure instanceof UnknownHostException;
+    if (!unreachable) {
+      lastReply = String.valueOf(failure.getMessage());
+    }
     if (failureCount == 0) {
       firstFailureNanos = System.nanoTime();
     } else if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
-          "%s failed for %d s; last error: %s"
-              .formatted(operation, retryTimeout.toSeconds(), failure.getMessage()),
+          "%s failed for %d s; last error: %s%s"
+              .formatted(
+                  operation,
+                  retryTimeout.toSeconds(),
+                  failure.getMessage(),
+                  unreachable && !lastReply.isEmpty() ? "; last reply: " + lastReply : ""),
           failure);
     }
     if (failure instanceof SocketTimeoutException) {

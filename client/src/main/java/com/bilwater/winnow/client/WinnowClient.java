@@ -15,7 +15,10 @@ import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
@@ -26,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -147,6 +151,41 @@ public final class WinnowClient {
 
   public ClusterStatus getClusterStatus() throws InterruptedException {
     return coordinators.requestJson(new Request("GET", "/v1/cluster"), ClusterStatus.class);
+  }
+
+  /** Changes the settings that {@code overrides} has, and returns all of them. */
+  public ReplicatedSettings updateSettings(SettingsOverrides overrides)
+      throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("POST", "/v1/cluster/settings", overrides, 0), ReplicatedSettings.class);
+  }
+
+  /** Accepts that confirmed writes may be gone, if the cluster has stopped for that reason. */
+  public RecoveryOutcome recoverCluster() throws InterruptedException {
+    return coordinators.requestJson(
+        new Request("POST", "/v1/cluster/recover"), RecoveryOutcome.class);
+  }
+
+  /** Throws unless a downloaded file is intact. */
+  @FunctionalInterface
+  public interface FileVerifier {
+    void verifyFile(Path file) throws IOException;
+  }
+
+  /** Downloads a backup of the catalog, which replaces {@code outputFile} only if it is intact. */
+  public void downloadBackup(Path outputFile, FileVerifier verifier)
+      throws IOException, InterruptedException {
+    try (AtomicFile file = new AtomicFile(outputFile)) {
+      coordinators.sendRequest(
+          new Request("GET", "/v1/cluster/backup"),
+          body -> {
+            file.truncate();
+            file.writeBytes(ByteBuffer.wrap(body.readAllBytes()));
+            verifier.verifyFile(file.getTemporaryFile());
+            return true;
+          });
+      file.commit();
+    }
   }
 
   /** Returns the job's history, oldest first. */

@@ -78,8 +78,9 @@ final class SimulatedFleet implements AutoCloseable {
 
     void startHeartbeats() {
       membership.start(
-          new MembershipMessage.RegisterWorker(
-              info, ProcessInfo.getVersion(), 256L << 20, 0, "/var/lib/winnow"),
+          () ->
+              new MembershipMessage.RegisterWorker(
+                  info, ProcessInfo.getVersion(), 256L << 20, 0, "/var/lib/winnow", 0),
           this);
     }
 

@@ -7,10 +7,14 @@ import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.WorkerSelector;
+import com.bilwater.winnow.server.coordinator.raft.BackupFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +26,12 @@ import picocli.CommandLine.Parameters;
 /** {@code winnow cluster}. */
 @Command(
     name = "cluster",
-    description = "Start, inspect, check, drain and stop clusters.",
-    subcommands = {ClusterUpCommand.class, ClusterCheckCommand.class})
+    description = "Start, inspect, check, configure, back up, drain and stop clusters.",
+    subcommands = {
+      ClusterUpCommand.class,
+      ClusterCheckCommand.class,
+      ClusterConfigureCommand.class
+    })
 public final class ClusterCommand {
   private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(5);
   private static final int DRAIN_POLL_MILLIS = 250;
@@ -66,6 +74,43 @@ public final class ClusterCommand {
     int runningCount = cluster.listRunningNodes().size();
     cluster.stopNodes(STOP_GRACE_PERIOD);
     System.out.println("Stopped " + runningCount + " nodes; their data remains in " + directory);
+  }
+
+  @Command(name = "backup", description = "Save the catalog of jobs, results and workers.")
+  void saveBackup(
+      @Parameters(paramLabel = "FILE", description = "The input of 'winnow coordinator --restore'.")
+          Path file,
+      @Mixin ConnectionOptions connection)
+      throws IOException, InterruptedException {
+    connection.createClient().downloadBackup(file, BackupFile::verifyFile);
+    System.out.println("Saved " + Units.formatSize(Files.size(file)) + " to " + file);
+  }
+
+  @Command(
+      name = "recover",
+      description = "Continue after a majority of the coordinators has lost its data.")
+  void recoverCluster(
+      @Option(
+              names = "--accept-data-loss",
+              required = true,
+              description = "Confirmed jobs and results may be gone, and unfinished jobs end.")
+          boolean accepted,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    if (!accepted) {
+      throw new UsageException("A recovery requires --accept-data-loss");
+    }
+    WinnowClient client = connection.createClient();
+    RecoveryOutcome outcome = client.recoverCluster();
+    // Returns once there is a leader.
+    client.getClusterStatus();
+    output.printResult(
+        outcome,
+        () ->
+            outcome.recovered()
+                ? "Recovered. Check 'winnow list', and submit missing and unfinished jobs again"
+                : "The cluster shows no loss of data; nothing was changed");
   }
 
   @Command(
@@ -148,7 +193,8 @@ public final class ClusterCommand {
                   ">BUDGET",
                   ">STORED",
                   ">FREE DISK",
-                  ">HEARTBEAT");
+                  ">HEARTBEAT",
+                  "REASON");
           for (ClusterStatus.Node node : status.nodes()) {
             table.addRow(
                 node.id(),
@@ -163,7 +209,8 @@ public final class ClusterCommand {
                 Units.formatSize(node.freeDiskBytes()),
                 node.heartbeatAgeSeconds() < 0
                     ? ""
-                    : Units.formatSeconds(node.heartbeatAgeSeconds()));
+                    : Units.formatSeconds(node.heartbeatAgeSeconds()),
+                Objects.requireNonNullElse(node.reason(), ""));
           }
           long upCount = status.nodes().stream().filter(node -> node.state().equals("UP")).count();
           return "%s%d of %d nodes up; input fraction %s; %d under-replicated blocks"

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,6 +46,12 @@ public final class ConnectionOptions {
 
   boolean hasCluster() {
     return !cluster.isEmpty();
+  }
+
+  Optional<LocalCluster> findLocalCluster() throws IOException {
+    return cluster.contains("://")
+        ? Optional.empty()
+        : Optional.of(LocalCluster.open(Path.of(cluster)));
   }
 
   public WinnowClient createClient() throws IOException {

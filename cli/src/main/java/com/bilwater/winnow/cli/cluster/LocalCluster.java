@@ -9,6 +9,7 @@ import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import java.io.IOException;
@@ -92,6 +93,26 @@ public final class LocalCluster {
 
   public ClusterSettings getSettings() {
     return descriptor.settings();
+  }
+
+  /** Saves the cluster's current values, so that its coordinators agree when they start again. */
+  void saveReplicatedSettings(ReplicatedSettings replicated) throws IOException {
+    ClusterSettings saved = getSettings();
+    Set<String> keys = replicated.formatOptions().keySet();
+    configure(
+        directory.path(),
+        new ClusterSettings(
+            saved.workerCount(),
+            saved.coordinatorCount(),
+            saved.memoryBytes(),
+            saved.coreCount(),
+            replicated.maxInputFraction(),
+            saved.rackCount(),
+            saved.tls(),
+            saved.workerOptions(),
+            saved.coordinatorOptions().stream()
+                .filter(option -> !keys.contains(NodeSettings.getKey(option)))
+                .toList()));
   }
 
   public List<URI> getCoordinatorUrls() {

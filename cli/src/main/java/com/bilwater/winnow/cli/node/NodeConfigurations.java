@@ -2,6 +2,7 @@ package com.bilwater.winnow.cli.node;
 
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
 import com.bilwater.winnow.server.worker.MemoryBudget;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Validates a node's settings and converts them to the server's configuration records. */
 final class NodeConfigurations {
@@ -34,11 +36,17 @@ final class NodeConfigurations {
         settings.getValue(NodeOption.DATA_DIRECTORY, Path::of).toAbsolutePath(),
         ClusterCredentials.load(settings.getValue(NodeOption.CREDENTIALS, Path::of)),
         isTlsEnabled(settings),
-        settings.getValue(NodeOption.MAX_INPUT_FRACTION, Double::valueOf),
         settings.getValue(NodeOption.MEMORY, Units::parseSize),
-        settings.getValue(NodeOption.RETENTION, Units::parseDuration),
-        settings.getValue(NodeOption.MAX_RETAINED_JOBS, Integer::valueOf),
-        settings.getValue(NodeOption.WORKER_TIMEOUT, Units::parseDuration));
+        new SettingsOverrides(
+            settings.getValue(NodeOption.MAX_INPUT_FRACTION, Double::valueOf),
+            findMillis(settings, NodeOption.RETENTION),
+            settings.findValue(NodeOption.MAX_RETAINED_JOBS, Integer::valueOf).orElse(null),
+            findMillis(settings, NodeOption.WORKER_TIMEOUT)),
+        settings.findValue(NodeOption.RESTORE, Path::of).orElse(null));
+  }
+
+  private static @Nullable Long findMillis(NodeSettings settings, NodeOption option) {
+    return settings.findValue(option, text -> Units.parseDuration(text).toMillis()).orElse(null);
   }
 
   static WorkerConfiguration configureWorker(NodeSettings settings) throws IOException {

@@ -6,6 +6,7 @@ import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
 import com.bilwater.winnow.server.coordinator.CoordinatorNode;
+import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import com.bilwater.winnow.server.worker.WorkerNode;
 import java.io.IOException;
@@ -34,7 +35,9 @@ public final class NodeMain {
       configureLogging(settings.getValue(NodeOption.LOG_LEVEL, String::strip));
       runNode(settings);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      System.exit(Failures.reportFailure(e, false));
+      int status = Failures.reportFailure(e, false);
+      // A restart cannot correct a setting that the cluster rejects.
+      System.exit(e instanceof ConfigurationRejectedException ? ExitStatus.USAGE : status);
     }
   }
 

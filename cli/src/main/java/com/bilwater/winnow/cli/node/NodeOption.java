@@ -33,20 +33,31 @@ public enum NodeOption {
       NodeRole.COORDINATOR,
       "F",
       null,
-      "The largest fraction of an input that one machine may hold; fixed when the cluster is"
-          + " created. Required."),
+      "The largest fraction of an input that one machine may hold. It must equal the cluster's"
+          + " value, which 'winnow cluster configure' changes. Required."),
   RETENTION(
-      NodeRole.COORDINATOR, "DURATION", "7d", "How long finished jobs and their results are kept."),
+      NodeRole.COORDINATOR,
+      "DURATION",
+      null,
+      "How long finished jobs and their results are kept. Default: the cluster's, initially 7d."),
   MAX_RETAINED_JOBS(
       NodeRole.COORDINATOR,
       "N",
-      "1000",
-      "Beyond this count, the oldest finished jobs are deleted."),
+      null,
+      "Beyond this count, the oldest finished jobs are deleted. Default: the cluster's, initially"
+          + " 1000."),
   WORKER_TIMEOUT(
       NodeRole.COORDINATOR,
       "DURATION",
-      "10s",
-      "The time without a heartbeat after which a worker is down."),
+      null,
+      "The time without a heartbeat after which a worker is down. Default: the cluster's, initially"
+          + " 10s."),
+  RESTORE(
+      NodeRole.COORDINATOR,
+      "FILE",
+      null,
+      "Start from the output of 'winnow cluster backup'. Every coordinator's data directory must be"
+          + " empty."),
 
   ID(
       NodeRole.WORKER,

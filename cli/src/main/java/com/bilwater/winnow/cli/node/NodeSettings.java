@@ -31,10 +31,10 @@ public final class NodeSettings {
   /** Sets the option that {@code assignment}, of the form {@code key=value}, names. */
   public void applyAssignment(String assignment) {
     String[] parts = assignment.split("=", 2);
-    String key = parts[0].strip().replace('_', '-');
+    String key = getKey(assignment);
     List<NodeOption> options = NodeOption.listOptions(role);
     for (NodeOption option : options) {
-      if (parts.length == 2 && option.getKey().equalsIgnoreCase(key)) {
+      if (parts.length == 2 && option.getKey().equals(key)) {
         setValue(option, parts[1].strip());
         return;
       }
@@ -42,6 +42,11 @@ public final class NodeSettings {
     throw new UsageException(
         "Invalid %s setting '%s'; expected KEY = VALUE with one of the keys %s"
             .formatted(role.getLabel(), key, options.stream().map(NodeOption::getKey).toList()));
+  }
+
+  /** Returns the canonical key of {@code assignment}. */
+  public static String getKey(String assignment) {
+    return assignment.split("=", 2)[0].strip().replace('_', '-').toLowerCase(Locale.ROOT);
   }
 
   /** Applies a file of {@code key = value} lines and {@code #} comments. Values may be quoted. */

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of a cluster. */
 public record ClusterStatus(
@@ -9,7 +10,8 @@ public record ClusterStatus(
    * A coordinator or a worker.
    *
    * @param role {@code coordinator} or {@code worker}
-   * @param state UP, DRAINING, DRAINED or DOWN
+   * @param state UP, CATCHING_UP, DEGRADED, DRAINING, DRAINED or DOWN
+   * @param reason why the node is DEGRADED
    */
   public record Node(
       String id,
@@ -26,5 +28,6 @@ public record ClusterStatus(
       long peakResidentBytes,
       long storedBytes,
       long freeDiskBytes,
-      double heartbeatAgeSeconds) {}
+      double heartbeatAgeSeconds,
+      @Nullable String reason) {}
 }

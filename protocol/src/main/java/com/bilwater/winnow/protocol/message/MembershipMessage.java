@@ -14,9 +14,18 @@ public sealed interface MembershipMessage extends Message {
   /** Asks a follower to forward an encoded request to the leader, and to return its reply. */
   record Relay(byte[] request) implements MembershipMessage {}
 
-  /** Logs a worker's incarnation, and reassigns the drivers of its previous one. */
+  /**
+   * Logs a worker's incarnation, and reassigns the drivers of its previous one.
+   *
+   * @param highestJobId the highest id of a job with blocks on the worker, or 0
+   */
   record RegisterWorker(
-      WorkerInfo worker, String version, long memoryBytes, long pid, String dataDirectory)
+      WorkerInfo worker,
+      String version,
+      long memoryBytes,
+      long pid,
+      String dataDirectory,
+      long highestJobId)
       implements MembershipMessage {}
 
   /**

@@ -2,12 +2,14 @@ package com.bilwater.winnow.server.coordinator;
 
 import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
-import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
+import com.bilwater.winnow.server.coordinator.raft.RaftConfiguration;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one coordinator. Raft has a port of its own, so that thousands of reconnecting
@@ -19,11 +21,10 @@ import java.util.Set;
  * @param bindHost the local address of all three ports
  * @param nodePort the port that workers call; 0 selects a free one
  * @param httpPort the port of the HTTP API; 0 selects a free one
- * @param maxInputFraction the cluster's input fraction; the first leader's value is permanent
  * @param memoryBytes the budget of the process, for reporting; the JVM options enforce it
- * @param retention how long a finished job and its result are kept
- * @param maxRetainedJobs beyond this count, finished jobs are deleted early, oldest first
- * @param workerTimeout how long a worker may be silent before it is declared down
+ * @param settings the values with which a new cluster is created, and which an existing one must
+ *     have
+ * @param backupFile a backup to restore into the empty {@code dataDirectory}
  */
 public record CoordinatorConfiguration(
     int memberIndex,
@@ -34,11 +35,9 @@ public record CoordinatorConfiguration(
     Path dataDirectory,
     ClusterCredentials credentials,
     boolean tlsEnabled,
-    double maxInputFraction,
     long memoryBytes,
-    Duration retention,
-    int maxRetainedJobs,
-    Duration workerTimeout) {
+    SettingsOverrides settings,
+    @Nullable Path backupFile) {
 
   public CoordinatorConfiguration {
     raftAddresses = List.copyOf(raftAddresses);
@@ -53,18 +52,11 @@ public record CoordinatorConfiguration(
         "memberIndex",
         memberIndex,
         "from 0 to " + (raftAddresses.size() - 1));
-    requireValid(
-        maxInputFraction > 0 && maxInputFraction <= 1,
-        "maxInputFraction",
-        maxInputFraction,
-        "above 0 and at most 1");
-    requireValid(retention.isPositive(), "retention", retention, "positive");
-    requireValid(maxRetainedJobs > 0, "maxRetainedJobs", maxRetainedJobs, "positive");
-    requireValid(workerTimeout.isPositive(), "workerTimeout", workerTimeout, "positive");
+    settings.applyTo(ReplicatedSettings.DEFAULT);
   }
 
   /** Returns the id under which the cluster status lists the coordinator at {@code memberIndex}. */
   public static String getNodeId(int memberIndex) {
-    return PeerDirectory.getNodeId(memberIndex);
+    return RaftConfiguration.getNodeId(memberIndex);
   }
 }

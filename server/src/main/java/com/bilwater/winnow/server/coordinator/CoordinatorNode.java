@@ -15,7 +15,7 @@ import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.coordinator.api.CoordinatorApi;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
-import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
+import com.bilwater.winnow.server.coordinator.raft.BackupFile;
 import com.bilwater.winnow.server.coordinator.raft.RaftConfiguration;
 import com.bilwater.winnow.server.coordinator.raft.RaftNetwork;
 import com.bilwater.winnow.server.coordinator.raft.RatisLog;
@@ -54,6 +54,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final String host;
   private final String nodeAddress;
   private final HttpEndpoint endpoint;
+  private final RaftConfiguration raftConfiguration;
   private final RatisLog log;
   private final CoordinatorService service;
   private final PeerDirectory peers;
@@ -105,19 +106,18 @@ public final class CoordinatorNode implements AutoCloseable {
                     peerClient.call(
                         raftAddresses.get(target), new PeerMessage.RaftFrame(request), timeout))
                 .bytes();
-    var raftConfiguration =
+    Path backupFile = configuration.backupFile();
+    raftConfiguration =
         new RaftConfiguration(
             index,
             raftAddresses.size(),
             configuration.dataDirectory().resolve("raft"),
-            RaftConfiguration.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
-    var settings =
-        new LeaderSettings(
-            version,
-            configuration.maxInputFraction(),
-            configuration.retention().toMillis(),
-            configuration.maxRetainedJobs(),
-            configuration.workerTimeout().toMillis());
+            RaftConfiguration.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES,
+            backupFile != null);
+    if (backupFile != null) {
+      BackupFile.restoreMember(raftConfiguration, backupFile, credentials.getClusterId());
+      LOG.info("Read backup {}; it takes effect when all coordinators are running", backupFile);
+    }
     Catalog catalog = new Catalog();
     log =
         resources.add(
@@ -127,11 +127,25 @@ public final class CoordinatorNode implements AutoCloseable {
                 new CatalogStateMachine(catalog),
                 termination::completeExceptionally));
     service =
-        resources.add(new CoordinatorService(catalog, log, settings, algorithms, workerClient));
+        resources.add(
+            new CoordinatorService(
+                catalog,
+                log,
+                configuration.settings(),
+                algorithms,
+                workerClient,
+                termination::completeExceptionally));
     peers =
-        resources.add(new PeerDirectory(raftAddresses, index, log, peerClient, this::describeNode));
+        resources.add(
+            new PeerDirectory(
+                raftAddresses,
+                index,
+                log,
+                peerClient,
+                this::describeNode,
+                this::checkCoordinatorCount));
 
-    new CoordinatorApi(endpoint, service, peers).addRoutes(workerClient, credentials);
+    new CoordinatorApi(endpoint, service, peers, log).addRoutes(workerClient, credentials);
     raftServer.start((request, _) -> Reply.of(handlePeerRequest(request)));
     nodeServer.start((request, _) -> Reply.of(handleWorkerRequest(request)));
     endpoint.start();
@@ -169,11 +183,15 @@ public final class CoordinatorNode implements AutoCloseable {
    * Blocks until the coordinator is closed.
    *
    * @throws IOException if its log failed; the process should then exit
+   * @throws WinnowException if its configuration disagrees with the cluster
    */
   public void awaitTermination() throws IOException, InterruptedException {
     try {
       termination.get();
     } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof WinnowException rejection) {
+        throw rejection;
+      }
       throw new IOException(
           "The Raft log in " + configuration.dataDirectory() + " failed: " + exception.getCause(),
           exception);
@@ -211,7 +229,7 @@ public final class CoordinatorNode implements AutoCloseable {
       if (request instanceof CatalogMessage.GetResult
           ? log.confirmLeadership()
           : service.isLeading()) {
-        return service.runOperation((leader, onReply) -> leader.handleRequest(request, onReply));
+        return service.handleWorkerRequest(request);
       }
     } catch (WinnowException exception) {
       LOG.debug("Leadership ended during a request", exception);
@@ -235,7 +253,20 @@ public final class CoordinatorNode implements AutoCloseable {
         directory.toString(),
         configuration.memoryBytes(),
         ProcessMemory.readPeakResidentBytes(),
-        directory.toFile().getUsableSpace());
+        directory.toFile().getUsableSpace(),
+        raftConfiguration.memberCount(),
+        service.isAdmitted(),
+        log.findDiskProblem().orElse(null));
+  }
+
+  /** A coordinator with an empty directory learns the size of the cluster only from its peers. */
+  private void checkCoordinatorCount(PeerMessage.NodeDescription peer) {
+    if (peer.admitted()
+        && !service.isAdmitted()
+        && peer.coordinatorCount() != raftConfiguration.memberCount()) {
+      termination.completeExceptionally(
+          raftConfiguration.createCountMismatch(peer.coordinatorCount()));
+    }
   }
 
   private int getMaxWorkerConnections() {

@@ -206,12 +206,14 @@ public final class WorkerNode implements AutoCloseable {
         workerInfo.taskMemoryBytes() >> 20,
         workerInfo.slotCount());
     membership.start(
-        new MembershipMessage.RegisterWorker(
-            workerInfo,
-            ProcessInfo.getVersion(),
-            configuration.memoryBytes(),
-            ProcessHandle.current().pid(),
-            configuration.dataDirectory().toAbsolutePath().toString()),
+        () ->
+            new MembershipMessage.RegisterWorker(
+                workerInfo,
+                ProcessInfo.getVersion(),
+                configuration.memoryBytes(),
+                ProcessHandle.current().pid(),
+                configuration.dataDirectory().toAbsolutePath().toString(),
+                storage.getJobIds().stream().max(Long::compare).orElse(0L)),
         reporter);
   }
 

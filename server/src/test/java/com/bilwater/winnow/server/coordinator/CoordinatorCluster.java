@@ -1,8 +1,10 @@
 package com.bilwater.winnow.server.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -18,13 +20,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.ratis.util.FileUtils;
 
 /**
  * Coordinators in this process on loopback ports, with one worker port that acknowledges
@@ -32,6 +34,8 @@ import java.util.TreeMap;
  */
 final class CoordinatorCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
+  static final SettingsOverrides SETTINGS =
+      new SettingsOverrides(1.0, 86_400_000L, 100, 3_600_000L);
 
   final ClusterCredentials credentials;
   final List<String> raftAddresses = new ArrayList<>();
@@ -74,6 +78,31 @@ final class CoordinatorCluster implements AutoCloseable {
   }
 
   void startWithEmptyDisk(int index) throws IOException {
+    FileUtils.deleteFully(getDataDirectory(index));
+    startNode(index, SETTINGS, null);
+  }
+
+  Path getDataDirectory(int index) {
+    return directory.resolve("coordinator-" + index);
+  }
+
+  void stopNodes() {
+    nodes.values().forEach(CoordinatorNode::close);
+    nodes.clear();
+  }
+
+  /** Changes the list of coordinators that nodes are started with. */
+  void resizeList(int coordinatorCount) throws IOException {
+    try (var reservations = new ResourceStack()) {
+      while (raftAddresses.size() < coordinatorCount) {
+        var socket = reservations.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+        raftAddresses.add("127.0.0.1:" + socket.getLocalPort());
+      }
+    }
+    raftAddresses.subList(coordinatorCount, raftAddresses.size()).clear();
+  }
+
+  void startNode(int index, SettingsOverrides settings, Path backupFile) throws IOException {
     var configuration =
         new CoordinatorConfiguration(
             index,
@@ -81,14 +110,12 @@ final class CoordinatorCluster implements AutoCloseable {
             "127.0.0.1",
             0,
             0,
-            Files.createTempDirectory(directory, "coordinator"),
+            getDataDirectory(index),
             credentials,
             tlsEnabled,
-            1,
             256 << 20,
-            Duration.ofDays(1),
-            100,
-            Duration.ofHours(1));
+            settings,
+            backupFile);
     nodes.put(
         index, resources.add(CoordinatorNode.start(configuration, CoordinatorFixtures.ALGORITHMS)));
   }
@@ -125,6 +152,28 @@ final class CoordinatorCluster implements AutoCloseable {
       request.header("Authorization", "Bearer " + token);
     }
     return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  void downloadBackup(Path file) throws Exception {
+    URI url = URI.create(nodes.get(waitForLeader()).getHttpUrl() + "/v1/cluster/backup");
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .header("Authorization", "Bearer " + credentials.getClientToken())
+            .build();
+    assertEquals(
+        200, httpClient.send(request, HttpResponse.BodyHandlers.ofFile(file)).statusCode());
+  }
+
+  /** Waits until a request to a coordinator has a response that contains {@code expectedText}. */
+  void waitForResponse(int index, String method, String path, String expectedText)
+      throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    String body = "";
+    while (!body.contains(expectedText)) {
+      assertTrue(System.nanoTime() < deadlineNanos, "Expected '" + expectedText + "' in " + body);
+      Thread.sleep(20);
+      body = sendRequest(index, method, path, "", credentials.getClientToken()).body();
+    }
   }
 
   /** Sends a request to the leader, and checks the response against the OpenAPI description. */

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -18,7 +19,8 @@ import java.util.function.Consumer;
  */
 final class SimulatedLeader extends SimulatedProcess implements LeaderEnvironment {
   static final String ADDRESS = "coordinator";
-  static final LeaderSettings SETTINGS = new LeaderSettings("1.0", 1, Long.MAX_VALUE, 1000, 10_000);
+  static final LeaderSettings SETTINGS =
+      new LeaderSettings("1.0", new ReplicatedSettings(1, Long.MAX_VALUE, 1000, 10_000));
 
   private record Entry(CatalogRecord record, LogTime time, Consumer<Reason> onApplied) {}
 

@@ -134,7 +134,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private void registerWorker() {
     callCoordinator(
         new MembershipMessage.RegisterWorker(
-            info, SimulatedLeader.SETTINGS.version(), 1 << 28, 1, "/data"),
+            info, SimulatedLeader.SETTINGS.version(), 1 << 28, 1, "/data", 0),
         reply -> {
           if (reply instanceof Message.Ack) {
             sendHeartbeat();

@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.coordinator.api;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.WorkerSelector;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -48,6 +50,16 @@ final class ClusterRoutes {
                     .toList(),
                 leader.getCatalog().getMaxInputFraction(),
                 leader.getFleet().countUnderReplicatedBlocks()));
+  }
+
+  void updateSettings(HttpCall call) throws IOException {
+    SettingsOverrides overrides = JsonBodies.readStrictBody(call, SettingsOverrides.class);
+    if (!overrides.equals(SettingsOverrides.NONE)) {
+      overrides.applyTo(ReplicatedSettings.DEFAULT);
+      service.commitRecord(new CatalogRecord.ConfigureCluster(overrides));
+    }
+    JsonBodies.sendValue(
+        call, service.readLinearizable(leader -> leader.getCatalog().getSettings()));
   }
 
   void setWorkerMode(HttpCall call, WorkerEntry.Mode mode) throws IOException {

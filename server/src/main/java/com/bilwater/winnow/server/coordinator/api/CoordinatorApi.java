@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
 import com.bilwater.winnow.server.coordinator.service.PeerMessage;
@@ -39,8 +40,11 @@ public final class CoordinatorApi {
   private final HttpEndpoint endpoint;
   private final CoordinatorService service;
   private final PeerDirectory peers;
+  private final ReplicatedLog log;
 
-  public CoordinatorApi(HttpEndpoint endpoint, CoordinatorService service, PeerDirectory peers) {
+  public CoordinatorApi(
+      HttpEndpoint endpoint, CoordinatorService service, PeerDirectory peers, ReplicatedLog log) {
+    this.log = log;
     this.endpoint = endpoint;
     this.service = service;
     this.peers = peers;
@@ -49,7 +53,13 @@ public final class CoordinatorApi {
   /** Adds every route to the endpoint. */
   public void addRoutes(RpcClient<Message> workerClient, ClusterCredentials credentials) {
     JobRoutes jobs = new JobRoutes(service, workerClient);
-    addLeaderRoute("POST", "/v1/jobs", jobs::submitJob);
+    addLeaderRoute(
+        "POST",
+        "/v1/jobs",
+        call -> {
+          service.requireNoLoss();
+          jobs.submitJob(call);
+        });
     addLeaderRoute("GET", "/v1/jobs", jobs::listJobs);
     addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
     addLeaderRoute("DELETE", "/v1/jobs/{job}", jobs::deleteJob);
@@ -65,6 +75,19 @@ public final class CoordinatorApi {
     addLeaderRoute("GET", "/v1/cluster", cluster::getStatus);
     addLeaderRoute("POST", "/v1/cluster/check", cluster::startCheck);
     addLeaderRoute("GET", "/v1/cluster/check", cluster::getCheck);
+    addLeaderRoute("POST", "/v1/cluster/settings", cluster::updateSettings);
+
+    RecoveryRoutes recovery = new RecoveryRoutes(service, log, credentials.getClusterId());
+    addLeaderRoute("GET", "/v1/cluster/backup", recovery::sendBackup);
+    endpoint.addRoute(
+        "POST",
+        "/v1/cluster/recover",
+        call -> {
+          if (!recovery.acceptLostLogs(call)) {
+            callLeader(call, recovery::acceptLostJobs);
+          }
+        });
+
     addLeaderRoute(
         "POST",
         "/v1/workers/drain",
@@ -78,7 +101,7 @@ public final class CoordinatorApi {
         "/v1/workers/remove",
         call -> cluster.setWorkerMode(call, WorkerEntry.Mode.REMOVED));
 
-    MonitoringRoutes monitoring = new MonitoringRoutes(service, peers);
+    MonitoringRoutes monitoring = new MonitoringRoutes(service, peers, log);
     endpoint.addRoute("GET", "/metrics", monitoring::getMetrics);
     endpoint.addPublicRoute("GET", "/ready", monitoring::getReadiness);
     endpoint.addPublicRoute("GET", "/health", call -> call.sendText(200, "ok\n"));
@@ -89,19 +112,15 @@ public final class CoordinatorApi {
   }
 
   private void addLeaderRoute(String method, String path, HttpEndpoint.Handler handler) {
-    endpoint.addRoute(
-        method,
-        path,
-        call -> {
-          if (service.isLeading()) {
-            handler.handleCall(call);
-          } else if (!redirectToLeader(call)) {
-            throw new WinnowException(
-                ErrorCode.CLUSTER_UNAVAILABLE,
-                "This coordinator knows no leader. Retry; if this persists, start the coordinators"
-                    + " that are down");
-          }
-        });
+    endpoint.addRoute(method, path, call -> callLeader(call, handler));
+  }
+
+  private void callLeader(HttpCall call, HttpEndpoint.Handler handler) throws IOException {
+    if (service.isLeading()) {
+      handler.handleCall(call);
+    } else if (!redirectToLeader(call)) {
+      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, log.describeOutage());
+    }
   }
 
   /** A browser drops the token on a redirect to another origin, so the page runs on the leader. */

@@ -1,10 +1,13 @@
 package com.bilwater.winnow.server.coordinator.api;
 
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.google.gson.JsonIOException;
+import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.reflect.TypeToken;
 import com.google.gson.stream.MalformedJsonException;
@@ -18,6 +21,7 @@ import java.io.SequenceInputStream;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -53,6 +57,18 @@ final class JsonBodies {
     } finally {
       LARGE_REQUEST_PERMIT.release();
     }
+  }
+
+  /** Like {@link #readBody}, but rejects a member that {@code type} does not have. */
+  static <T> T readStrictBody(HttpCall call, Class<T> type) throws IOException {
+    JsonObject body = readBody(call, JsonObject.class);
+    T value =
+        parseJson(new ByteArrayInputStream(body.toString().getBytes(StandardCharsets.UTF_8)), type);
+    Set<String> names = ApiJson.GSON.toJsonTree(value).getAsJsonObject().keySet();
+    for (String name : body.keySet()) {
+      requireValid(names.contains(name), "A member's name", name, "one of " + names);
+    }
+    return value;
   }
 
   private static void acquireLargeRequestPermit() throws IOException {

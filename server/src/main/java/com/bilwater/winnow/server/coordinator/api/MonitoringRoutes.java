@@ -5,12 +5,14 @@ import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
+import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.MetricsPage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -20,8 +22,10 @@ import java.util.function.Predicate;
 final class MonitoringRoutes {
   private final CoordinatorService service;
   private final PeerDirectory peers;
+  private final ReplicatedLog log;
 
-  MonitoringRoutes(CoordinatorService service, PeerDirectory peers) {
+  MonitoringRoutes(CoordinatorService service, PeerDirectory peers, ReplicatedLog log) {
+    this.log = log;
     this.service = service;
     this.peers = peers;
   }
@@ -30,12 +34,14 @@ final class MonitoringRoutes {
     if (isReady()) {
       call.sendText(200, "ready\n");
     } else {
-      call.sendText(503, "catching up, or no leader is reachable\n");
+      call.sendText(503, log.findDiskProblem().orElseGet(log::describeOutage) + "\n");
     }
   }
 
   private boolean isReady() {
-    return service.isLeading() || peers.isReadyFollower();
+    return service.isAdmitted()
+        && log.findDiskProblem().isEmpty()
+        && (service.isLeading() || peers.isReadyFollower());
   }
 
   void getMetrics(HttpCall call) throws IOException {
@@ -48,6 +54,13 @@ final class MonitoringRoutes {
         "winnow_coordinator_ready",
         "1 if this coordinator has caught up and knows a leader.",
         isReady() ? 1 : 0);
+    Optional<String> diskProblem = log.findDiskProblem();
+    page.addGauge(
+        "winnow_coordinator_degraded",
+        "1 if this coordinator's disk hangs or fails.",
+        diskProblem.isPresent() ? 1 : 0,
+        "reason",
+        diskProblem.orElse(""));
     page.addGauge(
         "winnow_coordinator_peak_resident_bytes",
         "Peak resident memory of this process.",
@@ -62,7 +75,7 @@ final class MonitoringRoutes {
     page.addCounter(
         "winnow_jobs_submitted_total",
         "Jobs submitted since the cluster was created.",
-        (double) leader.getCatalog().getLastJobId());
+        (double) leader.getCatalog().countSubmissions());
     for (JobState state : JobState.values()) {
       page.addGauge(
           "winnow_jobs",

@@ -4,6 +4,8 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -13,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -32,7 +35,9 @@ public final class Catalog {
       long retirementVersion,
       long clusterMillis,
       int workerCount,
-      int jobCount) {}
+      int jobCount,
+      @Nullable ReplicatedSettings settings,
+      @Nullable CatalogLineage lineage) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -42,6 +47,8 @@ public final class Catalog {
   private final Map<Long, JobEntry> jobs = new TreeMap<>();
   private final Map<String, Long> jobIdsByRequestId = new HashMap<>();
   private double maxInputFraction;
+  private @Nullable ReplicatedSettings settings;
+  private @Nullable CatalogLineage lineage;
   private long lastJobId;
   private long retirementVersion;
   private long clusterMillis;
@@ -61,8 +68,13 @@ public final class Catalog {
 
   private void dispatchRecord(CatalogRecord record, LogTime time) {
     switch (record) {
-      case CatalogRecord.InitializeCluster(double fraction) ->
-          maxInputFraction = isInitialized() ? maxInputFraction : fraction;
+      case CatalogRecord.InitializeCluster initialization -> initializeSettings(initialization);
+      case CatalogRecord.ConfigureCluster(SettingsOverrides overrides) -> {
+        settings = overrides.applyTo(getSettings());
+        maxInputFraction = settings.maxInputFraction();
+        LOG.info("The cluster's settings are now {}", settings.formatOptions());
+      }
+      case CatalogRecord.ResumeCatalog resumption -> resumeCatalog(resumption, time);
       case CatalogRecord.AdvanceClock _ -> {}
       case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations);
       case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
@@ -96,6 +108,40 @@ public final class Catalog {
           updateJob(finish.lease().jobId(), job -> JobTransitions.finishRepair(job, finish, time));
       case CatalogRecord.DeleteJobs(List<Long> jobIds) -> jobIds.forEach(this::deleteJob);
     }
+  }
+
+  private void initializeSettings(CatalogRecord.InitializeCluster initialization) {
+    if (maxInputFraction == 0) {
+      maxInputFraction = initialization.maxInputFraction();
+    }
+    if (settings == null && initialization.settings() != null) {
+      settings =
+          new SettingsOverrides(maxInputFraction, null, null, null)
+              .applyTo(initialization.settings());
+    }
+  }
+
+  private void resumeCatalog(CatalogRecord.ResumeCatalog resumption, LogTime time) {
+    long originMillis = lineage == null ? time.wallMillis() - lastJobId : lineage.originMillis();
+    long submissionCount = countSubmissions();
+    if (resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY) {
+      originMillis = 0;
+      var reason =
+          new Reason(
+              ErrorCode.CATALOG_RECOVERED,
+              "The catalog was recovered from a state in which this job was unfinished; submit it"
+                  + " again");
+      for (long jobId : List.copyOf(jobs.keySet())) {
+        updateJob(jobId, job -> JobTransitions.endJob(job, reason, time));
+      }
+    }
+    if (resumption.cause() != CatalogRecord.ResumeCatalog.Cause.MINORITY_RESTART) {
+      lastJobId =
+          Math.max(
+              lastJobId, Math.max(resumption.highestJobId(), time.wallMillis() - originMillis));
+    }
+    lineage =
+        new CatalogLineage(resumption.processIds(), originMillis, lastJobId - submissionCount);
   }
 
   private void addWorkers(List<MembershipMessage.RegisterWorker> registrations) {
@@ -233,6 +279,7 @@ public final class Catalog {
               + jobId
               + (jobId > 0 && jobId <= lastJobId
                   ? " was deleted, or its retention period ended"
+                      + (countSubmissions() < lastJobId ? ", or it never existed" : "")
                   : " does not exist"));
     }
     return job;
@@ -267,7 +314,21 @@ public final class Catalog {
   }
 
   public boolean isInitialized() {
-    return maxInputFraction > 0;
+    return settings != null;
+  }
+
+  /** Returns the settings. Until {@link #isInitialized}, they are defaults that nobody chose. */
+  public ReplicatedSettings getSettings() {
+    return Objects.requireNonNullElse(settings, ReplicatedSettings.DEFAULT);
+  }
+
+  /** Returns null until the first {@link CatalogRecord.ResumeCatalog}. */
+  public @Nullable CatalogLineage getLineage() {
+    return lineage;
+  }
+
+  public long countSubmissions() {
+    return lastJobId - (lineage == null ? 0 : lineage.skippedIdCount());
   }
 
   public double getMaxInputFraction() {
@@ -294,12 +355,16 @@ public final class Catalog {
         retirementVersion,
         clusterMillis,
         workers.getEntries().size(),
-        jobs.size());
+        jobs.size(),
+        settings,
+        lineage);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
   void resetState(Header header) {
     maxInputFraction = header.maxInputFraction();
+    settings = header.settings();
+    lineage = header.lineage();
     lastJobId = header.lastJobId();
     retirementVersion = header.retirementVersion();
     clusterMillis = header.clusterMillis();

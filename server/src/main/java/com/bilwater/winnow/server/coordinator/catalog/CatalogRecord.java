@@ -1,6 +1,8 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -11,8 +13,34 @@ import org.jspecify.annotations.Nullable;
 
 /** A change of the {@link Catalog}. Applying a record again changes no job's outcome. */
 public sealed interface CatalogRecord {
-  /** Fixes the cluster's input fraction, unless an earlier record did. */
-  record InitializeCluster(double maxInputFraction) implements CatalogRecord {}
+  /**
+   * Stores the settings, unless an earlier record did.
+   *
+   * @param settings null in a record of release 1.0.0, which stored only the fraction
+   */
+  record InitializeCluster(double maxInputFraction, @Nullable ReplicatedSettings settings)
+      implements CatalogRecord {}
+
+  /** Applies an operator's change of the settings. */
+  record ConfigureCluster(SettingsOverrides overrides) implements CatalogRecord {}
+
+  /**
+   * Updates the {@link CatalogLineage} after coordinators have started.
+   *
+   * @param highestJobId an id that is known to have been issued
+   */
+  record ResumeCatalog(List<Long> processIds, Cause cause, long highestJobId)
+      implements CatalogRecord {
+    /** What preceded the record. */
+    public enum Cause {
+      /** A majority kept running, so no entry was lost. */
+      MINORITY_RESTART,
+      /** The catalog may have been rolled back, so job ids skip ahead. */
+      MAJORITY_RESTART,
+      /** Entries are presumed lost, so unfinished jobs also end: they may have finished before. */
+      RECOVERY
+    }
+  }
 
   /** Only records the time, so that a failover loses little of it. */
   record AdvanceClock() implements CatalogRecord {}

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,7 +64,7 @@ final class FailureDetector {
   private final WorkerTable workers;
   private final LeaderEnvironment environment;
   private final RecordAppender appender;
-  private final long workerTimeoutMillis;
+  private final LongSupplier workerTimeoutMillis;
   private final long startMillis;
   private final Map<WorkerProcess, Liveness> livenessByProcess = new HashMap<>();
   private List<String> suspectIds = List.of();
@@ -81,7 +82,7 @@ final class FailureDetector {
       WorkerTable workers,
       LeaderEnvironment environment,
       RecordAppender appender,
-      long workerTimeoutMillis) {
+      LongSupplier workerTimeoutMillis) {
     this.workers = workers;
     this.environment = environment;
     this.appender = appender;
@@ -165,13 +166,14 @@ final class FailureDetector {
     if (liveness.heartbeat == null
         && liveness.unresponsive
         && lateCount <= livenessByProcess.size() * MAX_LATE_SHARE) {
-      return Math.max(workerTimeoutMillis, MIN_MISSED_HEARTBEATS * getIntervalMillis(null));
+      return Math.max(
+          workerTimeoutMillis.getAsLong(), MIN_MISSED_HEARTBEATS * getIntervalMillis(null));
     }
 
     // While workers are joining, the size of the fleet and of the connection backlog is unknown.
-    boolean joining = checkMillis - lastJoinMillis <= workerTimeoutMillis;
+    boolean joining = checkMillis - lastJoinMillis <= workerTimeoutMillis.getAsLong();
     return Math.max(
-        (joining ? JOIN_TIMEOUT_FACTOR : 1) * workerTimeoutMillis,
+        (joining ? JOIN_TIMEOUT_FACTOR : 1) * workerTimeoutMillis.getAsLong(),
         (liveness.heartbeat == null ? 30L : 15L) * getBaseIntervalMillis());
   }
 
@@ -199,7 +201,7 @@ final class FailureDetector {
     environment.callWorker(
         worker.getInfo(),
         new Message.Ack(),
-        workerTimeoutMillis / MAX_FAILED_HOST_PROBES,
+        workerTimeoutMillis.getAsLong() / MAX_FAILED_HOST_PROBES,
         reply -> {
           liveness.nextHostProbeMillis = nextProbeMillis;
           liveness.failedHostProbeCount =

@@ -76,7 +76,8 @@ public final class FleetView {
         usage.peakResidentBytes(),
         usage.storedBytes(),
         usage.freeDiskBytes(),
-        worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3);
+        worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3,
+        null);
   }
 
   /**

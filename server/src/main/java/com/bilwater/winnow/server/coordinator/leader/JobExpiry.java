@@ -24,13 +24,11 @@ final class JobExpiry {
   private static final long MIN_RETENTION_MILLIS = 60_000;
 
   private final Catalog catalog;
-  private final LeaderSettings settings;
   private final RecordAppender appender;
   private long workerAvailableMillis;
 
-  JobExpiry(Catalog catalog, LeaderSettings settings, RecordAppender appender) {
+  JobExpiry(Catalog catalog, RecordAppender appender) {
     this.catalog = catalog;
-    this.settings = settings;
     this.appender = appender;
     workerAvailableMillis = appender.getClusterMillis();
   }
@@ -42,7 +40,7 @@ final class JobExpiry {
     }
     long surplusResultCount =
         catalog.getJobs().stream().filter(job -> job.getResult() != null).count()
-            - settings.maxRetainedJobs();
+            - catalog.getSettings().maxRetainedJobs();
     long surplusUnsuccessfulCount = countUnsuccessfulJobs(catalog) - MAX_UNSUCCESSFUL_JOBS;
     List<Long> expiredJobIds = new ArrayList<>();
     for (JobEntry job : catalog.getJobs()) {
@@ -50,7 +48,7 @@ final class JobExpiry {
         long ageMillis = nowMillis - job.outcome().time().clusterMillis();
         boolean succeeded = job.getResult() != null;
         boolean surplus = (succeeded ? surplusResultCount : surplusUnsuccessfulCount) > 0;
-        if (ageMillis >= settings.retentionMillis()
+        if (ageMillis >= catalog.getSettings().retentionMillis()
             || (surplus && ageMillis >= MIN_RETENTION_MILLIS)) {
           surplusResultCount -= succeeded ? 1 : 0;
           surplusUnsuccessfulCount -= succeeded ? 0 : 1;

@@ -52,7 +52,10 @@ public final class Leader {
     appender = new RecordAppender(catalog, environment);
     detector =
         new FailureDetector(
-            catalog.getWorkers(), environment, appender, settings.workerTimeoutMillis());
+            catalog.getWorkers(),
+            environment,
+            appender,
+            () -> catalog.getSettings().workerTimeoutMillis());
     placement = new DriverPlacement(catalog, detector);
     DiskQueue diskQueue = new DiskQueue(catalog, appender);
     supervisor =
@@ -60,7 +63,7 @@ public final class Leader {
     repairs =
         new RepairSupervisor(
             catalog, environment, appender, new ReplicaTargets(catalog.getWorkers(), detector));
-    expiry = new JobExpiry(catalog, settings, appender);
+    expiry = new JobExpiry(catalog, appender);
     requestHandler =
         new WorkerRequestHandler(
             catalog,
@@ -81,12 +84,16 @@ public final class Leader {
     detector.checkWorkers(supervisor::isDriverHost);
     supervisor.checkDrivers();
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
-    expiry.checkJobs();
+    if (catalog.isInitialized()) {
+      expiry.checkJobs();
+    }
   }
 
   private void initializeCluster() {
     if (!catalog.isInitialized()) {
-      appender.proposeRecord(new CatalogRecord.InitializeCluster(settings.maxInputFraction()));
+      appender.proposeRecord(
+          new CatalogRecord.InitializeCluster(
+              settings.initialSettings().maxInputFraction(), settings.initialSettings()));
     }
   }
 
@@ -112,7 +119,7 @@ public final class Leader {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE, "The cluster is initializing; retry");
     }
-    SubmissionChecks.requireStorable(request, catalog, settings);
+    SubmissionChecks.requireStorable(request, catalog);
     int algorithmVersion;
     try {
       Algorithm algorithm = algorithms.getAlgorithm(request.job().type());
@@ -143,7 +150,7 @@ public final class Leader {
         });
   }
 
-  /** Appends a client's EndJob, DeleteJobs or SetWorkerMode record. */
+  /** Appends a record that needs no decision of the leader, such as a client's EndJob. */
   public void appendRecord(CatalogRecord record, Consumer<@Nullable Reason> onApplied) {
     appender.appendRecord(record, onApplied);
   }

@@ -32,7 +32,7 @@ final class SubmissionChecks {
   private SubmissionChecks() {}
 
   /** Throws unless the catalog can store {@code request} as a job. */
-  static void requireStorable(SubmitRequest request, Catalog catalog, LeaderSettings settings) {
+  static void requireStorable(SubmitRequest request, Catalog catalog) {
     int idLength = request.requestId().length();
     requireValid(
         idLength > 0 && idLength <= 2 * MAX_NAME_LENGTH,
@@ -77,7 +77,8 @@ final class SubmissionChecks {
         catalog.getJobs().stream().mapToInt(job -> countFiles(job.execution().upload())).sum();
     long unsuccessfulCount =
         Math.min(JobExpiry.MAX_UNSUCCESSFUL_JOBS, JobExpiry.countUnsuccessfulJobs(catalog));
-    if (catalog.getJobs().size() - unsuccessfulCount - MAX_QUEUED_JOBS >= settings.maxRetainedJobs()
+    if (catalog.getJobs().size() - unsuccessfulCount - MAX_QUEUED_JOBS
+            >= catalog.getSettings().maxRetainedJobs()
         || loadingFileCount + fileCount > 2 * MAX_OFFERED_FILES) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,

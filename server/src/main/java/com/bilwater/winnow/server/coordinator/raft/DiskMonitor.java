@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * noticed even if the log is idle.
  */
 final class DiskMonitor implements AutoCloseable {
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;

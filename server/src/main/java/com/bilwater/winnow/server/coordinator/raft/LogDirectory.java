@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
+  private static final String BACKUPS_NAME = "backups";
 
   /** Changes whenever a segment is created, renamed or deleted. */
   private record Listing(FileTime modifiedTime, List<Path> paths) {}
@@ -41,6 +42,14 @@ final class LogDirectory {
     replicated = configuration.memberCount() > 1;
   }
 
+  /**
+   * Deletes the members that Ratis saved at a start which never received an entry, so that a wrong
+   * list can be corrected. Call it before Ratis starts.
+   */
+  void deleteBootstrapMembers() throws IOException {
+    Files.deleteIfExists(segmentDirectory.resolve("raft-meta.bootstrap"));
+  }
+
   /** Rolls back a snapshot installation that has not published its directory. */
   void recoverSnapshot() throws IOException {
     Path snapshotDirectory = rootDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
@@ -54,6 +63,13 @@ final class LogDirectory {
       }
     }
     deleteDownloads();
+    FileUtils.deleteFully(rootDirectory.resolve(BACKUPS_NAME));
+  }
+
+  /** Creates a directory for one backup. Those that a crash leaves are deleted at startup. */
+  Path createBackupDirectory() throws IOException {
+    return Files.createTempDirectory(
+        Files.createDirectories(rootDirectory.resolve(BACKUPS_NAME)), "");
   }
 
   /** Deletes what failed installations have left. */

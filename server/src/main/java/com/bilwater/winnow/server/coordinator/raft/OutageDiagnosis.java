@@ -1,15 +1,45 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Explains why there is no leader, and names the remedy. */
 final class OutageDiagnosis {
-  private OutageDiagnosis() {}
+  private static final Logger LOG = LoggerFactory.getLogger(OutageDiagnosis.class);
+  private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
+
+  private final RaftConfiguration configuration;
+  private long previousNanos = System.nanoTime();
+  private String loggedMessage = "";
+
+  OutageDiagnosis(RaftConfiguration configuration) {
+    this.configuration = configuration;
+  }
+
+  /** Logs each distinct cause of an outage that lasts. One thread calls this periodically. */
+  void logOutage(List<MemberReport> reports) {
+    if (isServed(configuration, reports)) {
+      previousNanos = System.nanoTime();
+      loggedMessage = "";
+    } else if (System.nanoTime() - previousNanos > LOG_INTERVAL.toNanos()) {
+      previousNanos = System.nanoTime();
+      String message = describeOutage(configuration, reports);
+      if (!message.equals(loggedMessage)) {
+        LOG.warn("{}", message);
+        loggedMessage = message;
+      }
+    }
+  }
 
   /** {@code reports} are those of the reachable members, this one included. */
   static String describeOutage(RaftConfiguration configuration, List<MemberReport> reports) {
+    if (isServed(configuration, reports)) {
+      return "This coordinator is catching up with the leader; retry";
+    }
     List<Integer> unreachableIndexes =
         IntStream.range(0, configuration.memberCount())
             .filter(index -> reports.stream().noneMatch(report -> report.memberIndex() == index))
@@ -41,6 +71,13 @@ final class OutageDiagnosis {
     }
     return "The coordinators are electing a leader; retry. If this persists, check their disks and"
         + " logs";
+  }
+
+  /** A leader stays one for some seconds after its followers have restarted without a floor. */
+  private static boolean isServed(RaftConfiguration configuration, List<MemberReport> reports) {
+    return reports.stream().anyMatch(MemberReport::leader)
+        && reports.stream().filter(report -> report.gate().hasFloor()).count()
+            >= configuration.getMajorityCount();
   }
 
   private static String formatMembers(List<Integer> indexes) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.raft;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import java.nio.file.Path;
 import java.util.Objects;
 
@@ -10,9 +11,15 @@ import java.util.Objects;
  * so a replacement is a process with the same index and an empty directory.
  *
  * @param snapshotIntervalEntries the number of log entries between two snapshots
+ * @param restored whether {@link BackupFile#restoreMember} has just created the directory, so that
+ *     the operator accepts the loss of later entries
  */
 public record RaftConfiguration(
-    int memberIndex, int memberCount, Path directory, int snapshotIntervalEntries) {
+    int memberIndex,
+    int memberCount,
+    Path directory,
+    int snapshotIntervalEntries,
+    boolean restored) {
   public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 2_000;
 
   public RaftConfiguration {
@@ -24,6 +31,10 @@ public record RaftConfiguration(
     Objects.checkIndex(memberIndex, memberCount);
   }
 
+  RaftConfiguration(int memberIndex, int memberCount, Path directory, int snapshotIntervalEntries) {
+    this(memberIndex, memberCount, directory, snapshotIntervalEntries, false);
+  }
+
   /** Returns the id of the coordinator at {@code memberIndex}. */
   public static String getNodeId(int memberIndex) {
     return "coordinator-" + memberIndex;
@@ -31,10 +42,10 @@ public record RaftConfiguration(
 
   /** Returns the error of a member whose cluster has another number of members. */
   public WinnowException createCountMismatch(int clusterMemberCount) {
-    return new WinnowException(
-        ErrorCode.INVALID_PARAMETER,
+    return new ConfigurationRejectedException(
         ("--coordinators lists %d coordinators but this cluster has %d; list its %2$d coordinators,"
-                + " in the same order on every node")
+                + " in the same order on every node. To change their number, run 'winnow cluster"
+                + " backup' and start the new coordinators with --restore")
             .formatted(memberCount, clusterMemberCount));
   }
 

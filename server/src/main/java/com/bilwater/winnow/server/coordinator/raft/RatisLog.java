@@ -3,10 +3,13 @@ package com.bilwater.winnow.server.coordinator.raft;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +39,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +68,7 @@ public final class RatisLog implements ReplicatedLog {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final LogDirectory directory;
+  private final RatisStateMachine ratisStateMachine;
   private final DiskMonitor diskMonitor;
   private final Thread supervisor;
   private final long processId = new SecureRandom().nextLong();
@@ -101,7 +106,8 @@ public final class RatisLog implements ReplicatedLog {
             .mapToObj(index -> RaftPeer.newBuilder().setId(GatedRpc.getPeerId(index)).build())
             .toList();
     directory = new LogDirectory(configuration);
-    var ratisStateMachine = new RatisStateMachine(stateMachine, directory, this::reportFailure);
+    directory.deleteBootstrapMembers();
+    ratisStateMachine = new RatisStateMachine(stateMachine, directory, this::reportFailure);
     server =
         RaftServer.newBuilder()
             .setServerId(GatedRpc.getPeerId(configuration.memberIndex()))
@@ -220,7 +226,8 @@ public final class RatisLog implements ReplicatedLog {
         !stopped.get()
             && info.isLeaderReady()
             && info.getCurrentTerm() == term
-            && monitor.getReports().size() + 1 >= configuration.getMajorityCount();
+            && monitor.getReports().stream().filter(peer -> peer.gate().hasFloor()).count() + 1
+                >= configuration.getMajorityCount();
     return leading ? term : NOT_LEADER;
   }
 
@@ -264,15 +271,32 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public boolean acceptLoss() {
     List<MemberReport> reports = listReports();
-    if (reports.size() < configuration.memberCount()) {
-      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, describeOutage());
-    }
-    return gate.acceptLoss(reports);
+    return reports.size() == configuration.memberCount() && gate.acceptLoss(reports);
   }
 
   @Override
   public boolean isLossAccepted() {
-    return !gate.getStatus().lossAcceptedProcessIds().isEmpty();
+    return Stream.concat(
+            Stream.of(gate.getStatus()), monitor.getReports().stream().map(MemberReport::gate))
+        .anyMatch(status -> isMajorityAmong(status.lossAcceptedProcessIds()));
+  }
+
+  @Override
+  public boolean isMajorityAmong(List<Long> processIds) {
+    return listProcessIds().stream().filter(processIds::contains).count()
+        >= configuration.getMajorityCount();
+  }
+
+  @Override
+  public void readBackup(String clusterId, BackupReader reader) throws IOException {
+    Path backupDirectory = directory.createBackupDirectory();
+    try {
+      Path file = backupDirectory.resolve("backup");
+      ratisStateMachine.writeBackup(file, clusterId);
+      reader.readFile(file);
+    } finally {
+      FileUtils.deleteFully(backupDirectory);
+    }
   }
 
   /** Returns the reports of the reachable members, ending with this one. */
@@ -321,6 +345,7 @@ public final class RatisLog implements ReplicatedLog {
 
   private void superviseUntilStopped() {
     ElectionTrigger electionTrigger = new ElectionTrigger(configuration, division);
+    var outageDiagnosis = new OutageDiagnosis(configuration);
     long startNanos = System.nanoTime();
     try {
       while (!stopped.get()) {
@@ -334,6 +359,7 @@ public final class RatisLog implements ReplicatedLog {
         lock.runIfUnlocked(() -> electionTrigger.startElectionIfNeeded(createReport(peers), peers));
         flushMonitor.observeLog(division.getRaftLog().getFlushIndex(), getLastEntry().index());
         rpcFactory.signalAppenders();
+        outageDiagnosis.logOutage(listReports());
         Thread.sleep(PeerMonitor.PROBE_INTERVAL.dividedBy(2));
       }
     } catch (InterruptedException | ReflectiveOperationException | RuntimeException exception) {
@@ -343,7 +369,9 @@ public final class RatisLog implements ReplicatedLog {
 
   private void reportFailure(Throwable cause) {
     if (!stopped.getAndSet(true)) {
-      LOG.error("The Raft log in {} failed", configuration.directory(), cause);
+      if (!(cause instanceof ConfigurationRejectedException)) {
+        LOG.error("The Raft log in {} failed", configuration.directory(), cause);
+      }
       failureHandler.accept(cause);
     }
   }
@@ -354,14 +382,31 @@ public final class RatisLog implements ReplicatedLog {
     monitor.close();
     diskMonitor.close();
     try {
-      supervisor.join(APPEND_TIMEOUT.toMillis());
+      try {
+        supervisor.join(APPEND_TIMEOUT.toMillis());
+      } finally {
+        server.close();
+      }
+      waitForRatisThreads();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    }
-    try {
-      server.close();
     } catch (IOException exception) {
       LOG.warn("Cannot close the Raft log in {}", configuration.directory(), exception);
+    }
+  }
+
+  /** Ratis closes without waiting for a step-down, election or request that is writing its term. */
+  private void waitForRatisThreads() throws IOException, InterruptedException {
+    lock.callExclusively(() -> true);
+    ThreadGroup group = division.getThreadGroup();
+    Thread[] threads = new Thread[2 * group.activeCount() + 1];
+    int threadCount = group.enumerate(threads);
+    for (Thread thread : Arrays.copyOf(threads, threadCount)) {
+      // Threads that are shared by all members inherit the group too.
+      if (thread.getName().startsWith(division.getMemberId().toString())) {
+        thread.interrupt();
+        thread.join(APPEND_TIMEOUT.toMillis());
+      }
     }
   }
 }

@@ -135,6 +135,10 @@ final class RatisStateMachine extends BaseStateMachine {
     return lastApplied.getIndex();
   }
 
+  synchronized void writeBackup(Path file, String clusterId) throws IOException {
+    BackupFile.writeFile(file, clusterId, getLastAppliedTermIndex(), delegate);
+  }
+
   /** Verifies the latest snapshot, and replaces a damaged one with the state in memory. */
   void repairSnapshot() throws IOException {
     SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();

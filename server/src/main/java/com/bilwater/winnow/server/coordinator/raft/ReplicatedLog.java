@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +13,11 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** The size limit of one command. */
   int MAX_COMMAND_BYTES = 1_000_000;
+
+  /** Consumes a backup before its file is deleted. */
+  interface BackupReader {
+    void readFile(Path file) throws IOException;
+  }
 
   /**
    * Appends {@code command} and completes with the state machine's result once it is applied here.
@@ -39,6 +46,12 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns the process ids of the reachable members, this one included. */
   List<Long> listProcessIds();
 
+  /** Returns whether a majority of the members is reachable and has one of {@code processIds}. */
+  boolean isMajorityAmong(List<Long> processIds);
+
+  /** Passes a temporary {@link BackupFile} of the applied state to {@code reader}. */
+  void readBackup(String clusterId, BackupReader reader) throws IOException;
+
   /** Explains why there is no leader, and names the remedy. */
   String describeOutage();
 
@@ -47,13 +60,12 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * If no leader is elected because committed entries may be gone, lets the members continue from
-   * the most recent remaining log. Returns whether that was the case.
-   *
-   * @throws com.bilwater.winnow.core.error.WinnowException if a member is unreachable
+   * the most recent remaining log. Returns whether that was the case. Every member must be
+   * reachable.
    */
   boolean acceptLoss();
 
-  /** Returns whether {@link #acceptLoss} took effect on any member while this process ran. */
+  /** Returns whether {@link #acceptLoss} took effect on a majority of the running processes. */
   boolean isLossAccepted();
 
   @Override

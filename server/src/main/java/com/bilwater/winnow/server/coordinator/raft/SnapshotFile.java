@@ -70,7 +70,7 @@ final class SnapshotFile {
         }
       }
     }
-    throw new IOException("Snapshot %s does not match its checksum".formatted(file));
+    throw new IOException("%s does not match its checksum".formatted(file));
   }
 
   /** Verifies {@code file} and returns its content. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -51,6 +52,11 @@ final class VoteGate {
       }
     }
     if (caughtUp) {
+      return;
+    }
+    if (configuration.restored()
+        && lossAcceptedProcessIds.isEmpty()
+        && !acceptBackup(local, peers)) {
       return;
     }
     if (isSufficient(local, peers, uptime)) {
@@ -110,6 +116,25 @@ final class VoteGate {
       lossAcceptedProcessIds = reports.stream().map(MemberReport::processId).toList();
     }
     return lost;
+  }
+
+  /** Accepts the loss of the entries after a backup, once no peer is known to have them. */
+  private boolean acceptBackup(MemberReport local, List<MemberReport> peers) {
+    for (MemberReport peer : peers) {
+      if (!peer.lastEntry().equals(LogPosition.EMPTY)
+          && !peer.lastEntry().equals(local.lastEntry())) {
+        throw new ConfigurationRejectedException(
+            ("The backup was not restored, because %s has a log. Stop every coordinator, move all"
+                    + " their data directories away, and use --restore again")
+                .formatted(RaftConfiguration.getNodeId(peer.memberIndex())));
+      }
+    }
+    if (peers.size() < configuration.memberCount() - 1) {
+      return false;
+    }
+    lossAcceptedProcessIds =
+        Stream.concat(Stream.of(local), peers.stream()).map(MemberReport::processId).toList();
+    return true;
   }
 
   private boolean isSufficient(MemberReport local, List<MemberReport> reports, Duration uptime) {

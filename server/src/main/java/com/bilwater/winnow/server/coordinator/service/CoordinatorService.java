@@ -4,6 +4,9 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -16,8 +19,13 @@ import com.bilwater.winnow.server.coordinator.leader.LeaderEnvironment;
 import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.node.CallFailures;
+import com.bilwater.winnow.server.node.ConfigurationRejectedException;
+import com.bilwater.winnow.server.node.ProcessInfo;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +39,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,23 +74,39 @@ public final class CoordinatorService implements AutoCloseable {
   /** Lets one request at a time wait for the monitor, so the log never queues behind thousands. */
   private final ReentrantLock requestLock = new ReentrantLock();
 
-  private volatile boolean initialized;
+  private final ContinuityGuard continuity;
+  private final SettingsOverrides configuredSettings;
+  private final Consumer<Throwable> failureHandler;
+
+  /** Whether the catalog has been current once, with the settings of this coordinator. */
+  private volatile boolean admitted;
+
+  private boolean resuming;
+  private long continuousTerm = ReplicatedLog.NOT_LEADER;
   private boolean wasLeading;
   private @Nullable Leader leader;
   private long leaderTerm = ReplicatedLog.NOT_LEADER;
 
   /**
    * Starts the service. {@code log} must apply its commands through a {@link CatalogStateMachine}.
+   *
+   * @param failureHandler called if the cluster has other values than {@code configuredSettings}
    */
   public CoordinatorService(
       Catalog catalog,
       ReplicatedLog log,
-      LeaderSettings settings,
+      SettingsOverrides configuredSettings,
       AlgorithmRegistry algorithms,
-      RpcClient<Message> workerClient) {
+      RpcClient<Message> workerClient,
+      Consumer<Throwable> failureHandler) {
     this.catalog = catalog;
     this.log = log;
-    this.settings = settings;
+    this.configuredSettings = configuredSettings;
+    this.failureHandler = failureHandler;
+    settings =
+        new LeaderSettings(
+            ProcessInfo.getVersion(), configuredSettings.applyTo(ReplicatedSettings.DEFAULT));
+    continuity = new ContinuityGuard(catalog, log);
     this.algorithms = algorithms;
     this.workerClient = workerClient;
     var _ =
@@ -188,7 +213,42 @@ public final class CoordinatorService implements AutoCloseable {
 
   /** Returns whether this member answers requests itself. */
   public boolean isLeading() {
-    return initialized && log.getLeaderTerm() != ReplicatedLog.NOT_LEADER;
+    return admitted && log.getLeaderTerm() != ReplicatedLog.NOT_LEADER;
+  }
+
+  /** Returns whether this member has found that its settings are those of the cluster. */
+  public boolean isAdmitted() {
+    return admitted;
+  }
+
+  /** Passes a worker's request to the leader, and waits for the reply. */
+  public Message handleWorkerRequest(Message request) {
+    return runOperation(
+        (current, onReply) -> {
+          try {
+            if (request instanceof MembershipMessage.RegisterWorker registration) {
+              continuity.checkRegistration(registration);
+            }
+          } catch (WinnowException rejection) {
+            onReply.accept(new Message.Failure(rejection.getReason()));
+            return;
+          }
+          current.handleRequest(request, onReply);
+        });
+  }
+
+  /** Throws while workers show that the catalog has lost jobs, whose ids must not be reused. */
+  public void requireNoLoss() {
+    synchronized (catalog) {
+      continuity.requireNoLoss();
+    }
+  }
+
+  /** Accepts a loss that workers have shown to the leader. Returns whether there was one. */
+  public boolean acceptLoss() {
+    Optional<CatalogRecord> record = readLinearizable(_ -> continuity.acceptLoss());
+    record.ifPresent(this::commitRecord);
+    return record.isPresent();
   }
 
   /** Returns the current leader, or null. One that regains its majority within a term resumes. */
@@ -203,7 +263,10 @@ public final class CoordinatorService implements AutoCloseable {
       wasLeading = leading;
       LOG.info("{} leading in term {}", leading ? "Started" : "Stopped", leaderTerm);
     }
-    return leading ? leader : null;
+    if (leading && continuousTerm != term && continuity.isContinuous()) {
+      continuousTerm = term;
+    }
+    return leading && continuousTerm == term ? leader : null;
   }
 
   private void runChecks() {
@@ -211,13 +274,49 @@ public final class CoordinatorService implements AutoCloseable {
     if (current != null) {
       current.runChecks();
     }
+    if (wasLeading && !resuming) {
+      continuity.findPendingRecord().ifPresent(this::resumeCatalog);
+    }
+  }
+
+  private void resumeCatalog(CatalogRecord record) {
+    resuming = true;
+    Objects.requireNonNull(leader).appendRecord(record, _ -> resuming = false);
+  }
+
+  /** Compares the settings once, so that a later change does not stop running coordinators. */
+  private void admitMember() {
+    if (admitted || !catalog.isInitialized() || !continuity.isCurrent()) {
+      return;
+    }
+    Map<String, String> stored = catalog.getSettings().formatOptions();
+    Map<String, String> configured =
+        configuredSettings.applyTo(catalog.getSettings()).formatOptions();
+    List<String> names =
+        stored.keySet().stream()
+            .filter(name -> !Objects.equals(stored.get(name), configured.get(name)))
+            .toList();
+    admitted = names.isEmpty();
+    if (!admitted) {
+      failureHandler.accept(
+          new ConfigurationRejectedException(
+              ("This coordinator has %s but the cluster has %s. Start it with the cluster's value;"
+                      + " to change that afterwards, run 'winnow cluster configure %1$s'")
+                  .formatted(formatFlags(names, configured), formatFlags(names, stored))));
+    }
+  }
+
+  private static String formatFlags(List<String> names, Map<String, String> values) {
+    return names.stream()
+        .map(name -> "--" + name + " " + values.get(name))
+        .collect(Collectors.joining(" "));
   }
 
   private void runEvent(Runnable event) {
     synchronized (catalog) {
       try {
         event.run();
-        initialized = catalog.isInitialized();
+        admitMember();
         waiters.forEach(Runnable::run);
       } catch (RuntimeException exception) {
         LOG.error("A coordinator event failed", exception);

@@ -4,14 +4,17 @@ import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
 import com.bilwater.winnow.server.coordinator.raft.MemberState;
+import com.bilwater.winnow.server.coordinator.raft.RaftConfiguration;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -26,14 +29,19 @@ public final class PeerDirectory implements AutoCloseable {
   private final RpcClient<PeerMessage> client;
   private final Supplier<PeerMessage.NodeDescription> localDescription;
   private final Map<Integer, PeerMessage.NodeDescription> descriptions = new ConcurrentHashMap<>();
+  private final Set<Integer> answeringIndexes = ConcurrentHashMap.newKeySet();
+  private final Consumer<PeerMessage.NodeDescription> peerListener;
   private final ExecutorService pollers = Executors.newVirtualThreadPerTaskExecutor();
 
+  /** Starts polling, and passes each peer's description to {@code peerListener}. */
   public PeerDirectory(
       List<String> raftAddresses,
       int localIndex,
       ReplicatedLog log,
       RpcClient<PeerMessage> client,
-      Supplier<PeerMessage.NodeDescription> localDescription) {
+      Supplier<PeerMessage.NodeDescription> localDescription,
+      Consumer<PeerMessage.NodeDescription> peerListener) {
+    this.peerListener = peerListener;
     this.raftAddresses = raftAddresses;
     this.localIndex = localIndex;
     this.log = log;
@@ -56,15 +64,20 @@ public final class PeerDirectory implements AutoCloseable {
 
   private boolean refreshDescription(int index) {
     try {
-      descriptions.put(
-          index,
+      PeerMessage.NodeDescription description =
           index == localIndex
               ? localDescription.get()
               : (PeerMessage.NodeDescription)
                   client.call(
-                      raftAddresses.get(index), new PeerMessage.DescribeNode(), REFRESH_INTERVAL));
+                      raftAddresses.get(index), new PeerMessage.DescribeNode(), REFRESH_INTERVAL);
+      descriptions.put(index, description);
+      answeringIndexes.add(index);
+      if (index != localIndex) {
+        peerListener.accept(description);
+      }
       return true;
     } catch (TransportException _) {
+      answeringIndexes.remove(index);
       return false;
     }
   }
@@ -92,13 +105,21 @@ public final class PeerDirectory implements AutoCloseable {
   }
 
   private ClusterStatus.Node describeCoordinator(int index, MemberState state) {
-    boolean reachable = state != MemberState.UNREACHABLE && refreshDescription(index);
+    boolean answering =
+        state == MemberState.UNREACHABLE
+            ? answeringIndexes.contains(index)
+            : refreshDescription(index);
     PeerMessage.NodeDescription node =
         descriptions.getOrDefault(
-            index, new PeerMessage.NodeDescription("", "", "", "", 0, "", 0, 0, 0));
-    String reachableState = state == MemberState.CATCHING_UP ? state.name() : "UP";
+            index, new PeerMessage.NodeDescription("", "", "", "", 0, "", 0, 0, 0, 0, false, null));
+    // A leader with a stalled disk refuses probes, but still describes itself.
+    String problem = answering ? node.diskProblem() : null;
+    boolean reachable = answering && (state != MemberState.UNREACHABLE || problem != null);
+    String healthyState =
+        state == MemberState.CATCHING_UP || !node.admitted() ? "CATCHING_UP" : "UP";
+    String reachableState = problem == null ? healthyState : "DEGRADED";
     return new ClusterStatus.Node(
-        getNodeId(index),
+        RaftConfiguration.getNodeId(index),
         "coordinator",
         reachable ? reachableState : "DOWN",
         state == MemberState.LEADER,
@@ -112,12 +133,8 @@ public final class PeerDirectory implements AutoCloseable {
         node.peakResidentBytes(),
         0,
         node.freeDiskBytes(),
-        reachable ? 0 : -1);
-  }
-
-  /** Returns the id of the coordinator at {@code memberIndex}. */
-  public static String getNodeId(int memberIndex) {
-    return "coordinator-" + memberIndex;
+        reachable ? 0 : -1,
+        problem);
   }
 
   @Override

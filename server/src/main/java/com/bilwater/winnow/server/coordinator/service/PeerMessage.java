@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.service;
 
+import org.jspecify.annotations.Nullable;
+
 /** A request or reply on the Raft port. */
 public sealed interface PeerMessage {
   /** A request or reply of the replicated log. */
@@ -9,7 +11,13 @@ public sealed interface PeerMessage {
   /** Asks for the receiver's {@link NodeDescription}. */
   record DescribeNode() implements PeerMessage {}
 
-  /** Where a coordinator serves workers and clients, and what the cluster status shows of it. */
+  /**
+   * Where a coordinator serves workers and clients, and what the cluster status shows of it.
+   *
+   * @param coordinatorCount the length of its list of coordinators
+   * @param admitted see {@link CoordinatorService#isAdmitted}
+   * @param diskProblem set if its disk hangs or fails
+   */
   record NodeDescription(
       String nodeAddress,
       String httpUrl,
@@ -19,6 +27,9 @@ public sealed interface PeerMessage {
       String dataDirectory,
       long memoryBytes,
       long peakResidentBytes,
-      long freeDiskBytes)
+      long freeDiskBytes,
+      int coordinatorCount,
+      boolean admitted,
+      @Nullable String diskProblem)
       implements PeerMessage {}
 }

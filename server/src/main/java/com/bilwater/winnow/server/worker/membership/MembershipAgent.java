@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,8 @@ public final class MembershipAgent implements AutoCloseable {
     this.coordinators = coordinators;
   }
 
-  public void start(MembershipMessage.RegisterWorker registration, Participant participant) {
+  public void start(
+      Supplier<MembershipMessage.RegisterWorker> registration, Participant participant) {
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -122,12 +124,13 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   private void runHeartbeatLoop(
-      MembershipMessage.RegisterWorker registration, Participant participant) {
+      Supplier<MembershipMessage.RegisterWorker> registration, Participant participant) {
     try {
       while (true) {
         int delayMillis = REJECTION_DELAY_MILLIS;
         try {
-          delayMillis = registered ? sendHeartbeat(participant) : registerWorker(registration);
+          delayMillis =
+              registered ? sendHeartbeat(participant) : registerWorker(registration.get());
         } catch (RuntimeException e) {
           LOG.error("Heartbeat failed", e);
         }

@@ -3,11 +3,14 @@ package com.bilwater.winnow.server.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.server.GoldenFiles;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -34,6 +37,15 @@ class CatalogFormatTest {
         .ignoringFieldsMatchingRegexes(".*events.*")
         .isEqualTo(List.copyOf(replayed.getJobs()));
     for (Catalog catalog : List.of(replayed, restored)) {
+      double storedFraction = catalog.getMaxInputFraction();
+      var time = new LogTime(1_000_000, 0);
+      catalog.applyRecord(
+          new CatalogRecord.ResumeCatalog(
+              List.of(1L), CatalogRecord.ResumeCatalog.Cause.MAJORITY_RESTART, 0),
+          time);
+      catalog.applyRecord(
+          new CatalogRecord.InitializeCluster(0.01, new ReplicatedSettings(0.01, 1, 2, 3)), time);
+      assertThat(catalog.getSettings()).isEqualTo(new ReplicatedSettings(storedFraction, 1, 2, 3));
       assertThat(catalog.getLastJobId()).isEqualTo(3);
       assertThat(catalog.getJobs())
           .extracting(JobEntry::getState)

@@ -281,7 +281,7 @@ class JobLifeCycleTest {
     cluster.advanceTime(50_000);
     assertEquals(ErrorCode.JOB_TIMEOUT, cluster.getStatus(jobId).reason().code());
     assertNotNull(cluster.getStatus(finishedId).result());
-    cluster.advanceTime(LeaderHarness.SETTINGS.retentionMillis());
+    cluster.advanceTime(LeaderHarness.SETTINGS.initialSettings().retentionMillis());
     assertTrue(cluster.catalog.getJobs().isEmpty());
     assertEquals(List.of(), cluster.findRetirement(finishedId).retainedBlockIds().decodeIds());
     assertEquals(jobId + 1, cluster.submitJob(""));

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -46,7 +47,7 @@ import java.util.function.Consumer;
  */
 final class LeaderHarness implements LeaderEnvironment {
   static final LeaderSettings SETTINGS =
-      new LeaderSettings(ProcessInfo.getVersion(), 0.5, 600_000, 3, 10_000);
+      new LeaderSettings(ProcessInfo.getVersion(), new ReplicatedSettings(0.5, 600_000, 3, 10_000));
 
   enum ProcessState {
     RUNNING,

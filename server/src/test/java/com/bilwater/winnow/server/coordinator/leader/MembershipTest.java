@@ -38,7 +38,7 @@ class MembershipTest {
     assertEquals(List.of("b"), reply.view().suspectWorkerIds());
     assertEquals(List.of("c"), reply.view().idleWorkerIds());
     assertEquals(List.of("b:1", "a:1"), reply.suspectAddresses());
-    cluster.advanceTime(LeaderHarness.SETTINGS.workerTimeoutMillis());
+    cluster.advanceTime(LeaderHarness.SETTINGS.initialSettings().workerTimeoutMillis());
     assertEquals(List.of("DOWN", "DOWN", "UP"), cluster.getWorkerStates());
   }
 
@@ -112,7 +112,7 @@ class MembershipTest {
             IntStream.range(0, 1_000).mapToObj(Integer::toString).toArray(String[]::new));
     fleet.workers.get("0").state = ProcessState.PAUSED;
     fleet.failOver();
-    fleet.advanceTime(LeaderHarness.SETTINGS.workerTimeoutMillis() + 1_000);
+    fleet.advanceTime(LeaderHarness.SETTINGS.initialSettings().workerTimeoutMillis() + 1_000);
     assertEquals(List.of("0:1"), fleet.catalog.getWorkers().getDownAddresses());
   }
 
@@ -148,7 +148,7 @@ class MembershipTest {
     cluster.advanceTime(100);
     LeaderHarness.FakeWorker host = cluster.getDriverHost(jobId);
     host.unreachable = true;
-    cluster.advanceTime(LeaderHarness.SETTINGS.workerTimeoutMillis());
+    cluster.advanceTime(LeaderHarness.SETTINGS.initialSettings().workerTimeoutMillis());
     assertEquals(2, cluster.getLease(jobId).epoch());
     IntStream.range(0, 3)
         .forEach(_ -> assertNotEquals(host, cluster.getDriverHost(cluster.submitJob(""))));
@@ -165,7 +165,7 @@ class MembershipTest {
     assertEquals(
         ErrorCode.INCOMPATIBLE_VERSION,
         cluster.sendRejected(
-            new MembershipMessage.RegisterWorker(duplicate.worker(), "999.0.0", 1, 1, "")));
+            new MembershipMessage.RegisterWorker(duplicate.worker(), "999.0.0", 1, 1, "", 0)));
   }
 
   @Test
@@ -174,7 +174,7 @@ class MembershipTest {
     var moved = CoordinatorFixtures.createRegistration("a", 99, "a:2");
     var clone =
         new MembershipMessage.RegisterWorker(
-            moved.worker(), moved.version(), 1, 1, original.dataDirectory());
+            moved.worker(), moved.version(), 1, 1, original.dataDirectory(), 0);
     assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, cluster.sendRejected(clone));
 
     cluster.workers.get("a").state = ProcessState.KILLED;

@@ -76,8 +76,7 @@ class DiskLossTest {
       cluster.healNetwork();
 
       assertStopped(cluster, lagging, "coordinator-" + holder + " cannot be reached");
-      assertThatThrownBy(cluster.getLog(lagging)::acceptLoss)
-          .hasMessageContaining("start a replacement with the same --index");
+      assertThat(cluster.getLog(lagging).acceptLoss()).isFalse();
 
       cluster.replaceDisk(holder);
       cluster.startMembers(holder);

@@ -12,12 +12,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.segmented.DiskStall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -126,6 +128,23 @@ class MemberProtocolTest {
     } finally {
       monitorHeld.complete(true);
     }
+  }
+
+  @Test
+  void closeWaitsForAThreadThatIsSteppingDown() throws Exception {
+    var member = new ScriptedMember(directory);
+    var division = (RaftServer.Division) member.getDivision();
+    var write =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, 500, TimeUnit.MILLISECONDS);
+    Thread thread =
+        Thread.ofPlatform()
+            .group(division.getThreadGroup())
+            .name(division.getMemberId() + "-LeaderStateImpl")
+            .start(write::join);
+
+    member.close();
+
+    assertFalse(thread.isAlive());
   }
 
   private static byte[] grantVote(byte[] request) throws IOException {

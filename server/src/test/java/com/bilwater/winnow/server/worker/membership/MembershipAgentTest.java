@@ -28,7 +28,7 @@ class MembershipAgentTest implements MembershipAgent.Participant {
     coordinators.leaderHandler = this::handleRequest;
     try (var client = coordinators.createClient();
         var agent = new MembershipAgent(client)) {
-      agent.start(registration, this);
+      agent.start(() -> registration, this);
       assertThat(heartbeats.take().membershipVersion()).isNull();
       assertThat(agent.isSuspect("other:1")).isTrue();
 

@@ -1,0 +1,62 @@
+package com.bilwater.winnow.protocol.api;
+
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The settings on which all coordinators must agree, and which the catalog therefore stores.
+ *
+ * @param maxInputFraction the largest fraction of a job's input that one machine may hold
+ * @param retentionMillis how long a finished job and its result are kept
+ * @param maxRetainedJobs beyond this count, finished jobs are deleted early, oldest first
+ * @param workerTimeoutMillis how long a worker may be silent before it is declared down
+ */
+public record ReplicatedSettings(
+    double maxInputFraction, long retentionMillis, int maxRetainedJobs, long workerTimeoutMillis) {
+  /** What a new cluster uses where its first leader has no value. */
+  public static final ReplicatedSettings DEFAULT =
+      new ReplicatedSettings(1, 7 * 86_400_000L, 1_000, 10_000);
+
+  /** Keeps multiples of the timeout from overflowing. */
+  private static final long MAX_WORKER_TIMEOUT_MILLIS = 1L << 40;
+
+  public ReplicatedSettings {
+    requireValid(
+        maxInputFraction > 0 && maxInputFraction <= 1,
+        "max-input-fraction",
+        maxInputFraction,
+        "above 0 and at most 1");
+    requireValid(retentionMillis > 0, "retention", retentionMillis + " ms", "positive");
+    requireValid(maxRetainedJobs > 0, "max-retained-jobs", maxRetainedJobs, "positive");
+    requireValid(
+        workerTimeoutMillis > 0 && workerTimeoutMillis <= MAX_WORKER_TIMEOUT_MILLIS,
+        "worker-timeout",
+        workerTimeoutMillis + " ms",
+        "from 1 to " + MAX_WORKER_TIMEOUT_MILLIS + " ms");
+  }
+
+  /** Returns the values by option name, in the syntax of the command line. */
+  public Map<String, String> formatOptions() {
+    Map<String, String> options = new LinkedHashMap<>();
+    options.put("max-input-fraction", Double.toString(maxInputFraction));
+    options.put("retention", formatDuration(retentionMillis));
+    options.put("max-retained-jobs", Integer.toString(maxRetainedJobs));
+    options.put("worker-timeout", formatDuration(workerTimeoutMillis));
+    return options;
+  }
+
+  private static String formatDuration(long millis) {
+    for (TimeUnit unit :
+        List.of(TimeUnit.DAYS, TimeUnit.HOURS, TimeUnit.MINUTES, TimeUnit.SECONDS)) {
+      if (millis % unit.toMillis(1) == 0) {
+        return Long.toString(millis / unit.toMillis(1))
+            + Character.toLowerCase(unit.name().charAt(0));
+      }
+    }
+    return millis + "ms";
+  }
+}

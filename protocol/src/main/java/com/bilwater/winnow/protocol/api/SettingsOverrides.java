@@ -1,0 +1,26 @@
+package com.bilwater.winnow.protocol.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values for some of the {@link ReplicatedSettings}: those in a coordinator's configuration, or the
+ * body of {@code POST /v1/cluster/settings}. A null component keeps the cluster's value.
+ */
+public record SettingsOverrides(
+    @Nullable Double maxInputFraction,
+    @Nullable Long retentionMillis,
+    @Nullable Integer maxRetainedJobs,
+    @Nullable Long workerTimeoutMillis) {
+  public static final SettingsOverrides NONE = new SettingsOverrides(null, null, null, null);
+
+  /** Returns {@code base} with these values, or throws if one is invalid. */
+  public ReplicatedSettings applyTo(ReplicatedSettings base) {
+    return new ReplicatedSettings(
+        requireNonNullElse(maxInputFraction, base.maxInputFraction()),
+        requireNonNullElse(retentionMillis, base.retentionMillis()),
+        requireNonNullElse(maxRetainedJobs, base.maxRetainedJobs()),
+        requireNonNullElse(workerTimeoutMillis, base.workerTimeoutMillis()));
+  }
+}

@@ -1,0 +1,44 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
+import com.bilwater.winnow.server.http.HttpCall;
+import java.io.IOException;
+import java.nio.file.Files;
+
+/** The requests that back up the catalog, and that continue after a loss of it. */
+final class RecoveryRoutes {
+  private final CoordinatorService service;
+  private final ReplicatedLog log;
+  private final String clusterId;
+
+  RecoveryRoutes(CoordinatorService service, ReplicatedLog log, String clusterId) {
+    this.service = service;
+    this.log = log;
+    this.clusterId = clusterId;
+  }
+
+  /** Sends a backup with every change that was acknowledged before the request. */
+  void sendBackup(HttpCall call) throws IOException {
+    service.readLinearizable(_ -> true);
+    log.readBackup(
+        clusterId,
+        file ->
+            Files.copy(
+                file, call.startResponse(200, "application/octet-stream", Files.size(file))));
+  }
+
+  /** Answers, and returns true, if a majority of the coordinators has lost its logs. */
+  boolean acceptLostLogs(HttpCall call) throws IOException {
+    boolean accepted = log.acceptLoss();
+    if (accepted) {
+      JsonBodies.sendValue(call, new RecoveryOutcome(true));
+    }
+    return accepted;
+  }
+
+  void acceptLostJobs(HttpCall call) throws IOException {
+    JsonBodies.sendValue(call, new RecoveryOutcome(service.acceptLoss()));
+  }
+}

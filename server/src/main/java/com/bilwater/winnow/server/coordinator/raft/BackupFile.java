@@ -1,0 +1,80 @@
+package com.bilwater.winnow.server.coordinator.raft;
+
+import static com.bilwater.winnow.core.io.DurableFiles.syncPath;
+
+import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.server.node.ConfigurationRejectedException;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * A {@link SnapshotFile} whose content begins with the cluster id, and the term and index of its
+ * last entry. It names no members, so it can be restored into a cluster of any size. A restored
+ * member is one with an old disk, which every rule of the {@link VoteGate} already allows for.
+ */
+public final class BackupFile {
+  private BackupFile() {}
+
+  static void writeFile(Path file, String clusterId, TermIndex lastEntry, LogStateMachine state)
+      throws IOException {
+    SnapshotFile.writeFile(
+        file,
+        output -> {
+          var header = new DataOutputStream(output);
+          header.writeUTF(clusterId);
+          header.writeLong(lastEntry.getTerm());
+          header.writeLong(lastEntry.getIndex());
+          state.writeSnapshot(output);
+        });
+  }
+
+  /** Throws unless {@code file} is complete and intact. */
+  public static void verifyFile(Path file) throws IOException {
+    SnapshotFile.verifyFile(file);
+  }
+
+  /** Atomically creates the directory of a member that has only the state in {@code file}. */
+  public static void restoreMember(RaftConfiguration configuration, Path file, String clusterId)
+      throws IOException {
+    Path directory = configuration.directory();
+    if (Files.exists(directory)) {
+      throw new ConfigurationRejectedException(
+          ("--restore requires an empty data directory, but %s exists. Remove --restore if the"
+                  + " backup has been restored; otherwise move the data directory away")
+              .formatted(directory));
+    }
+    Path stagingDirectory = directory.resolveSibling(directory.getFileName() + ".restoring");
+    FileUtils.deleteFully(stagingDirectory);
+    try (var input = new DataInputStream(SnapshotFile.openContent(file))) {
+      String backupClusterId = input.readUTF();
+      if (!backupClusterId.equals(clusterId)) {
+        throw new ConfigurationRejectedException(
+            "Backup %s is of cluster %s but the credentials are of cluster %s; use its credentials"
+                .formatted(file, backupClusterId, clusterId));
+      }
+      long term = input.readLong();
+      long index = input.readLong();
+      Path root = stagingDirectory.resolve(RatisLog.GROUP_ID.getUuid().toString());
+      Path snapshots =
+          Files.createDirectories(root.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME));
+      SnapshotFile.writeFile(
+          snapshots.resolve(SimpleStateMachineStorage.getSnapshotFileName(term, index)),
+          input::transferTo);
+      DurableFiles.writePrivateFile(
+          root.resolve(RaftStorageDirectory.CURRENT_DIR_NAME),
+          "raft-meta",
+          "term=%d\nvotedFor=\n".formatted(term));
+    }
+    syncPath(stagingDirectory);
+    Files.move(stagingDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(directory.resolve(".."));
+  }
+}

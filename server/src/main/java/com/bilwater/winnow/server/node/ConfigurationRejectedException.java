@@ -1,0 +1,11 @@
+package com.bilwater.winnow.server.node;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+
+/** A node's options contradict its cluster or its stored data, so a restart cannot help. */
+public final class ConfigurationRejectedException extends WinnowException {
+  public ConfigurationRejectedException(String message) {
+    super(ErrorCode.INVALID_PARAMETER, message);
+  }
+}

@@ -1,0 +1,189 @@
+package com.bilwater.winnow.server.coordinator;
+
+import static com.bilwater.winnow.server.coordinator.CoordinatorCluster.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.api.JobList;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.node.ConfigurationRejectedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whatever happens to the coordinators' disks, no job id is issued twice. */
+@Timeout(120)
+class CatalogRecoveryTest {
+  private static final String RECOVER_PATH = "/v1/cluster/recover";
+
+  @TempDir Path directory;
+
+  @Test
+  void skipsIdsAfterTheDataDirectoryIsRolledBack() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      assertThat(submitJob(cluster)).isEqualTo(1);
+      cluster.stopNodes();
+      Path data = cluster.getDataDirectory(0);
+      Path copy = directory.resolve("copy");
+      try (Stream<Path> paths = Files.walk(data)) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, copy.resolve(data.relativize(path)));
+        }
+      }
+      cluster.startNode(0, SETTINGS, null);
+      long lostJobId = submitJob(cluster);
+      cluster.stopNodes();
+      FileUtils.deleteFully(data);
+      Files.move(copy, data);
+
+      cluster.startNode(0, SETTINGS, null);
+
+      assertThat(submitJob(cluster)).isGreaterThan(lostJobId);
+      assertThat(getJob(cluster, 1).state()).isEqualTo(JobState.LOADING);
+      cluster.waitForResponse(0, "GET", "/metrics", "winnow_jobs_submitted_total 2\n");
+    }
+  }
+
+  @ParameterizedTest(name = "from {0} to {1} coordinators, of which {2} read the backup")
+  @CsvSource({"3,5,1", "1,3,3", "3,1,1"})
+  void restoresABackupIntoAClusterOfAnySize(int oldCount, int newCount, int restoringCount)
+      throws Exception {
+    Path backup = directory.resolve("backup");
+    try (var cluster = new CoordinatorCluster(directory, oldCount, false)) {
+      cluster.callApi("POST", "/v1/jobs/" + submitJob(cluster) + "/cancel", "", 200);
+      long unfinishedJobId = submitJob(cluster);
+      cluster.downloadBackup(backup);
+      long lostJobId = submitJob(cluster);
+      cluster.stopNodes();
+
+      cluster.resizeList(newCount);
+      for (int index = 0; index < newCount; index++) {
+        FileUtils.deleteFully(cluster.getDataDirectory(index));
+        cluster.startNode(index, SETTINGS, index < restoringCount ? backup : null);
+      }
+
+      assertThat(cluster.callApi("GET", "/v1/jobs", "", JobList.class).jobs()).hasSize(2);
+      assertThat(getJob(cluster, 1).state()).isEqualTo(JobState.CANCELLED);
+      assertThat(getJob(cluster, unfinishedJobId).reason().code())
+          .isEqualTo(ErrorCode.CATALOG_RECOVERED);
+      long newJobId = submitJob(cluster);
+      assertThat(newJobId).isGreaterThan(lostJobId);
+
+      cluster.stopNodes();
+      for (int index = 0; index < newCount; index++) {
+        cluster.startNode(index, SETTINGS, null);
+      }
+      assertThat(getJob(cluster, newJobId).state()).isEqualTo(JobState.LOADING);
+    }
+  }
+
+  @Test
+  void refusesABackupThatIsDamagedForeignOrWouldReplaceALog() throws Exception {
+    Path backup = directory.resolve("backup");
+    Path foreignBackup = directory.resolve("foreign-backup");
+    try (var other = new CoordinatorCluster(directory.resolve("other"), 1, false)) {
+      other.downloadBackup(foreignBackup);
+    }
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      cluster.downloadBackup(backup);
+      submitJob(cluster);
+      byte[] content = Files.readAllBytes(backup);
+      Path truncated =
+          Files.write(directory.resolve("truncated"), Arrays.copyOf(content, content.length - 1));
+      cluster.nodes.remove(2).close();
+
+      assertThatThrownBy(() -> cluster.startNode(2, SETTINGS, backup))
+          .hasMessageContaining("requires an empty data directory");
+      FileUtils.deleteFully(cluster.getDataDirectory(2));
+      assertThatThrownBy(() -> cluster.startNode(2, SETTINGS, truncated))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("does not match its checksum");
+      assertThatThrownBy(() -> cluster.startNode(2, SETTINGS, foreignBackup))
+          .hasMessageContaining("but the credentials are of cluster");
+      cluster.startNode(2, SETTINGS, backup);
+      try (CoordinatorNode node = cluster.nodes.remove(2)) {
+        assertThatThrownBy(node::awaitTermination)
+            .isInstanceOf(ConfigurationRejectedException.class)
+            .hasMessageContaining("The backup was not restored");
+      }
+
+      assertThat(getJob(cluster, 1).state()).isEqualTo(JobState.LOADING);
+    }
+  }
+
+  @Test
+  void stopsAfterTheLossOfTwoDisksAndEndsUnfinishedJobsOnlyOnce() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      long oldJobId = submitJob(cluster);
+      assertThat(cluster.callApi("POST", RECOVER_PATH, "", RecoveryOutcome.class).recovered())
+          .isFalse();
+      int survivor = cluster.waitForLeader();
+      int[] others = {(survivor + 1) % 3, (survivor + 2) % 3};
+      Arrays.stream(others).forEach(index -> cluster.nodes.remove(index).close());
+      cluster.waitForResponse(survivor, "GET", "/v1/jobs", "start a replacement with the same");
+      for (int index : others) {
+        cluster.startWithEmptyDisk(index);
+      }
+      cluster.waitForResponse(others[0], "GET", "/ready", "cluster recover --accept-data-loss");
+
+      cluster.waitForResponse(others[0], "POST", RECOVER_PATH, "\"recovered\":true");
+
+      assertThat(getJob(cluster, oldJobId).reason().code()).isEqualTo(ErrorCode.CATALOG_RECOVERED);
+      long newJobId = submitJob(cluster);
+      assertThat(newJobId).isGreaterThan(oldJobId + 1);
+      Arrays.stream(others).forEach(index -> cluster.nodes.remove(index).close());
+      for (int index : others) {
+        cluster.startNode(index, SETTINGS, null);
+      }
+      assertThat(getJob(cluster, newJobId).state()).isEqualTo(JobState.LOADING);
+    }
+  }
+
+  @ParameterizedTest(name = "registeredBefore={0} highestJobId={1}")
+  @CsvSource({"false,1", "true,9000000000000"})
+  void rejectsAWorkerWithUnknownJobsUntilTheLossIsAccepted(
+      boolean registeredBefore, long highestJobId) throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      var empty = CoordinatorFixtures.createRegistration("a", 1, cluster.workerAddress);
+      if (registeredBefore) {
+        cluster.sendAcknowledged(empty);
+      }
+      submitJob(cluster);
+      var registration =
+          new MembershipMessage.RegisterWorker(
+              empty.worker(), empty.version(), 1, 1, empty.dataDirectory(), highestJobId);
+
+      var rejection = (Message.Failure) cluster.callNodePort(0, registration);
+
+      assertThat(rejection.reason().message()).contains("cluster recover --accept-data-loss");
+      assertThat(cluster.callApi("POST", "/v1/jobs", "{}", 503).body()).contains("have lost data");
+      assertThat(cluster.callApi("POST", RECOVER_PATH, "", RecoveryOutcome.class).recovered())
+          .isTrue();
+      cluster.sendAcknowledged(registration);
+      assertThat(submitJob(cluster)).isGreaterThan(highestJobId);
+    }
+  }
+
+  private static long submitJob(CoordinatorCluster cluster) throws Exception {
+    String body = CoordinatorFixtures.createSubmissionJson(UUID.randomUUID().toString(), "");
+    return Long.parseLong(cluster.callApi("POST", "/v1/jobs", body, JobStatus.class).id());
+  }
+
+  private static JobStatus getJob(CoordinatorCluster cluster, long jobId) throws Exception {
+    return cluster.callApi("GET", "/v1/jobs/" + jobId, "", JobStatus.class);
+  }
+}
