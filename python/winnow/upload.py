@@ -6,11 +6,11 @@ import string
 from pathlib import Path
 from typing import Any
 
+from .listing import list_parts
 from .model import WinnowError
 from .transport import TransientError, Transport, read_body
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
-TABLE_LOG_NAMES = ("_delta_log", ".hoodie", "_spark_metadata")
 
 
 class Upload:
@@ -22,15 +22,7 @@ class Upload:
     @classmethod
     def from_path(cls, path: Path) -> Upload | None:
         """Returns None unless path is a file or a directory without subdirectories of parts."""
-        paths = [path]
-        if path.is_dir():
-            if log_names := [name for name in TABLE_LOG_NAMES if (path / name).exists()]:
-                raise WinnowError(
-                    "INPUT_AMBIGUOUS",
-                    f"Input {path} has the transaction log {log_names[0]}, so some of its files may be obsolete. "
-                    "Export the table, or select its files with a glob such as **/*.parquet",
-                )
-            paths = sorted(part for part in path.iterdir() if not part.name.startswith(("_", ".")))
+        paths = list_parts(path) if path.is_dir() else [path]
         return cls(paths) if paths and all(part.is_file() for part in paths) else None
 
     def create_offer(self) -> dict[str, object]:

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,43 @@ public final class InputReader {
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
       return accessFile(
           file, openFile -> readRange(layout, openFile, startByte, limit, memory, writer));
+    }
+  }
+
+  /** Returns the record count of a split, or {@code maxCount} if that is less. */
+  public long countRecords(
+      InputLayout layout, InputFile file, long startByte, long endByte, long maxCount) {
+    if (layout.text() == null && file.sizeBytes() > 0) {
+      return accessFile(
+          file,
+          openFile -> {
+            checkContainer(openFile, layout.getFormat());
+            return Math.clamp(
+                new ParquetReader(openFile).countRecords(startByte, endByte), 0, maxCount);
+          });
+    }
+    LongAdder count = new LongAdder();
+    try {
+      return readSplit(
+          layout,
+          file,
+          startByte,
+          endByte,
+          batch -> {
+            count.add(batch.getRowCount());
+            if (count.sum() >= maxCount) {
+              throw new CountReachedException();
+            }
+          });
+    } catch (CountReachedException _) {
+      return maxCount;
+    }
+  }
+
+  /** Ends a read early. */
+  private static final class CountReachedException extends RuntimeException {
+    CountReachedException() {
+      super(null, null, false, false);
     }
   }
 

@@ -114,6 +114,7 @@ class CompressedTextTest {
     String text = TEXT.substring(0, TEXT.indexOf('\n', 300));
     assertThat(
             MutationFuzzer.countRefusals(
+                InputShape.EDGES,
                 List.of(
                     compressTexts("gzip", text),
                     compressTexts("zstd", text),

@@ -1,5 +1,8 @@
 package com.bilwater.winnow.formats;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -11,6 +14,14 @@ import java.util.List;
 /** An embedded DuckDB, as an independent writer and reader of Parquet. */
 final class DuckDb {
   private DuckDb() {}
+
+  /** Returns the rows of {@code query} as Parquet. Each of {@code options} follows a comma. */
+  static byte[] exportParquet(Path directory, String query, String options)
+      throws IOException, SQLException {
+    Path path = directory.resolve("input.parquet");
+    runQuery("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, path, options));
+    return Files.readAllBytes(path);
+  }
 
   static List<List<Object>> runQuery(String query) throws SQLException {
     List<List<Object>> rows = new ArrayList<>();

@@ -21,10 +21,9 @@ final class MutationFuzzer {
   private MutationFuzzer() {}
 
   /** Fails if a read throws anything but a refusal, or allocates more than the heap limit. */
-  static int countRefusals(List<byte[]> samples) {
+  static int countRefusals(InputShape shape, List<byte[]> samples) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    samples.forEach(
-        sample -> assertThat(new MemoryInput(InputShape.EDGES, sample).readRows()).isNotEmpty());
+    samples.forEach(sample -> assertThat(new MemoryInput(shape, sample).readRows()).isNotEmpty());
     int refusalCount = 0;
     try (MemoryPool pool = new MemoryPool(ZstdInputStream.MAX_WORKSPACE_BYTES);
         MemoryReservation memory = pool.tryReserve(pool.getCapacityBytes())) {
@@ -47,7 +46,7 @@ final class MutationFuzzer {
         }
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
         try {
-          new MemoryInput(InputShape.EDGES, bytes).setTaskMemory(memory).readRows();
+          new MemoryInput(shape, bytes).setTaskMemory(memory).readRows();
         } catch (WinnowException _) {
           refusalCount++;
         } catch (RuntimeException e) {

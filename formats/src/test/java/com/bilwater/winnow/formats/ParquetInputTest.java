@@ -5,13 +5,21 @@ import static com.bilwater.winnow.core.error.ErrorCode.INPUT_LIMIT_EXCEEDED;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.core.result.ResultWriter;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.formats.source.LocalInputStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -20,9 +28,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -51,9 +61,7 @@ class ParquetInputTest {
   @TempDir Path directory;
 
   private byte[] exportQuery(String query, String options) throws IOException, SQLException {
-    Path path = directory.resolve("input.parquet");
-    DuckDb.runQuery("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, path, options));
-    return Files.readAllBytes(path);
+    return DuckDb.exportParquet(directory, query, options);
   }
 
   private MemoryInput exportEdges(String query) throws IOException, SQLException {
@@ -61,7 +69,7 @@ class ParquetInputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw"})
+  @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "brotli"})
   void readsEveryCodecAndVersion(String codec) throws Exception {
     for (String template : List.of(NUMERIC_EDGES, STRING_EDGES)) {
       String query = template.replace("COUNT", "10001");
@@ -245,6 +253,107 @@ class ParquetInputTest {
         .containsExactly(List.of(1L, 2L, 1234.5), List.of(2L, 3L, -0.25));
   }
 
+  @Test
+  void readsFloat16() throws Exception {
+    assertThat(new MemoryInput(InputShape.POINTS, readResource("float16")).readRows())
+        .containsExactly(
+            Collections.nCopies(3, 0.0999755859375),
+            Collections.nCopies(3, -65504.0),
+            Collections.nCopies(3, 0.0999755859375));
+  }
+
+  @Test
+  void reportsThePrecisionOfWeights() throws Exception {
+    InputSchema halves =
+        new MemoryInput(InputShape.EDGES, readResource("float16"))
+            .setOption("columns", "1,2,3")
+            .inspectInput()
+            .schema();
+    assertThat(halves.roundWeight(0.1)).isEqualTo(0.0999755859375);
+    assertThat(halves.roundWeight(1e6)).isEqualTo(1e6);
+    assertThat(
+            exportEdges("SELECT 1 a, 2 b, 0.1::FLOAT weight")
+                .inspectInput()
+                .schema()
+                .roundWeight(0.1))
+        .isEqualTo((double) 0.1f);
+    assertThat(
+            exportEdges("SELECT 1 a, 2 b, 0.1::DOUBLE weight")
+                .inspectInput()
+                .schema()
+                .roundWeight(0.1))
+        .isEqualTo(0.1);
+  }
+
+  @Test
+  void readsUnsignedIdsAsStringsIfAnyExceedsTheSignedRange() throws Exception {
+    String query =
+        "SELECT 1::UBIGINT a, (9223372036854775807::UBIGINT + (i = %d)::UBIGINT) b FROM range(5000)"
+            + " t(i)";
+    assertThat(exportEdges(query.formatted(-1)).readRows().getLast())
+        .containsExactly(1L, Long.MAX_VALUE);
+    assertThat(
+            new MemoryInput(
+                    InputShape.EDGES, exportQuery(query.formatted(4999), ", ROW_GROUP_SIZE 2048"))
+                .readRows()
+                .getLast())
+        .containsExactly("1", "9223372036854775808");
+  }
+
+  @Test
+  void returnsBinaryIdsInBinaryColumns() throws Exception {
+    Path input = Files.write(directory.resolve("ids.parquet"), readResource("fixed-binary"));
+    Path result = directory.resolve("result.parquet");
+    InputReader reader = new InputReader(LocalInputStore.createUnrestricted());
+    List<InputFile> files = List.of(LocalInputFiles.describeFile(input));
+    InputLayout layout = reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS);
+    try (OutputStream output = Files.newOutputStream(result)) {
+      ResultWriter writer = ResultFormat.PARQUET.openWriter(layout.schema().columns(), output);
+      reader.readFiles(layout, files, writer);
+      writer.finish();
+    }
+    assertThat(DuckDb.runQuery("SELECT hex(source), hex(target) FROM '%s'".formatted(result)))
+        .containsExactly(List.of("00FF", "6162"), List.of("6162", "00FF"));
+  }
+
+  @Test
+  void refusesPartsWithDifferentDurationUnits() throws Exception {
+    byte[] milliseconds = readResource("duration-ms");
+    String columns = "source,target,probe.rtt";
+    assertThat(
+            new MemoryInput(InputShape.EDGES, milliseconds, milliseconds)
+                .setOption("columns", columns)
+                .readRows())
+        .containsExactly(List.of(1L, 2L, 5.0), List.of(1L, 2L, 5.0));
+    new MemoryInput(InputShape.EDGES, milliseconds, readResource("duration-ns"))
+        .setOption("columns", columns)
+        .assertRefused(INPUT_MALFORMED, "part-1", "unit ns", "unit ms");
+  }
+
+  @Test
+  void skipsANamedPandasIndexOfPoints() throws Exception {
+    assertThat(new MemoryInput(InputShape.POINTS, readResource("named-index")).readRows())
+        .containsExactly(List.of(1.0, 2.0));
+  }
+
+  @Test
+  void acceptsAFooterOfExactlyTheMaxSize() throws Exception {
+    byte[] bytes = exportQuery("SELECT 1 a, 2 b", "");
+    int dataBytes =
+        bytes.length
+            - 8
+            - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    IntFunction<MemoryInput> padFooter =
+        footerBytes -> {
+          ByteBuffer padded =
+              ByteBuffer.allocate(dataBytes + footerBytes + 8).order(ByteOrder.LITTLE_ENDIAN);
+          padded.put(bytes).position(dataBytes + footerBytes).putInt(footerBytes).put(bytes, 0, 4);
+          return new MemoryInput(InputShape.EDGES, padded.array());
+        };
+    assertThat(padFooter.apply(64 << 20).readRows()).containsExactly(List.of(1L, 2L));
+    padFooter.apply((64 << 20) + 1).assertRefused(INPUT_LIMIT_EXCEEDED, "footer");
+  }
+
   private static byte[] readResource(String name) throws IOException {
     return Files.readAllBytes(Path.of("src/test/resources/parquet", name + ".parquet"));
   }
@@ -278,10 +387,13 @@ class ParquetInputTest {
     exportEdges("SELECT 1 a, 2 b, 'nan'::DOUBLE c")
         .assertRefused(INPUT_MALFORMED, "row 1, column c", "NaN");
     exportEdges("SELECT 1 a, 18446744073709551615::UBIGINT b")
+        .setOption("id-type", "integer")
         .assertRefused(INPUT_MALFORMED, "18446744073709551615", "--id-type string");
     exportEdges("SELECT 1 a, 2.5::DOUBLE b").assertRefused(INPUT_MALFORMED, "2.5");
-    exportEdges("SELECT 'a' a, repeat('b', 2000) b")
-        .assertRefused(INPUT_LIMIT_EXCEEDED, "2000 bytes");
+    assertThat(exportEdges("SELECT 'a' a, repeat('b', 1024) b").readRows())
+        .containsExactly(List.of("a", "b".repeat(1024)));
+    exportEdges("SELECT 'a' a, repeat('b', 1025) b")
+        .assertRefused(INPUT_LIMIT_EXCEEDED, "1025 bytes");
     exportEdges("SELECT 1 a, [2] b").assertRefused(INPUT_MALFORMED, "a list of INT32");
     new MemoryInput(InputShape.POINTS, exportQuery("SELECT 5 lon, 91 lat", ""))
         .assertRefused(INPUT_MALFORMED, "column lat", "[-90, 90]");
@@ -296,8 +408,6 @@ class ParquetInputTest {
         .assertRefused(INPUT_MALFORMED, "part-1", "not Parquet");
     new MemoryInput(InputShape.EDGES, Arrays.copyOf(bytes, bytes.length - 1))
         .assertRefused(INPUT_MALFORMED, "truncated");
-    new MemoryInput(InputShape.EDGES, exportQuery("SELECT 1 a, 2 b", ", COMPRESSION brotli"))
-        .assertRefused(INPUT_MALFORMED, "BROTLI");
     byte[] nestedStructures = new byte[1 << 20];
     Arrays.fill(nestedStructures, (byte) 0x1c);
     ByteBuffer deepFooter =
@@ -321,6 +431,7 @@ class ParquetInputTest {
               "snappy",
               "zstd",
               "gzip",
+              "brotli",
               "lz4_raw")) {
         samples.add(exportQuery(template.replace("COUNT", "70"), ", COMPRESSION " + options));
       }
@@ -328,6 +439,20 @@ class ParquetInputTest {
     for (WriterVersion version : WriterVersion.values()) {
       samples.add(writeWithParquetJava(version, 70));
     }
-    assertThat(MutationFuzzer.countRefusals(samples)).isPositive();
+    samples.add(readResource("fixed-binary"));
+    assertThat(MutationFuzzer.countRefusals(InputShape.EDGES, samples)).isPositive();
+  }
+
+  @Test
+  void readsOrRefusesMutatedPoints() throws Exception {
+    String lists = "SELECT [i, i %% 3, 0.5]::FLOAT[] e, i::%s x FROM range(70) t(i)";
+    List<byte[]> samples =
+        List.of(
+            exportQuery(lists.formatted("DOUBLE"), ", COMPRESSION uncompressed"),
+            exportQuery(
+                lists.formatted("INTEGER"), ", COMPRESSION uncompressed, PARQUET_VERSION V2"),
+            readResource("float16"),
+            readResource("named-index"));
+    assertThat(MutationFuzzer.countRefusals(InputShape.POINTS, samples)).isPositive();
   }
 }

@@ -34,8 +34,10 @@ final class GraphFiles {
 
   GraphFiles(InputStore store, JobSpec job, BatchInput input, String resultLocation) {
     this.input = input;
-    minWeight = Double.parseDouble(job.parameters().getOrDefault("min_weight", "-Infinity"));
-    maxWeight = Double.parseDouble(job.parameters().getOrDefault("max_weight", "Infinity"));
+    double minLimit = Double.parseDouble(job.parameters().getOrDefault("min_weight", "-Infinity"));
+    double maxLimit = Double.parseDouble(job.parameters().getOrDefault("max_weight", "Infinity"));
+    minWeight = Math.min(minLimit, input.getSchema().roundWeight(minLimit));
+    maxWeight = Math.max(maxLimit, input.getSchema().roundWeight(maxLimit));
     stringIds = input.getSchema().getTypes().getFirst() == ColumnType.STRING;
     InputOptions resultOptions =
         new InputOptions(

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.graph;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputSchema;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,16 @@ public record WeightRange(long minKey, long maxKey) {
               .formatted(MIN_WEIGHT, min, MAX_WEIGHT, max));
     }
     return new WeightRange(WeightKeys.encodeWeight(min), WeightKeys.encodeWeight(max));
+  }
+
+  /** Returns the range with the weights that a source of {@code schema} holds for its limits. */
+  public WeightRange includeRoundedLimits(InputSchema schema) {
+    return new WeightRange(
+        Math.min(minKey, roundKey(minKey, schema)), Math.max(maxKey, roundKey(maxKey, schema)));
+  }
+
+  private static long roundKey(long key, InputSchema schema) {
+    return WeightKeys.encodeWeight(schema.roundWeight(WeightKeys.decodeWeight(key)));
   }
 
   /** Returns the refusal of a parameter that needs weights, for an input that has none. */

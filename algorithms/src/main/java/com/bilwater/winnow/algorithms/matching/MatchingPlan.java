@@ -64,7 +64,10 @@ final class MatchingPlan {
     options = MatchingOptions.parseParameters(spec.parameters(), weighted || recordCount == 0);
     graph =
         new MatchingGraph(
-            spec.seed(), VertexDomain.create(statistics), weighted, options.weightRange());
+            spec.seed(),
+            VertexDomain.create(statistics),
+            weighted,
+            options.weightRange().includeRoundedLimits(statistics.schema()));
     vertexCount = graph.domain().maxVertexCount();
     distinctEdgeCount =
         (long) Math.min((double) recordCount, vertexCount * (vertexCount - 1.0) / 2);

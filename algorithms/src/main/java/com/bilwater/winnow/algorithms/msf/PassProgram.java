@@ -37,7 +37,8 @@ final class PassProgram {
   PassProgram(Pass pass, JobSpec spec, InputStatistics statistics) {
     this.pass = pass;
     this.statistics = statistics;
-    weightRange = WeightRange.parseParameters(spec.parameters());
+    weightRange =
+        WeightRange.parseParameters(spec.parameters()).includeRoundedLimits(statistics.schema());
     // The next integer keeps the key range narrow for sorting, and pages of decimals compressible.
     double maxWeight = statistics.schema().weighted() ? statistics.maxValues().getLast() : 1;
     excludedKey = WeightKeys.encodeWeight(Math.ceil(Math.nextUp(maxWeight)) + 0.0);

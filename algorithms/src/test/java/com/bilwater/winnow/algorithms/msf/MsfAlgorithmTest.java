@@ -113,6 +113,18 @@ class MsfAlgorithmTest {
   }
 
   @Test
+  void comparesWeightLimitsInThePrecisionOfTheSource() {
+    double[] weights = {Math.nextDown(0.7f), 0.7f, 1.1f, Math.nextUp(1.1f)};
+    JobInput path = JobInput.createEdges(new long[] {1, 2, 3, 4}, new long[] {2, 3, 4, 5}, weights);
+    JobInput floatPath = new JobInput(path.schema().withWeightBits(Float.SIZE), path.records());
+    Map<String, String> limits = Map.of("min_weight", "0.7", "max_weight", "1.1");
+
+    ExpectedForest.computeForest(path, 0.7f, 1.1f)
+        .assertMatches(runJob(floatPath, SIXTEEN_WORKERS, limits));
+    assertThat(runJob(path, SIXTEEN_WORKERS, limits).getCount("component_count")).isEqualTo(5);
+  }
+
+  @Test
   void refusesAWeightRangeWithoutWeights() {
     JobInput input = GraphShape.PATH.createGraph(3, 1, Weights.ABSENT, Ids.DENSE, 8);
     assertThatThrownBy(() -> runJob(input, SIXTEEN_WORKERS, Map.of("max_weight", "2")))

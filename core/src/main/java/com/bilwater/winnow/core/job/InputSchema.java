@@ -12,9 +12,37 @@ import java.util.List;
  * @param weighted whether the last column is a weight; the weight of a point is not negative
  * @param geographic whether the coordinates are a range-checked latitude and longitude, in degrees
  * @param declaredVertexCount the vertex count that the file's header declares, or 0
+ * @param weightBits 16 or 32 if the source stores weights as floats of that size, else 0
  */
 public record InputSchema(
-    List<Column> columns, boolean weighted, boolean geographic, long declaredVertexCount) {
+    List<Column> columns,
+    boolean weighted,
+    boolean geographic,
+    long declaredVertexCount,
+    int weightBits) {
+  public InputSchema(
+      List<Column> columns, boolean weighted, boolean geographic, long declaredVertexCount) {
+    this(columns, weighted, geographic, declaredVertexCount, 0);
+  }
+
+  public InputSchema withWeightBits(int bits) {
+    return new InputSchema(columns, weighted, geographic, declaredVertexCount, bits);
+  }
+
+  /**
+   * Returns the weight that the source would hold for {@code weight}. A limit on weights includes
+   * that value, so that a limit of 0.1 keeps the 32-bit 0.1, which is slightly larger.
+   */
+  public double roundWeight(double weight) {
+    double rounded =
+        switch (weightBits) {
+          case Float.SIZE -> (float) weight;
+          case Short.SIZE -> Float.float16ToFloat(Float.floatToFloat16((float) weight));
+          default -> weight;
+        };
+    return Double.isInfinite(rounded) ? weight : rounded + 0.0;
+  }
+
   public List<ColumnType> getTypes() {
     return Column.getTypes(columns);
   }

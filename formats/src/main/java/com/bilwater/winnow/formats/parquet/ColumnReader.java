@@ -2,83 +2,109 @@ package com.bilwater.winnow.formats.parquet;
 
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
+import com.bilwater.winnow.formats.compression.ExpansionLimit;
 import com.bilwater.winnow.formats.compression.Workspace;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
-import com.bilwater.winnow.formats.source.SourceInputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one column into a batch. Its workspace holds a chunk's dictionary and one page. */
+/** Reads one column chunk into a batch. Its workspace holds the dictionary and one page. */
 final class ColumnReader implements AutoCloseable {
   private final OpenFile file;
+  private final SelectedChunk chunk;
   private final ParquetColumn column;
   private final ValueConverter converter;
   private final Workspace workspace;
-  private final ScratchArrays scratch;
-  private final CompressionCodec codec;
+  private final SplitState split;
   private final PageLoader loader;
   private @Nullable PageDictionary dictionary;
 
   private @Nullable ValueDecoder values;
   private long dictionaryBytes;
-  private int remainingPageRows;
-  private long rowIndex;
+  private long dictionaryEndByte;
+  private boolean dictionaryEncoded;
+  private long pageStartByte;
+  private long pageFirstValue;
+  private int remainingPageValues;
+  private long valueIndex;
 
-  /** Temporary arrays that the columns of a split share. */
-  record ScratchArrays(long[] words, byte[] binary, byte[] pageBytes) {
-    ScratchArrays() {
+  /** What the columns of a split share. The arrays are temporary. */
+  record SplitState(
+      OpenFile file, ExpansionLimit expansion, long[] words, byte[] binary, byte[] pageBytes) {
+    SplitState(OpenFile file) {
       this(
+          file,
+          new ExpansionLimit(file),
           new long[ValueDecoder.Words.MAX_COUNT],
           new byte[InputLimits.MAX_ID_BYTES],
           new byte[PageInput.BUFFER_BYTES]);
     }
   }
 
-  /** Opens {@code chunk}, whose first row has the 0-based {@code rowIndex} in the file. */
+  /**
+   * Where another reader can continue.
+   *
+   * @param valueIndex the index in the chunk of the next value
+   * @param pageStartByte the file offset of the page with that value
+   * @param pageFirstValue the index in the chunk of that page's first value
+   * @param dictionaryEndByte the end of the dictionary page, or 0 if none has been read
+   * @param dictionaryEncoded whether the last page that was read used the dictionary
+   */
+  record Position(
+      long valueIndex,
+      long pageStartByte,
+      long pageFirstValue,
+      long dictionaryEndByte,
+      boolean dictionaryEncoded) {
+    static Position createStart(SelectedChunk chunk) {
+      return new Position(0, chunk.range().startByte(), 0, 0, false);
+    }
+  }
+
   ColumnReader(
-      OpenFile file,
-      ParquetColumn column,
-      ColumnMetaData chunk,
-      long rowIndex,
+      SplitState split,
+      SelectedChunk chunk,
+      Position position,
       ValueConverter converter,
-      MemorySegment memory,
-      ScratchArrays scratch) {
-    this.file = file;
-    this.column = column;
-    this.rowIndex = rowIndex;
+      MemorySegment memory) {
+    this.split = split;
+    this.chunk = chunk;
+    file = split.file();
+    column = chunk.column();
+    valueIndex = position.valueIndex();
+    pageFirstValue = position.pageFirstValue();
+    dictionaryEndByte = position.dictionaryEndByte();
     this.converter = converter;
-    this.scratch = scratch;
     workspace =
         new Workspace(
             memory,
             requiredBytes ->
                 InputErrors.createLimitExceeded(
                     file.getLocation(),
-                    "the dictionary and a page of column %s need at least %d bytes, but the limit is %d; write smaller pages or row groups, use Snappy compression, or select fewer columns"
+                    "the dictionary and a page of column %s need at least %d bytes, but the limit is %d; write smaller pages or row groups"
                         .formatted(column.name(), requiredBytes, memory.byteSize())));
-    codec = Objects.requireNonNull(chunk.getCodec());
-    loader = new PageLoader(file, openChunk(file, chunk), workspace, scratch.pageBytes());
+    loader = openLoader(position.pageStartByte());
   }
 
-  static long getStartByte(ColumnMetaData chunk) {
-    long dictionaryOffset = chunk.getDictionary_page_offset();
-    return dictionaryOffset > 0
-        ? Math.min(dictionaryOffset, chunk.getData_page_offset())
-        : chunk.getData_page_offset();
+  private PageLoader openLoader(long startByte) {
+    return new PageLoader(
+        file, file.openRange(startByte, chunk.range().endByte()), workspace, split.pageBytes());
   }
 
   /** Returns the workspace that the dictionary of {@code chunk} needs, or 0 if it has none. */
-  static long readDictionarySize(OpenFile file, ColumnMetaData chunk) {
-    PageHeader header = new ThriftReader(openChunk(file, chunk)).readPageHeader();
+  static long readDictionarySize(OpenFile file, SelectedChunk chunk) {
+    PageHeader header =
+        new ThriftReader(file.openRange(chunk.range().startByte(), chunk.range().endByte()))
+            .readPageHeader();
     if (header.getDictionary_page_header() == null) {
       return 0;
     }
@@ -88,86 +114,154 @@ final class ColumnReader implements AutoCloseable {
             + (long) Integer.BYTES * header.getDictionary_page_header().getNum_values());
   }
 
-  private static SourceInputStream openChunk(OpenFile file, ColumnMetaData chunk) {
-    long startByte = getStartByte(chunk);
-    long byteCount = chunk.getTotal_compressed_size();
-    checkFormat(
-        startByte > 0 && byteCount >= 0 && byteCount <= file.getSizeBytes() - startByte,
-        "a column chunk exceeds the file");
-    return file.openRange(startByte, startByte + byteCount);
+  Position getPosition() {
+    return remainingPageValues == 0
+        ? new Position(
+            valueIndex, getLoadedEndByte(), valueIndex, dictionaryEndByte, dictionaryEncoded)
+        : new Position(
+            valueIndex, pageStartByte, pageFirstValue, dictionaryEndByte, dictionaryEncoded);
+  }
+
+  /** Returns the file offset after the last page that was loaded. */
+  long getLoadedEndByte() {
+    return loader.getPosition();
+  }
+
+  /** Returns the value count of the last page that was loaded. */
+  long getPageValueCount() {
+    return valueIndex + remainingPageValues - pageFirstValue;
+  }
+
+  boolean isAtPageEnd() {
+    return remainingPageValues == 0;
   }
 
   /** Stores the next values in the rows [startRow, endRow) of the batch. */
   void readRows(int startRow, int endRow) {
     for (int row = startRow; row < endRow; ) {
-      while (remainingPageRows == 0) {
-        readPage();
-      }
-      int count = Math.min(Math.min(endRow - row, remainingPageRows), ValueDecoder.Words.MAX_COUNT);
+      row += readValues(row, endRow - row);
+    }
+  }
 
+  /** Stores 1 to {@code maxCount} values of one page from {@code startRow}; returns their count. */
+  int readValues(int startRow, long maxCount) {
+    while (remainingPageValues == 0) {
+      readPage();
+    }
+    int count =
+        (int) Math.min(Math.min(maxCount, remainingPageValues), ValueDecoder.Words.MAX_COUNT);
+    switch (Objects.requireNonNull(values)) {
+      case ValueDecoder.Words words -> readWords(words, startRow, count);
+      case ValueDecoder.Binaries binaries -> readBinaries(binaries, startRow, count);
+    }
+    valueIndex += count;
+    remainingPageValues -= count;
+    return count;
+  }
+
+  /** Skips the values of the page that an earlier reader has stored. */
+  private void skipStoredValues() {
+    long remainingCount = valueIndex - pageFirstValue;
+    checkFormat(remainingCount <= remainingPageValues, "a page changed between two reads");
+    remainingPageValues -= (int) remainingCount;
+    while (remainingCount > 0) {
       switch (Objects.requireNonNull(values)) {
-        case ValueDecoder.Words words -> readWords(words, row, count);
-        case ValueDecoder.Binaries binaries -> readBinaries(binaries, row, count);
+        case ValueDecoder.Words words -> {
+          int count = (int) Math.min(remainingCount, ValueDecoder.Words.MAX_COUNT);
+          words.readWords(split.words(), count);
+          remainingCount -= count;
+        }
+        case ValueDecoder.Binaries binaries -> {
+          binaries.readBinary(split.binary());
+          remainingCount--;
+        }
       }
-      row += count;
-      rowIndex += count;
-      remainingPageRows -= count;
+    }
+  }
+
+  /** Checks the repetition levels of a whole page: a row starts at every multiple of the length. */
+  private void checkListLengths(PageInput input, int valueCount) {
+    RunLengthDecoder decoder = new RunLengthDecoder(input, 1);
+    long[] levels = split.words();
+    int length = chunk.valuesPerRow();
+    long runLength;
+    for (long index = 0; index < valueCount; index += runLength) {
+      decoder.readWords(levels, 1);
+      runLength = Math.min(1 + decoder.skipRun(), valueCount - index);
+      long element = (pageFirstValue + index) % length;
+      // The values at the start of the run that have the right level.
+      long validCount =
+          (levels[0] == 0) != (element == 0)
+              ? 0
+              : levels[0] != 0 ? length - element : length == 1 ? runLength : 1;
+      if (validCount < runLength) {
+        throw InputErrors.createMalformed(
+            describeRow(pageFirstValue + index + validCount - 1), chunk.describeLengthMismatch());
+      }
     }
   }
 
   /** Checks the definition levels of a whole page. */
-  private void checkNotNull(PageInput input, int rowCount) {
+  private void checkNotNull(PageInput input, int valueCount) {
     int maxLevel = column.maxDefinitionLevel();
     RunLengthDecoder decoder =
         new RunLengthDecoder(input, Integer.SIZE - Integer.numberOfLeadingZeros(maxLevel));
-    long[] levels = scratch.words();
-    for (long row = 0; row < rowCount; row += 1 + decoder.skipRun()) {
+    long[] levels = split.words();
+    for (long index = 0; index < valueCount; index += 1 + decoder.skipRun()) {
       decoder.readWords(levels, 1);
       if (levels[0] != maxLevel) {
         throw InputErrors.createMalformed(
-            describeRow(row), "the value is null; fill it in or remove the row");
+            describeRow(pageFirstValue + index), "the value is null; fill it in or remove the row");
       }
     }
   }
 
   private void readWords(ValueDecoder.Words decoder, int startRow, int count) {
-    long[] words = scratch.words();
+    long[] words = split.words();
     decoder.readWords(words, count);
     int validCount = converter.storeWords(words, count, startRow);
     if (validCount < count) {
       throw InputErrors.createMalformed(
-          describeRow(validCount),
+          describeRow(valueIndex + validCount),
           converter.describeInvalidValue(converter.formatWord(words[validCount])));
     }
   }
 
   private void readBinaries(ValueDecoder.Binaries decoder, int startRow, int count) {
-    byte[] bytes = scratch.binary();
+    byte[] bytes = split.binary();
     for (int index = 0; index < count; index++) {
       long length = decoder.readBinary(bytes);
       if (length > bytes.length) {
         throw InputErrors.createLimitExceeded(
-            describeRow(index),
+            describeRow(valueIndex + index),
             "the value has %d bytes, but the limit is %d".formatted(length, bytes.length));
       }
       if (!converter.storeBinary(bytes, (int) length, startRow + index)) {
         throw InputErrors.createMalformed(
-            describeRow(index),
+            describeRow(valueIndex + index),
             converter.describeInvalidValue(converter.formatBinary(bytes, (int) length)));
       }
     }
   }
 
+  /** Names the row of the value at {@code index} of the chunk. */
   private String describeRow(long index) {
-    return "%s, row %d, column %s"
-        .formatted(file.getLocation(), rowIndex + index + 1, column.name());
+    return chunk.describeRow(file, index / chunk.valuesPerRow());
   }
 
   private void readPage() {
     workspace.releaseTo(dictionaryBytes);
+    pageStartByte = loader.getPosition();
+    // Only the first page of a reader can start before its position.
+    pageFirstValue = values == null ? pageFirstValue : valueIndex;
     PageHeader header = loader.readHeader();
+    if (pageFirstValue == valueIndex) {
+      split.expansion().addBytes(Math.max(0, header.getUncompressed_page_size()));
+    }
     if (header.getDictionary_page_header() != null) {
-      readDictionary(header, header.getDictionary_page_header().getNum_values());
+      checkFormat(dictionaryEndByte == 0, "a column chunk has two dictionaries");
+      readDictionary(loader, header);
+      dictionaryEndByte = loader.getPosition();
     } else if (header.getData_page_header() != null) {
       readVersion1Page(header, header.getData_page_header());
     } else if (header.getData_page_header_v2() != null) {
@@ -175,52 +269,76 @@ final class ColumnReader implements AutoCloseable {
     } else {
       throw new ParquetException("a page has an unknown type");
     }
-    checkFormat(remainingPageRows >= 0, "a page has a negative value count");
+    checkFormat(remainingPageValues >= 0, "a page has a negative value count");
     loader.verifyChecksum();
+    skipStoredValues();
   }
 
-  private void readDictionary(PageHeader header, int valueCount) {
-    checkFormat(
-        dictionary == null && header.getUncompressed_page_size() >= 0,
-        "a dictionary page is invalid");
+  private void readDictionary(PageLoader pages, PageHeader header) {
+    DictionaryPageHeader page = header.getDictionary_page_header();
+    if (page == null || header.getUncompressed_page_size() < 0) {
+      throw new ParquetException("a dictionary page is invalid");
+    }
     MemorySegment entries = workspace.allocateBytes(header.getUncompressed_page_size());
     long entriesEnd = workspace.getAllocatedBytes();
-    loader
-        .loadBody(codec, header.getCompressed_page_size(), entries.byteSize())
+    pages
+        .loadBody(chunk.codec(), header.getCompressed_page_size(), entries.byteSize())
         .openInput()
         .readSegment(entries);
     workspace.releaseTo(entriesEnd);
-    dictionary = new PageDictionary(column, entries, valueCount, workspace);
+    dictionary = new PageDictionary(column, entries, page.getNum_values(), workspace);
     dictionaryBytes = workspace.getAllocatedBytes();
   }
 
+  /** If the next page needs a dictionary that an earlier reader has passed, loads it again. */
+  private void prepareDictionary(Encoding encoding) {
+    dictionaryEncoded =
+        encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
+    if (dictionaryEncoded && dictionary == null) {
+      checkFormat(dictionaryEndByte > 0, "a column chunk lacks its dictionary");
+      try (PageLoader pages = openLoader(chunk.range().startByte())) {
+        readDictionary(pages, pages.readHeader());
+        pages.verifyChecksum();
+      }
+    }
+  }
+
   private void readVersion1Page(PageHeader header, DataPageHeader page) {
+    Encoding encoding = Objects.requireNonNull(page.getEncoding());
+    prepareDictionary(encoding);
     PageBody body =
         loader.loadBody(
-            codec, header.getCompressed_page_size(), header.getUncompressed_page_size());
+            chunk.codec(), header.getCompressed_page_size(), header.getUncompressed_page_size());
     long valuesOffset = 0;
     if (column.maxDefinitionLevel() > 0) {
       checkFormat(
-          page.getDefinition_level_encoding() == Encoding.RLE,
-          "the definition levels are not encoded as RLE");
+          page.getDefinition_level_encoding() == Encoding.RLE
+              && (!column.isList() || page.getRepetition_level_encoding() == Encoding.RLE),
+          "the levels are not encoded as RLE");
       long bodyEnd = workspace.getAllocatedBytes();
       PageInput levels = body.openInput();
-      valuesOffset = Integer.BYTES + Integer.toUnsignedLong(levels.readInt());
+      if (column.isList()) {
+        valuesOffset = Integer.BYTES + Integer.toUnsignedLong(levels.readInt());
+        checkListLengths(levels, page.getNum_values());
+        levels.skipBytes(valuesOffset - levels.getOffset());
+      }
+      valuesOffset += Integer.BYTES + Integer.toUnsignedLong(levels.readInt());
       checkNotNull(levels, page.getNum_values());
       workspace.releaseTo(bodyEnd);
     }
-    openValues(
-        Objects.requireNonNull(page.getEncoding()),
-        body,
-        valuesOffset,
-        header.getUncompressed_page_size());
-    remainingPageRows = page.getNum_values();
+    openValues(encoding, body, valuesOffset, header.getUncompressed_page_size());
+    remainingPageValues = page.getNum_values();
   }
 
   private void readVersion2Page(PageHeader header, DataPageHeaderV2 page) {
+    Encoding encoding = Objects.requireNonNull(page.getEncoding());
+    prepareDictionary(encoding);
     long levelBytes =
         (long) page.getRepetition_levels_byte_length() + page.getDefinition_levels_byte_length();
     PageBody levels = loader.loadBody(CompressionCodec.UNCOMPRESSED, levelBytes, levelBytes);
+    if (column.isList()) {
+      checkListLengths(levels.openInput(), page.getNum_values());
+    }
     if (column.maxDefinitionLevel() > 0) {
       checkNotNull(
           levels.openInputAt(page.getRepetition_levels_byte_length()), page.getNum_values());
@@ -229,21 +347,18 @@ final class ColumnReader implements AutoCloseable {
     long bodyBytes = header.getUncompressed_page_size() - levelBytes;
     PageBody body =
         loader.loadBody(
-            page.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED,
+            page.isIs_compressed() ? chunk.codec() : CompressionCodec.UNCOMPRESSED,
             header.getCompressed_page_size() - levelBytes,
             bodyBytes);
-    openValues(Objects.requireNonNull(page.getEncoding()), body, 0, bodyBytes);
-    remainingPageRows = page.getNum_values();
+    openValues(encoding, body, 0, bodyBytes);
+    remainingPageValues = page.getNum_values();
   }
 
   private void openValues(Encoding encoding, PageBody body, long startOffset, long endOffset) {
-    if (encoding != Encoding.RLE_DICTIONARY && encoding != Encoding.PLAIN_DICTIONARY) {
-      values = ValueDecoders.createDecoder(column, encoding, body, startOffset, endOffset);
-    } else if (dictionary != null) {
-      values = dictionary.createDecoder(body.openInputAt(startOffset));
-    } else {
-      throw new ParquetException("a column chunk lacks its dictionary");
-    }
+    values =
+        dictionaryEncoded
+            ? Objects.requireNonNull(dictionary).createDecoder(body.openInputAt(startOffset))
+            : ValueDecoders.createDecoder(column, encoding, body, startOffset, endOffset);
   }
 
   @Override

@@ -51,11 +51,8 @@ final class PageDictionary {
         (target, count) -> {
           indexes.readWords(target, count);
           for (int row = 0; row < count; row++) {
-            long index = checkIndex(target[row]);
             target[row] =
-                valueBytes == Long.BYTES
-                    ? values.getAtIndex(PageInput.LONG, index)
-                    : values.getAtIndex(PageInput.INT, index);
+                PageInput.getWord(values, checkIndex(target[row]) * valueBytes, valueBytes);
           }
         };
   }

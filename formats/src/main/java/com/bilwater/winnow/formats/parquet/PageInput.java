@@ -22,6 +22,9 @@ final class PageInput {
   static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  private static final ValueLayout.OfShort SHORT =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
   private static final String TRUNCATED = "a page has fewer bytes than its values need";
 
   private final MemorySegment buffer;
@@ -84,7 +87,7 @@ final class PageInput {
     }
   }
 
-  /** Reads little-endian values of 4 or 8 bytes into {@code target[0, count)}. */
+  /** Reads little-endian values of 2, 4 or 8 bytes into {@code target[0, count)}. */
   void readWords(int valueBytes, long[] target, int count) {
     long start = consumeBytes(valueBytes * count);
     if (valueBytes == Long.BYTES) {
@@ -92,8 +95,16 @@ final class PageInput {
       return;
     }
     for (int index = 0; index < count; index++) {
-      target[index] = buffer.get(INT, start + (long) Integer.BYTES * index);
+      target[index] = getWord(buffer, start + (long) valueBytes * index, valueBytes);
     }
+  }
+
+  static long getWord(MemorySegment values, long offset, int valueBytes) {
+    return switch (valueBytes) {
+      case Long.BYTES -> values.get(LONG, offset);
+      case Integer.BYTES -> values.get(INT, offset);
+      default -> values.get(SHORT, offset);
+    };
   }
 
   /** Reads a multiple of 8, at most 512, of values of {@code bitWidth} bits, lowest bit first. */

@@ -5,6 +5,7 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 import com.bilwater.winnow.formats.compression.SnappyInputStream;
 import com.bilwater.winnow.formats.compression.Workspace;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
+import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.source.SourceInputStream;
 import io.airlift.compress.v3.MalformedInputException;
@@ -13,6 +14,7 @@ import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
+import org.brotli.dec.BrotliInputStream;
 
 /**
  * Reads, verifies and decompresses the pages of one column chunk.
@@ -28,6 +31,8 @@ import org.apache.parquet.format.PageHeader;
  * streamed, because DuckDB writes pages of up to 100 MB for large row groups.
  */
 final class PageLoader implements AutoCloseable {
+  private static final int MAX_BROTLI_WINDOW_BITS = 22;
+
   private final OpenFile file;
   private final SourceInputStream chunk;
   private final Workspace workspace;
@@ -51,6 +56,11 @@ final class PageLoader implements AutoCloseable {
     return header;
   }
 
+  /** Returns the file offset of the next unloaded byte. */
+  long getPosition() {
+    return chunk.getPosition();
+  }
+
   void verifyChecksum() {
     checkFormat(
         !header.isSetCrc() || header.getCrc() == (int) checksum.getValue(),
@@ -68,13 +78,17 @@ final class PageLoader implements AutoCloseable {
             ? Math.max(storedBytes, PageInput.BUFFER_BYTES) + bodyBytes + Long.BYTES
             : storedBytes;
     if (requiredBytes > workspace.getAvailableBytes()) {
+      // LZ4 has no streaming decoder, and each Brotli stream holds its window on the heap.
+      if (compressed && (codec == CompressionCodec.LZ4_RAW || codec == CompressionCodec.BROTLI)) {
+        throw workspace.createLimitError(requiredBytes);
+      }
       return streamBody(codec, storedBytes);
     }
     MemorySegment body = workspace.allocateBytes(compressed ? bodyBytes : storedBytes);
     long bodyEnd = workspace.getAllocatedBytes();
     if (!compressed) {
       readStoredBytes(body);
-    } else if (codec == CompressionCodec.GZIP) {
+    } else if (codec == CompressionCodec.GZIP || codec == CompressionCodec.BROTLI) {
       streamBody(codec, storedBytes).openInput().readSegment(body);
       close();
     } else {
@@ -134,9 +148,7 @@ final class PageLoader implements AutoCloseable {
         case SNAPPY -> new SnappyInputStream(stored, workspace);
         case ZSTD -> new ZstdInputStream(stored, workspace);
         case GZIP -> new GZIPInputStream(stored, PageInput.BUFFER_BYTES);
-        case LZ4_RAW ->
-            throw workspace.createLimitError(
-                (long) header.getCompressed_page_size() + header.getUncompressed_page_size());
+        case BROTLI -> openBrotliStream(stored);
         default -> throw createCodecError(codec);
       };
     } catch (IOException e) {
@@ -144,9 +156,23 @@ final class PageLoader implements AutoCloseable {
     }
   }
 
+  private InputStream openBrotliStream(SourceInputStream stored) throws IOException {
+    PushbackInputStream input = new PushbackInputStream(stored);
+    int firstByte = input.read();
+    input.unread(firstByte);
+    // RFC 7932, section 9.1: bits 1 to 3 add to 17 window bits if bit 0 is set.
+    if ((firstByte & 1) != 0 && 17 + ((firstByte >> 1) & 7) > MAX_BROTLI_WINDOW_BITS) {
+      throw InputErrors.createLimitExceeded(
+          file.getLocation(),
+          "a Brotli window exceeds the limit of 4 MiB; write the file with the default window, or"
+              + " with zstd");
+    }
+    return new BrotliInputStream(input);
+  }
+
   private static ParquetException createCodecError(CompressionCodec codec) {
     return new ParquetException(
-        "the codec is %s, but must be SNAPPY, ZSTD, GZIP, LZ4_RAW or UNCOMPRESSED"
+        "the codec is %s, but must be SNAPPY, ZSTD, GZIP, BROTLI, LZ4_RAW or UNCOMPRESSED"
             .formatted(codec));
   }
 

@@ -1,21 +1,30 @@
 package com.bilwater.winnow.formats.parquet;
 
-import com.bilwater.winnow.formats.schema.SourceField;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
 /**
  * A leaf of a Parquet schema.
  *
- * @param name the dot-separated path
+ * @param name the dot-separated path, without the wrapper levels of a list
  * @param maxDefinitionLevel the definition level of a value that is not null
  */
-record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel, boolean repeated) {
+record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel, Nesting nesting) {
+  /** How the values of a column repeat within a row. */
+  enum Nesting {
+    NONE,
+    LIST,
+    /** In a map, or in a list of lists. */
+    OTHER
+  }
+
   private static final int MAX_DECIMAL_SCALE = 76;
   private static final int UUID_BYTES = 16;
   private static final Set<ConvertedType> TEMPORAL_TYPES =
@@ -31,11 +40,37 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
   }
 
   boolean isBinary() {
-    return getType() == Type.BYTE_ARRAY || getType() == Type.FIXED_LEN_BYTE_ARRAY;
+    return getType() == Type.BYTE_ARRAY || (getType() == Type.FIXED_LEN_BYTE_ARRAY && !isFloat16());
+  }
+
+  boolean isFloat16() {
+    return hasLogicalType(LogicalType::isSetFLOAT16) && getValueBytes() == Short.BYTES;
+  }
+
+  /** Returns whether the column is a FLOAT or a FLOAT16. */
+  boolean isNarrowFloat() {
+    return isFloatingPoint() && getType() != Type.DOUBLE;
+  }
+
+  boolean isNumeric() {
+    return isReadable() && (!isBinary() || isDecimal());
+  }
+
+  boolean isList() {
+    return nesting == Nesting.LIST;
+  }
+
+  /**
+   * Returns whether the statistics of {@code chunk} show a value beyond the signed 64-bit range.
+   */
+  boolean exceedsSignedRange(ColumnMetaData chunk) {
+    Statistics statistics = chunk.getStatistics();
+    byte[] max = statistics == null ? null : statistics.getMax_value();
+    return max != null && max.length == Long.BYTES && max[Long.BYTES - 1] < 0 && isUnsigned();
   }
 
   boolean isFloatingPoint() {
-    return getType() == Type.FLOAT || getType() == Type.DOUBLE;
+    return getType() == Type.FLOAT || getType() == Type.DOUBLE || isFloat16();
   }
 
   boolean isDecimal() {
@@ -89,11 +124,12 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
     boolean supportedType =
         switch (getType()) {
           case BOOLEAN, INT96 -> false;
-          case FIXED_LEN_BYTE_ARRAY -> getValueBytes() > 0 && (isDecimal() || isUuid());
+          case FIXED_LEN_BYTE_ARRAY ->
+              getValueBytes() > 0 && element.getConverted_type() != ConvertedType.INTERVAL;
           default -> true;
         };
     return supportedType
-        && !repeated
+        && nesting != Nesting.OTHER
         && !isTemporal()
         && getScale() >= 0
         && getScale() <= MAX_DECIMAL_SCALE;
@@ -101,14 +137,8 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
 
   String describeType() {
     return "its Parquet type is "
-        + (repeated ? "a list of " : "")
+        + (nesting == Nesting.NONE ? "" : isList() ? "a list of " : "a map or nested list of ")
         + (isTemporal() ? "a date or time stored as " : "")
         + getType();
-  }
-
-  SourceField toSourceField() {
-    boolean numeric = isReadable() && (!isBinary() || isDecimal());
-    return new SourceField(
-        name, numeric ? SourceField.Kind.NUMBER : SourceField.Kind.TEXT, false, this::describeType);
   }
 }

@@ -3,21 +3,27 @@ package com.bilwater.winnow.formats.parquet;
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
+import java.io.ByteArrayInputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the schema of a Parquet file, and then the metadata of one row group at a time. */
+/** The schema of a Parquet file, and passes over its metadata that hold one row group at a time. */
 final class ParquetFooter {
   private static final int MAGIC = 0x31524150;
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
@@ -26,16 +32,20 @@ final class ParquetFooter {
   private static final int MAX_SCHEMA_DEPTH = 32;
   private static final int SCHEMA_FIELD_ID = 2;
   private static final int ROW_GROUPS_FIELD_ID = 4;
+  private static final int KEY_VALUES_FIELD_ID = 5;
 
-  private final String location;
-  private final ThriftReader thrift;
+  /** A footer of up to this size is fetched once for all passes. */
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+  private final OpenFile file;
+  private final ByteRange range;
+  private final byte @Nullable [] bytes;
   private final List<ParquetColumn> columns = new ArrayList<>();
-  private final int rowGroupCount;
   private int remainingElements;
   private int nameLength;
 
   ParquetFooter(OpenFile file) {
-    location = file.getLocation();
+    this.file = file;
     long trailerOffset = file.getSizeBytes() - TRAILER_BYTES;
     ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     file.openRange(Math.max(0, trailerOffset), file.getSizeBytes())
@@ -46,41 +56,76 @@ final class ParquetFooter {
         "it has no footer, so it is truncated");
     if (footerBytes > MAX_FOOTER_BYTES) {
       throw InputErrors.createLimitExceeded(
-          location,
+          file.getLocation(),
           "the footer has %d bytes, but the limit is %d; write larger row groups or smaller files"
               .formatted(footerBytes, MAX_FOOTER_BYTES));
     }
-    thrift = new ThriftReader(file.openRange(trailerOffset - footerBytes, trailerOffset));
+    range = new ByteRange(trailerOffset - footerBytes, trailerOffset);
+    bytes = footerBytes <= MAX_BUFFERED_BYTES ? new byte[(int) footerBytes] : null;
+    if (bytes != null) {
+      file.openRange(range.startByte(), range.endByte()).fillSegment(MemorySegment.ofArray(bytes));
+    }
+    ThriftReader thrift = startPass();
     remainingElements = thrift.openList(SCHEMA_FIELD_ID) - 1;
-    readChildren(new ParquetColumn("", thrift.readSchemaElement(), 0, false), 0);
+    readChildren(
+        thrift,
+        new ParquetColumn("", thrift.readSchemaElement(), 0, ParquetColumn.Nesting.NONE),
+        0,
+        false);
     checkFormat(remainingElements == 0, "the schema is not a tree");
-    rowGroupCount = thrift.openList(ROW_GROUPS_FIELD_ID);
   }
 
-  private void readChildren(ParquetColumn parent, int depth) {
+  private ThriftReader startPass() {
+    return new ThriftReader(
+        bytes != null
+            ? new ByteArrayInputStream(bytes)
+            : file.openRange(range.startByte(), range.endByte()));
+  }
+
+  /**
+   * Reads a subtree of the schema.
+   *
+   * @param listWrapper whether {@code parent} is the repeated group of a standard list
+   */
+  private void readChildren(
+      ThriftReader thrift, ParquetColumn parent, int depth, boolean listWrapper) {
+    ConvertedType parentType = parent.element().getConverted_type();
     for (int index = 0; index < parent.element().getNum_children(); index++) {
       checkFormat(
           remainingElements-- > 0 && depth < MAX_SCHEMA_DEPTH,
           "the schema is not a tree of at most 32 levels");
       SchemaElement element = thrift.readSchemaElement();
       FieldRepetitionType repetition = element.getRepetition_type();
+      ParquetColumn.Nesting nesting = parent.nesting();
+      if (repetition == FieldRepetitionType.REPEATED) {
+        boolean inMap =
+            parentType == ConvertedType.MAP || parentType == ConvertedType.MAP_KEY_VALUE;
+        nesting =
+            nesting == ParquetColumn.Nesting.NONE && !inMap
+                ? ParquetColumn.Nesting.LIST
+                : ParquetColumn.Nesting.OTHER;
+      }
+      boolean wrapper = parentType == ConvertedType.LIST;
       ParquetColumn child =
           new ParquetColumn(
-              (depth == 0 ? "" : parent.name() + ".") + element.getName(),
+              wrapper || (listWrapper && parent.element().getNum_children() == 1)
+                  ? parent.name()
+                  : (depth == 0 ? "" : parent.name() + ".") + element.getName(),
               element,
               parent.maxDefinitionLevel() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
-              parent.repeated() || repetition == FieldRepetitionType.REPEATED);
+              nesting);
+      boolean leaf = element.isSetType() && element.getNum_children() == 0;
       nameLength += child.name().length();
       if (columns.size() == InputLimits.MAX_FIELD_COUNT || nameLength > MAX_SCHEMA_BYTES) {
         throw InputErrors.createLimitExceeded(
-            location,
+            file.getLocation(),
             "the schema exceeds the limit of %d columns or %d bytes of names; export only the required columns"
                 .formatted(InputLimits.MAX_FIELD_COUNT, MAX_SCHEMA_BYTES));
       }
-      if (element.isSetType() && element.getNum_children() == 0) {
+      if (leaf) {
         columns.add(child);
       } else {
-        readChildren(child, depth + 1);
+        readChildren(thrift, child, depth + 1, wrapper);
       }
     }
   }
@@ -89,15 +134,39 @@ final class ParquetFooter {
     return columns;
   }
 
-  int getRowGroupCount() {
-    return rowGroupCount;
+  /** Passes each row group that has rows to {@code consumer}. */
+  void readRowGroups(Consumer<RowGroupMetadata> consumer) {
+    readRowGroups(startPass(), consumer);
   }
 
-  /** The row count of a row group, and its chunk of each column. */
-  record RowGroupMetadata(long rowCount, List<ColumnMetaData> chunks) {}
+  /** Passes each row group that has rows, and then each entry of the key-value metadata. */
+  void readMetadata(Consumer<RowGroupMetadata> groupConsumer, Consumer<KeyValue> entryConsumer) {
+    ThriftReader thrift = startPass();
+    readRowGroups(thrift, groupConsumer);
+    for (int count = thrift.findList(KEY_VALUES_FIELD_ID).orElse(0); count > 0; count--) {
+      entryConsumer.accept(thrift.readKeyValue());
+    }
+  }
 
-  /** Reads the next of {@link #getRowGroupCount} row groups. */
-  RowGroupMetadata readRowGroup() {
+  private void readRowGroups(ThriftReader thrift, Consumer<RowGroupMetadata> consumer) {
+    long firstRow = 0;
+    for (int count = thrift.openList(ROW_GROUPS_FIELD_ID); count > 0; count--) {
+      RowGroupMetadata group = readRowGroup(thrift, firstRow);
+      // Arrow writes an empty table as one empty row group, and may not know its column types.
+      if (group.rowCount() > 0) {
+        consumer.accept(group);
+      }
+      firstRow += group.rowCount();
+    }
+  }
+
+  /**
+   * The rows of a row group, from the 0-based {@code firstRow} of the file, and each column's
+   * chunk.
+   */
+  record RowGroupMetadata(long firstRow, long rowCount, List<ColumnMetaData> chunks) {}
+
+  private RowGroupMetadata readRowGroup(ThriftReader thrift, long firstRow) {
     RowGroup group = thrift.readRowGroup();
     checkFormat(
         group.getColumnsSize() == columns.size() && group.getNum_rows() >= 0,
@@ -109,6 +178,6 @@ final class ParquetFooter {
       }
       chunks.add(chunk.getMeta_data());
     }
-    return new RowGroupMetadata(group.getNum_rows(), chunks);
+    return new RowGroupMetadata(firstRow, group.getNum_rows(), chunks);
   }
 }

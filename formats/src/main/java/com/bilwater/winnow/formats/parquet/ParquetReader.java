@@ -1,6 +1,8 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
@@ -10,16 +12,21 @@ import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.parquet.format.ColumnMetaData;
 
 /**
- * Reads Parquet one page per column at a time, so memory is independent of the row group size. The
- * selected columns share an off-heap workspace; the heap holds one batch and the metadata of one
- * row group.
+ * Reads Parquet in an off-heap workspace whose size is independent of the row groups. The heap
+ * holds one batch and the metadata of one row group.
  */
 public final class ParquetReader {
   /** The workspace that a split should have. Less is valid, and lowers the page limits. */
   public static final long WORKSPACE_BYTES = 64L << 20;
+
+  /** Up to this many columns each get enough of the workspace for a dictionary and a page. */
+  private static final int MAX_INTERLEAVED_COLUMN_COUNT = 8;
 
   private final OpenFile file;
 
@@ -37,20 +44,61 @@ public final class ParquetReader {
       if (footer.getColumns().isEmpty()) {
         return Optional.empty();
       }
-      List<SourceField> fields =
-          footer.getColumns().stream().map(ParquetColumn::toSourceField).toList();
+      FieldDescriptions descriptions = new FieldDescriptions(footer);
+      List<SourceField> fields = descriptions.listFields();
       ColumnSelection selection =
           new ColumnResolver(file.getLocation(), request, fields).resolveColumns();
-      checkColumns(footer, selection);
-      boolean hasRecords = false;
-      // Arrow writes an empty table as one empty row group, and may not know its column types.
-      for (int index = 0; index < footer.getRowGroupCount() && !hasRecords; index++) {
-        hasRecords = footer.readRowGroup().rowCount() > 0;
-      }
-      return Optional.of(new Inspection(selection, hasRecords));
+      checkColumns(footer, fields, selection);
+      return Optional.of(
+          new Inspection(addWeightBits(footer, selection), descriptions.hasRecords()));
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
+  }
+
+  private static ColumnSelection addWeightBits(ParquetFooter footer, ColumnSelection selection) {
+    InputSchema schema = selection.schema();
+    int weightColumn = schema.columns().size() - 1;
+    if (!schema.weighted() || !selection.isStored(weightColumn)) {
+      return selection;
+    }
+    ParquetColumn column = footer.getColumns().get(selection.fieldIndexes().get(weightColumn));
+    return column.isNarrowFloat()
+        ? selection.withSchema(schema.withWeightBits(Byte.SIZE * column.getValueBytes()))
+        : selection;
+  }
+
+  /** Returns, from the footer alone, the row count of the row groups that start in the range. */
+  public long countRecords(long startByte, long endByte) {
+    try {
+      return visitRowGroups(new ParquetFooter(file), startByte, endByte, _ -> {});
+    } catch (ParquetException e) {
+      throw e.toRefusal(file.getLocation());
+    }
+  }
+
+  private long visitRowGroups(
+      ParquetFooter footer,
+      long startByte,
+      long endByte,
+      Consumer<ParquetFooter.RowGroupMetadata> consumer) {
+    LongAdder recordCount = new LongAdder();
+    if (!footer.getColumns().isEmpty()) {
+      footer.readRowGroups(
+          group -> {
+            // Clamping gives a row group with a corrupt offset an owner, which reports it.
+            long groupStart =
+                Math.clamp(
+                    SelectedChunk.getStartByte(group.chunks().getFirst()),
+                    0,
+                    file.getSizeBytes() - 1);
+            if (groupStart >= startByte && groupStart < endByte) {
+              consumer.accept(group);
+              recordCount.add(group.rowCount());
+            }
+          });
+    }
+    return recordCount.sum();
   }
 
   /** Writes the row groups that start in [startByte, endByte), and returns their record count. */
@@ -62,49 +110,63 @@ public final class ParquetReader {
       RecordWriter writer) {
     try {
       ParquetFooter footer = new ParquetFooter(file);
-      if (footer.getColumns().isEmpty()) {
+      FieldDescriptions descriptions = new FieldDescriptions(footer);
+      if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
         return 0;
       }
-      RowGroupReader reader = null;
-      long rowIndex = 0;
-      long recordCount = 0;
-      for (int index = 0; index < footer.getRowGroupCount(); index++) {
-        ParquetFooter.RowGroupMetadata group = footer.readRowGroup();
-        // Clamping gives a row group with a corrupt offset an owner, which reports it.
-        long groupStart =
-            Math.clamp(
-                ColumnReader.getStartByte(group.chunks().getFirst()), 0, file.getSizeBytes() - 1);
-        if (groupStart >= startByte && groupStart < endByte && group.rowCount() > 0) {
-          if (reader == null) {
-            ColumnSelection part =
-                selection.matchPart(
-                    file.getLocation(),
-                    footer.getColumns().stream().map(ParquetColumn::toSourceField).toList());
-            checkColumns(footer, part);
-            reader = new RowGroupReader(file, footer.getColumns(), part, writer);
-          }
-          reader.readRowGroup(group, rowIndex, workspace.get());
-          recordCount += group.rowCount();
-        }
-        rowIndex += group.rowCount();
-      }
-      if (reader != null) {
-        reader.flushBatch();
-      }
+      List<SourceField> fields = descriptions.listFields();
+      ColumnSelection part = selection.matchPart(file.getLocation(), fields);
+      checkColumns(footer, fields, part);
+      List<ParquetColumn> columns =
+          part.getStoredFields().stream().map(footer.getColumns()::get).toList();
+      RowGroupReader reader =
+          columns.size() > MAX_INTERLEAVED_COLUMN_COUNT
+                  || columns.stream().anyMatch(ParquetColumn::isList)
+              ? new WindowReader(file, part.schema(), writer)
+              : new InterleavedReader(file, part, writer);
+      long recordCount =
+          visitRowGroups(
+              footer,
+              startByte,
+              endByte,
+              group -> {
+                List<SelectedChunk> chunks =
+                    SelectedChunk.selectChunks(file, footer.getColumns(), part, group);
+                reader.readRowGroup(
+                    chunks,
+                    group.rowCount(),
+                    isMostlySelected(group, chunks) ? endByte : 0,
+                    workspace.get());
+              });
+      reader.flushBatch();
       return recordCount;
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
   }
 
-  private void checkColumns(ParquetFooter footer, ColumnSelection selection) {
+  /** Returns whether reading through the other columns wastes at most a tenth of the bytes. */
+  private static boolean isMostlySelected(
+      ParquetFooter.RowGroupMetadata group, List<SelectedChunk> chunks) {
+    return chunks.stream()
+            .mapToLong(chunk -> chunk.range().endByte() - chunk.range().startByte())
+            .sum()
+        >= 0.9
+            * group.chunks().stream().mapToDouble(ColumnMetaData::getTotal_compressed_size).sum();
+  }
+
+  private void checkColumns(
+      ParquetFooter footer, List<SourceField> fields, ColumnSelection selection) {
+    boolean hasPoints = selection.schema().getTypes().getFirst() == ColumnType.FLOAT64;
     for (int field : selection.getStoredFields()) {
       ParquetColumn column = footer.getColumns().get(field);
-      if (!column.isReadable()) {
+      boolean coordinates = hasPoints && fields.get(field).kind() != SourceField.Kind.TEXT;
+      if (!column.isReadable() || (column.isList() && !coordinates)) {
         throw InputErrors.createMalformed(
             file.getLocation(),
-            "column %s cannot be read, because %s; export it as one column of numbers or strings"
-                .formatted(InputErrors.quoteText(column.name()), column.describeType()));
+            "column %s cannot be read, because %s; export it as numbers or strings, or for points as lists of numbers with one length"
+                .formatted(
+                    InputErrors.quoteText(column.name()), fields.get(field).example().get()));
       }
     }
   }

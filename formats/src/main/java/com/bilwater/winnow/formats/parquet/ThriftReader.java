@@ -1,6 +1,8 @@
 package com.bilwater.winnow.formats.parquet;
 
 import java.io.InputStream;
+import java.util.OptionalInt;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -17,7 +19,7 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
  * bounds lengths, so a corrupt file cannot exhaust a worker's heap.
  */
 final class ThriftReader {
-  private static final int MAX_BINARY_BYTES = 1 << 20;
+  private static final int MAX_BINARY_BYTES = 4 << 20;
   private static final int MAX_LIST_SIZE = 1 << 17;
   private static final byte STOP_TYPE = 0;
   private static final byte LIST_TYPE = 15;
@@ -40,17 +42,23 @@ final class ThriftReader {
    * Skips to the list in field {@code fieldId} of the outermost structure, and returns its size.
    */
   int openList(int fieldId) {
+    return findList(fieldId)
+        .orElseThrow(() -> new ParquetException("the footer lacks field " + fieldId));
+  }
+
+  /** As {@link #openList}, for an optional field. */
+  OptionalInt findList(int fieldId) {
     return callThrift(
         () -> {
           for (TField field = protocol.readFieldBegin();
               field.type != STOP_TYPE;
               field = protocol.readFieldBegin()) {
             if (field.id == fieldId && field.type == LIST_TYPE) {
-              return protocol.readListBegin().size;
+              return OptionalInt.of(protocol.readListBegin().size);
             }
             TProtocolUtil.skip(protocol, field.type);
           }
-          throw new TException("the footer lacks field " + fieldId);
+          return OptionalInt.empty();
         });
   }
 
@@ -60,6 +68,10 @@ final class ThriftReader {
 
   RowGroup readRowGroup() {
     return readStructure(new RowGroup());
+  }
+
+  KeyValue readKeyValue() {
+    return readStructure(new KeyValue());
   }
 
   PageHeader readPageHeader() {

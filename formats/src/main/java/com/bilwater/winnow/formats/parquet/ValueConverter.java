@@ -25,6 +25,7 @@ final class ValueConverter {
   private final ValueRange range;
   private final ValueParser textParser;
   private final Type storedType;
+  private final boolean floatingPoint;
   private final boolean unsigned;
   private final boolean plainText;
   private final int scale;
@@ -37,6 +38,7 @@ final class ValueConverter {
     range = ValueRange.forColumn(schema, column);
     textParser = new ValueParser(schema, column, (byte) '.');
     storedType = source.getType();
+    floatingPoint = source.isFloatingPoint();
     unsigned = source.isUnsigned();
     plainText = !source.isDecimal() && !source.isUuid();
     scale = source.getScale();
@@ -76,12 +78,13 @@ final class ValueConverter {
   }
 
   private boolean storeId(long word, int row) {
-    if (targetType == ColumnType.INT64 && (storedType == Type.FLOAT || storedType == Type.DOUBLE)) {
+    if (targetType == ColumnType.INT64 && floatingPoint) {
       double value = toDouble(word);
       batch.getLongs(column)[row] = (long) value;
       // From this magnitude on, distinct ids may have been rounded to one value.
       return value == Math.rint(value)
-          && Math.abs(value) < (storedType == Type.FLOAT ? 0x1p24 : 0x1p53);
+          && Math.abs(value)
+              < (storedType == Type.DOUBLE ? 0x1p53 : storedType == Type.FLOAT ? 0x1p24 : 0x1p11);
     }
     if (targetType == ColumnType.INT64 && scale == 0) {
       long value = toInteger(word);
@@ -99,10 +102,12 @@ final class ValueConverter {
   }
 
   private double toDouble(long word) {
-    if (storedType == Type.FLOAT || storedType == Type.DOUBLE) {
-      return storedType == Type.FLOAT
-          ? Float.intBitsToFloat((int) word)
-          : Double.longBitsToDouble(word);
+    if (floatingPoint) {
+      return switch (storedType) {
+        case DOUBLE -> Double.longBitsToDouble(word);
+        case FLOAT -> Float.intBitsToFloat((int) word);
+        default -> Float.float16ToFloat((short) word);
+      };
     }
     long value = toInteger(word);
     boolean exact =

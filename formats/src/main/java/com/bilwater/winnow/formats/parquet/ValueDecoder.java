@@ -2,7 +2,7 @@ package com.bilwater.winnow.formats.parquet;
 
 /** Decodes the values of one page, in order. */
 sealed interface ValueDecoder {
-  /** Decodes values of 4 or 8 bytes. The upper half of a 4-byte value is unspecified. */
+  /** Decodes values of 2, 4 or 8 bytes. The bits above a shorter value are unspecified. */
   @FunctionalInterface
   non-sealed interface Words extends ValueDecoder {
     int MAX_COUNT = 512;

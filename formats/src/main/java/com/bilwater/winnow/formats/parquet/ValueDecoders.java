@@ -31,6 +31,9 @@ final class ValueDecoders {
             || encoding == Encoding.DELTA_BYTE_ARRAY)) {
       return new DeltaBinaryDecoder(body, startOffset, encoding == Encoding.DELTA_BYTE_ARRAY);
     }
+    if (column.isFloat16() && encoding == Encoding.DELTA_BYTE_ARRAY) {
+      return readAsShorts(new DeltaBinaryDecoder(body, startOffset, true));
+    }
     if (!column.isBinary() && encoding == Encoding.DELTA_BINARY_PACKED) {
       return new DeltaDecoder(body.openInputAt(startOffset));
     }
@@ -44,6 +47,16 @@ final class ValueDecoders {
     }
     throw new ParquetException(
         "the encoding %s of type %s cannot be read".formatted(encoding, column.getType()));
+  }
+
+  private static ValueDecoder.Words readAsShorts(ValueDecoder.Binaries binaries) {
+    byte[] bytes = new byte[InputLimits.MAX_ID_BYTES];
+    return (target, count) -> {
+      for (int index = 0; index < count; index++) {
+        checkFormat(binaries.readBinary(bytes) == Short.BYTES, "a FLOAT16 does not have 2 bytes");
+        target[index] = ((long) bytes[1] << Byte.SIZE) | (bytes[0] & 0xff);
+      }
+    };
   }
 
   private static ValueDecoder.Binaries joinBinaryStreams(PageInput[] streams) {

@@ -58,6 +58,11 @@ final class ParquetWriter implements ResultWriter {
   private int groupRowCount;
   private int groupBytes;
 
+  /**
+   * Whether a string is not UTF-8. All string columns are then binary, so that they can be joined.
+   */
+  private boolean hasBinaryValues;
+
   ParquetWriter(
       List<Column> columns,
       OutputStream output,
@@ -124,11 +129,25 @@ final class ParquetWriter implements ResultWriter {
       case STRING -> {
         StringColumn strings = batch.getStrings(column);
         int length = strings.getLength(row);
+        hasBinaryValues =
+            hasBinaryValues || !isUtf8(strings.getBytes(), strings.getOffset(row), length);
         reserveBytes(column, Integer.BYTES + length)
             .putInt(length)
             .put(strings.getBytes(), strings.getOffset(row), length);
       }
     }
+  }
+
+  private static boolean isUtf8(byte[] bytes, int offset, int length) {
+    for (int index = offset; index < offset + length; index++) {
+      if (bytes[index] < 0) {
+        byte[] reencoded =
+            new String(bytes, offset, length, StandardCharsets.UTF_8)
+                .getBytes(StandardCharsets.UTF_8);
+        return Arrays.equals(reencoded, 0, reencoded.length, bytes, offset, offset + length);
+      }
+    }
+    return true;
   }
 
   private ByteBuffer reserveBytes(int column, int byteCount) {
@@ -192,7 +211,7 @@ final class ParquetWriter implements ResultWriter {
               .setType(getPhysicalType(column))
               .setRepetition_type(FieldRepetitionType.REQUIRED);
       schema.add(
-          column.type() == ColumnType.STRING
+          column.type() == ColumnType.STRING && !hasBinaryValues
               ? element.setConverted_type(ConvertedType.UTF8)
               : element);
     }

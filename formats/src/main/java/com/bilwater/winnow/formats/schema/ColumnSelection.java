@@ -53,6 +53,10 @@ public record ColumnSelection(
         new Evidence(List.of(), Set.of(), false, false));
   }
 
+  public ColumnSelection withSchema(InputSchema newSchema) {
+    return new ColumnSelection(newSchema, fieldIndexes, fieldNames, partitionKeys, evidence);
+  }
+
   public boolean isStored(int column) {
     return fieldIndexes.get(column) != NOT_STORED;
   }

@@ -31,7 +31,6 @@ final class InputTask {
   private final Map<String, List<TaskWork.StoredChunk>> chunksByLocation = new HashMap<>();
 
   private @Nullable MemorySegment uploadBuffer;
-  private long recordCount;
 
   InputTask(
       AttemptContext context, InputStore store, ReadSession session, MemoryReservation memory) {
@@ -83,19 +82,18 @@ final class InputTask {
   }
 
   byte[] countRecords(TaskWork.CountRecords work) {
-    try {
-      readSplits(
-          work.inspection(),
-          work.splits(),
-          batch -> {
-            context.checkCancellation();
-            recordCount += batch.getRowCount();
-            if (recordCount >= work.maxRecords()) {
-              throw new CountReachedException();
-            }
-          });
-    } catch (CountReachedException _) {
-      // The driver needs only a lower bound.
+    InputLayout layout = decodeLayout(work.inspection());
+    long recordCount = 0;
+    for (TaskWork.SourceSplit split : work.splits()) {
+      if (recordCount < work.maxRecords()) {
+        recordCount +=
+            reader.countRecords(
+                layout,
+                registerFile(split.source()),
+                split.start(),
+                split.end(),
+                work.maxRecords() - recordCount);
+      }
     }
     return RecordCodec.encode(TaskWork.RecordCount.class, new TaskWork.RecordCount(recordCount));
   }
@@ -143,12 +141,5 @@ final class InputTask {
 
   private static InputLayout decodeLayout(TaskWork.Inspection inspection) {
     return RecordCodec.decode(InputLayout.class, inspection.layout());
-  }
-
-  /** Ends a read early. */
-  private static final class CountReachedException extends RuntimeException {
-    CountReachedException() {
-      super(null, null, false, false);
-    }
   }
 }

@@ -1,0 +1,106 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.formats.schema.SourceField;
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.parquet.format.KeyValue;
+
+/** What the metadata of a Parquet file says about its columns, beyond their stored types. */
+final class FieldDescriptions {
+  private static final String PANDAS_KEY = "pandas";
+
+  private final List<ParquetColumn> columns;
+
+  /** The values per row in the first row group, or 0 if that is not a whole number. */
+  private final int[] valueCounts;
+
+  private final boolean[] largeIntegers;
+  private final Set<String> indexNames = new HashSet<>();
+  private Map<String, String> unitsByName = Map.of();
+  private boolean hasRecords;
+
+  FieldDescriptions(ParquetFooter footer) {
+    columns = footer.getColumns();
+    valueCounts = new int[columns.size()];
+    Arrays.fill(valueCounts, 1);
+    largeIntegers = new boolean[columns.size()];
+    footer.readMetadata(this::addRowGroup, this::addEntry);
+  }
+
+  private void addRowGroup(ParquetFooter.RowGroupMetadata group) {
+    for (int field = 0; field < columns.size(); field++) {
+      largeIntegers[field] |= columns.get(field).exceedsSignedRange(group.chunks().get(field));
+      long valueCount = group.chunks().get(field).getNum_values();
+      if (!hasRecords && columns.get(field).isList()) {
+        valueCounts[field] =
+            valueCount % group.rowCount() == 0
+                ? Math.clamp(valueCount / group.rowCount(), 0, Integer.MAX_VALUE)
+                : 0;
+      }
+    }
+    hasRecords = true;
+  }
+
+  private void addEntry(KeyValue entry) {
+    String value = Objects.toString(entry.getValue(), "");
+    if (ArrowSchema.METADATA_KEY.equals(entry.getKey())) {
+      unitsByName = ArrowSchema.readUnits(value);
+    } else if (PANDAS_KEY.equals(entry.getKey())) {
+      try {
+        readIndexNames(new JsonReader(new StringReader(value)));
+      } catch (IOException | IllegalStateException _) {
+        throw new ParquetException("its pandas metadata is invalid");
+      }
+    }
+  }
+
+  /** A range index is an object instead of a name, and has no column. */
+  private void readIndexNames(JsonReader json) throws IOException {
+    json.setStrictness(Strictness.LENIENT);
+    for (json.beginObject(); json.hasNext(); json.skipValue()) {
+      if (json.nextName().equals("index_columns")) {
+        for (json.beginArray(); json.hasNext(); ) {
+          if (json.peek() == JsonToken.STRING) {
+            indexNames.add(json.nextString());
+          } else {
+            json.skipValue();
+          }
+        }
+        return;
+      }
+    }
+  }
+
+  boolean hasRecords() {
+    return hasRecords;
+  }
+
+  List<SourceField> listFields() {
+    List<SourceField> fields = new ArrayList<>();
+    for (ParquetColumn column : columns) {
+      int valueCount = valueCounts[fields.size()];
+      boolean numeric = column.isNumeric() && valueCount > 0;
+      SourceField.Kind numberKind =
+          largeIntegers[fields.size()] ? SourceField.Kind.LARGE_INTEGER : SourceField.Kind.NUMBER;
+      fields.add(
+          new SourceField(
+              column.name(),
+              numeric ? numberKind : SourceField.Kind.TEXT,
+              unitsByName.getOrDefault(column.name(), ""),
+              indexNames.contains(column.name()),
+              numeric ? valueCount : 1,
+              () -> column.describeType() + (valueCount > 0 ? "" : ", and the lengths differ")));
+    }
+    return fields;
+  }
+}

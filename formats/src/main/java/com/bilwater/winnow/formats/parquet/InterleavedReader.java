@@ -1,0 +1,134 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.OpenFile;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Advances a few columns together, each with its own share of the workspace, to fill batches. */
+final class InterleavedReader implements RowGroupReader {
+  private static final int MIN_STRING_STEP_ROWS = 16;
+
+  private final OpenFile file;
+  private final InputSchema schema;
+  private final RecordWriter writer;
+  private final RecordBatch batch;
+  private final ColumnReader.SplitState split;
+
+  /** The stored columns of the batch that hold strings. */
+  private final List<StringColumn> stringColumns = new ArrayList<>();
+
+  InterleavedReader(OpenFile file, ColumnSelection selection, RecordWriter writer) {
+    this.file = file;
+    this.writer = writer;
+    schema = selection.schema();
+    batch = new RecordBatch(schema.getTypes());
+    split = new ColumnReader.SplitState(file);
+    for (int column = 0; column < schema.columns().size(); column++) {
+      if (selection.isStored(column) && batch.getTypes().get(column) == ColumnType.STRING) {
+        stringColumns.add(batch.getStrings(column));
+      }
+    }
+  }
+
+  @Override
+  public void readRowGroup(
+      List<SelectedChunk> chunks, long rowCount, long readAheadEndByte, MemorySegment workspace) {
+    List<ColumnReader> readers = new ArrayList<>();
+    List<MemorySegment> slices = chunks.isEmpty() ? List.of() : divideWorkspace(chunks, workspace);
+    file.source().announceRanges(chunks.stream().map(SelectedChunk::range).toList());
+    try {
+      for (SelectedChunk chunk : chunks) {
+        ValueConverter converter =
+            new ValueConverter(chunk.column(), schema, batch, chunk.batchColumn());
+        readers.add(
+            new ColumnReader(
+                split,
+                chunk,
+                ColumnReader.Position.createStart(chunk),
+                converter,
+                slices.get(readers.size())));
+      }
+      for (long remainingRows = rowCount; remainingRows > 0; ) {
+        int stepRows = (int) Math.min(remainingRows, reserveRows());
+        int startRow = batch.getRowCount();
+        for (ColumnReader reader : readers) {
+          reader.readRows(startRow, startRow + stepRows);
+        }
+        batch.setRowCount(startRow + stepRows);
+        remainingRows -= stepRows;
+      }
+    } finally {
+      readers.forEach(ColumnReader::close);
+    }
+  }
+
+  /**
+   * Gives each selected column room for a large dictionary, and an equal share of the remainder.
+   */
+  private List<MemorySegment> divideWorkspace(List<SelectedChunk> chunks, MemorySegment workspace) {
+    int columnCount = chunks.size();
+    long smallChunkBytes = workspace.byteSize() / columnCount / 4;
+    long[] dictionarySizes =
+        chunks.stream()
+            .mapToLong(
+                chunk ->
+                    chunk.uncompressedBytes() < smallChunkBytes
+                        ? 0
+                        : ColumnReader.readDictionarySize(file, chunk))
+            .toArray();
+    long dictionaryBytes = LongStream.of(dictionarySizes).sum();
+    if (dictionaryBytes > workspace.byteSize()) {
+      throw InputErrors.createLimitExceeded(
+          file.getLocation(),
+          "the dictionaries of a row group need %d bytes, but the limit is %d; write smaller row groups"
+              .formatted(dictionaryBytes, workspace.byteSize()));
+    }
+    List<MemorySegment> slices = new ArrayList<>();
+    long offset = 0;
+    for (long dictionarySize : dictionarySizes) {
+      slices.add(
+          workspace.asSlice(
+              offset,
+              (dictionarySize + (workspace.byteSize() - dictionaryBytes) / columnCount)
+                  & -Long.BYTES));
+      offset += slices.getLast().byteSize();
+    }
+    return slices;
+  }
+
+  /** Flushes a full batch, and returns how many more rows fit, even with the longest ids. */
+  private int reserveRows() {
+    if (batch.getRowCount() == batch.getCapacity()
+        || countFittingStrings() < MIN_STRING_STEP_ROWS) {
+      flushBatch();
+    }
+    return Math.min(batch.getCapacity() - batch.getRowCount(), countFittingStrings());
+  }
+
+  private int countFittingStrings() {
+    int count = Integer.MAX_VALUE;
+    for (StringColumn strings : stringColumns) {
+      int freeBytes = RecordBatch.MAX_STRING_BYTES - strings.getOffset(batch.getRowCount());
+      count = Math.min(count, freeBytes / InputLimits.MAX_ID_BYTES);
+    }
+    return count;
+  }
+
+  @Override
+  public void flushBatch() {
+    if (batch.getRowCount() > 0) {
+      writer.writeBatch(batch);
+      batch.setRowCount(0);
+    }
+  }
+}

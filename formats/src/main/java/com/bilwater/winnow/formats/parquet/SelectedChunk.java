@@ -1,0 +1,105 @@
+package com.bilwater.winnow.formats.parquet;
+
+import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
+
+import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.source.ByteRange;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.OpenFile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+
+/**
+ * The values of a selected column in one row group.
+ *
+ * @param firstRow the 0-based index in the file of the row group's first row
+ * @param valuesPerRow the length of each list, or 1
+ * @param batchColumn the column of the batch that receives the first value of each row
+ */
+record SelectedChunk(
+    ParquetColumn column,
+    CompressionCodec codec,
+    ByteRange range,
+    long uncompressedBytes,
+    long firstRow,
+    int valuesPerRow,
+    int batchColumn) {
+  /** Returns the chunks of the stored columns of {@code selection}, in file order. */
+  static List<SelectedChunk> selectChunks(
+      OpenFile file,
+      List<ParquetColumn> columns,
+      ColumnSelection selection,
+      ParquetFooter.RowGroupMetadata group) {
+    List<SelectedChunk> chunks = new ArrayList<>();
+    List<Integer> fields = selection.fieldIndexes();
+    int endColumn;
+    for (int batchColumn = 0; batchColumn < fields.size(); batchColumn = endColumn) {
+      int field = fields.get(batchColumn);
+      endColumn = batchColumn + 1;
+      while (endColumn < fields.size() && fields.get(endColumn) == field) {
+        endColumn++;
+      }
+      if (selection.isStored(batchColumn)) {
+        ColumnMetaData metadata = group.chunks().get(field);
+        SelectedChunk chunk =
+            new SelectedChunk(
+                columns.get(field),
+                Objects.requireNonNull(metadata.getCodec()),
+                getRange(file, metadata),
+                metadata.getTotal_uncompressed_size(),
+                group.firstRow(),
+                endColumn - batchColumn,
+                batchColumn);
+        chunk.checkValueCount(file, group.rowCount(), metadata.getNum_values());
+        chunks.add(chunk);
+      }
+    }
+    chunks.sort(Comparator.comparingLong(chunk -> chunk.range.startByte()));
+    return chunks;
+  }
+
+  static long getStartByte(ColumnMetaData chunk) {
+    long dictionaryOffset = chunk.getDictionary_page_offset();
+    return dictionaryOffset > 0
+        ? Math.min(dictionaryOffset, chunk.getData_page_offset())
+        : chunk.getData_page_offset();
+  }
+
+  private static ByteRange getRange(OpenFile file, ColumnMetaData chunk) {
+    long startByte = getStartByte(chunk);
+    long byteCount = chunk.getTotal_compressed_size();
+    checkFormat(
+        startByte > 0 && byteCount >= 0 && byteCount <= file.getSizeBytes() - startByte,
+        "a column chunk exceeds the file");
+    return new ByteRange(startByte, startByte + byteCount);
+  }
+
+  private void checkValueCount(OpenFile file, long rowCount, long valueCount) {
+    if (valueCount % valuesPerRow == 0 && valueCount / valuesPerRow == rowCount) {
+      return;
+    }
+    if (column.isList()) {
+      throw InputErrors.createMalformed(
+          "%s, rows %d to %d, column %s"
+              .formatted(file.getLocation(), firstRow + 1, firstRow + rowCount, column.name()),
+          describeLengthMismatch());
+    }
+    throw new ParquetException(
+        "a row group has %d rows, but column %s has %d values"
+            .formatted(rowCount, column.name(), valueCount));
+  }
+
+  /** Names the 0-based {@code row} of the row group for a message. */
+  String describeRow(OpenFile file, long row) {
+    return "%s, row %d, column %s".formatted(file.getLocation(), firstRow + row + 1, column.name());
+  }
+
+  String describeLengthMismatch() {
+    return "a list is null or does not have %d values; give all lists the same length"
+        .formatted(valuesPerRow);
+  }
+}

@@ -1,0 +1,242 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.schema.ValueRange;
+import com.bilwater.winnow.formats.source.ByteRange;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.OpenFile;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads wide points and lists, whose pages and dictionaries would not fit the workspace together.
+ *
+ * <p>It decodes a window of rows one column at a time, and then transposes it into batches. So a
+ * row group that fits one window is read sequentially and once. In a larger one, a page that
+ * crosses the end of a window is read again, and so is a dictionary that is still in use. Windows
+ * therefore end with a page of the first column, where the other columns' pages usually end too.
+ */
+final class WindowReader implements RowGroupReader {
+  /** Holds the buffers of a streamed page, and the offsets of a small dictionary. */
+  private static final long MIN_PAGE_MEMORY_BYTES = 2 << 20;
+
+  private static final double RANGE_MARGIN = 1.02;
+  private static final InputSchema VALUE_SCHEMA =
+      new InputSchema(List.of(new Column("value", ColumnType.FLOAT64)), false, false, 0);
+
+  private final OpenFile file;
+  private final InputSchema schema;
+  private final RecordWriter writer;
+  private final RecordBatch batch;
+  private final RecordBatch decodedValues =
+      new RecordBatch(VALUE_SCHEMA.getTypes(), ValueDecoder.Words.MAX_COUNT);
+  private final ColumnReader.SplitState split;
+
+  /** The values of one chunk in the current window. */
+  private static final class ChunkWindow {
+    private final SelectedChunk chunk;
+    private final boolean singlePrecision;
+    private MemorySegment values = MemorySegment.NULL;
+    private ColumnReader.Position position;
+
+    /** The end of the bytes that have been read. */
+    private long loadedEndByte;
+
+    ChunkWindow(SelectedChunk chunk) {
+      this.chunk = chunk;
+      singlePrecision = chunk.column().isNarrowFloat();
+      position = ColumnReader.Position.createStart(chunk);
+    }
+
+    long getRowBytes() {
+      return (long) chunk.valuesPerRow() * (singlePrecision ? Float.BYTES : Double.BYTES);
+    }
+
+    /** Returns the share of the chunk's bytes that have been read. */
+    double getLoadedShare() {
+      ByteRange range = chunk.range();
+      return (double) (loadedEndByte - range.startByte()) / (range.endByte() - range.startByte());
+    }
+
+    void storeValues(double[] source, int count, long firstValue) {
+      if (singlePrecision) {
+        for (int index = 0; index < count; index++) {
+          values.setAtIndex(
+              ValueLayout.JAVA_FLOAT_UNALIGNED, firstValue + index, (float) source[index]);
+        }
+      } else {
+        MemorySegment.copy(
+            source, 0, values, ValueLayout.JAVA_DOUBLE_UNALIGNED, firstValue * Double.BYTES, count);
+      }
+    }
+
+    /** Appends {@code rowCount} rows of the window to the columns of {@code target}. */
+    void copyRows(long firstRow, int rowCount, RecordBatch target) {
+      int stride = chunk.valuesPerRow();
+      int startRow = target.getRowCount();
+      for (int element = 0; element < stride; element++) {
+        double[] column = target.getDoubles(chunk.batchColumn() + element);
+        long index = firstRow * stride + element;
+        for (int row = 0; row < rowCount; row++, index += stride) {
+          column[startRow + row] =
+              singlePrecision
+                  ? values.getAtIndex(ValueLayout.JAVA_FLOAT_UNALIGNED, index)
+                  : values.getAtIndex(ValueLayout.JAVA_DOUBLE_UNALIGNED, index);
+        }
+      }
+    }
+  }
+
+  /** All columns of {@code schema} must be {@code FLOAT64}. */
+  WindowReader(OpenFile file, InputSchema schema, RecordWriter writer) {
+    this.file = file;
+    this.schema = schema;
+    this.writer = writer;
+    batch = new RecordBatch(schema.getTypes());
+    split = new ColumnReader.SplitState(file);
+  }
+
+  @Override
+  public void readRowGroup(
+      List<SelectedChunk> chunks, long rowCount, long readAheadEndByte, MemorySegment workspace) {
+    List<ChunkWindow> windows = chunks.stream().map(ChunkWindow::new).toList();
+    long maxChunkBytes =
+        chunks.stream().mapToLong(SelectedChunk::uncompressedBytes).max().orElseThrow();
+    // A page is held both compressed and decompressed.
+    long pageMemoryBytes =
+        MIN_PAGE_MEMORY_BYTES + 2 * Math.clamp(maxChunkBytes, 0, workspace.byteSize() / 4);
+    long rowBytes = windows.stream().mapToLong(ChunkWindow::getRowBytes).sum();
+    long capacity = Math.min(rowCount, (workspace.byteSize() - pageMemoryBytes) / rowBytes);
+    long offset = 0;
+    for (ChunkWindow window : windows) {
+      window.values = workspace.asSlice(offset, capacity * window.getRowBytes());
+      offset += window.values.byteSize();
+    }
+    MemorySegment pageMemory = workspace.asSlice(Math.ceilDiv(offset, Long.BYTES) * Long.BYTES);
+    for (long remainingRows = rowCount; remainingRows > 0; ) {
+      List<ChunkWindow> unreadWindows = windows;
+      long windowRows = remainingRows;
+      if (remainingRows <= capacity) {
+        announceRanges(windows, 1, capacity == rowCount ? readAheadEndByte : 0);
+      } else {
+        ChunkWindow first = windows.getFirst();
+        double loadedShare = first.loadedEndByte == 0 ? 0 : first.getLoadedShare();
+        announceRanges(
+            List.of(first), loadedShare + (1 - loadedShare) * capacity / remainingRows, 0);
+        windowRows = readChunk(first, capacity / 2, capacity, pageMemory);
+        unreadWindows = windows.subList(1, windows.size());
+        announceRanges(unreadWindows, first.getLoadedShare(), 0);
+      }
+      for (ChunkWindow window : unreadWindows) {
+        readChunk(window, windowRows, windowRows, pageMemory);
+      }
+      writeRows(windows, rowCount - remainingRows, windowRows);
+      remainingRows -= windowRows;
+    }
+  }
+
+  /** Announces the bytes from each chunk's position up to about {@code endShare} of the chunk. */
+  private void announceRanges(List<ChunkWindow> windows, double endShare, long readAheadEndByte) {
+    List<ByteRange> ranges = new ArrayList<>();
+    for (ChunkWindow window : windows) {
+      ByteRange chunk = window.chunk.range();
+      long startByte = window.position.pageStartByte();
+      double estimatedEnd = chunk.startByte() + endShare * (chunk.endByte() - chunk.startByte());
+      long endByte = startByte + (long) (RANGE_MARGIN * (estimatedEnd - startByte));
+      appendRange(ranges, startByte, Math.clamp(endByte, startByte, chunk.endByte()));
+      if (window.position.dictionaryEncoded()) {
+        appendRange(ranges, chunk.startByte(), window.position.dictionaryEndByte());
+      }
+    }
+    if (ranges.size() == 1 && ranges.getLast().endByte() < readAheadEndByte) {
+      appendRange(ranges, ranges.getLast().endByte(), readAheadEndByte);
+    }
+    file.source().announceRanges(ranges);
+  }
+
+  private static void appendRange(List<ByteRange> ranges, long startByte, long endByte) {
+    long gapBytes = ranges.isEmpty() ? -1 : startByte - ranges.getLast().endByte();
+    boolean adjacent = gapBytes >= 0 && gapBytes <= ByteSource.MAX_GAP_BYTES;
+    ranges.add(new ByteRange(adjacent ? ranges.removeLast().startByte() : startByte, endByte));
+  }
+
+  /**
+   * Decodes {@code maxRows} rows into {@code window}, or at least {@code minRows} if they end with
+   * a page and a further page of that size would not fit. Returns the row count.
+   */
+  private long readChunk(ChunkWindow window, long minRows, long maxRows, MemorySegment pageMemory) {
+    SelectedChunk chunk = window.chunk;
+    int stride = chunk.valuesPerRow();
+    ValueConverter converter = new ValueConverter(chunk.column(), VALUE_SCHEMA, decodedValues, 0);
+    try (ColumnReader reader =
+        new ColumnReader(split, chunk, window.position, converter, pageMemory)) {
+      long valueCount = 0;
+      while (valueCount < maxRows * stride) {
+        int count = reader.readValues(0, maxRows * stride - valueCount);
+        window.storeValues(decodedValues.getDoubles(0), count, valueCount);
+        valueCount += count;
+        if (reader.isAtPageEnd()
+            && valueCount % stride == 0
+            && valueCount >= minRows * stride
+            && valueCount + reader.getPageValueCount() > maxRows * stride) {
+          break;
+        }
+      }
+      window.position = reader.getPosition();
+      window.loadedEndByte = reader.getLoadedEndByte();
+      return valueCount / stride;
+    }
+  }
+
+  private void writeRows(List<ChunkWindow> windows, long firstRow, long rowCount) {
+    for (long row = 0; row < rowCount; ) {
+      int count = (int) Math.min(rowCount - row, (long) batch.getCapacity() - batch.getRowCount());
+      for (ChunkWindow window : windows) {
+        window.copyRows(row, count, batch);
+        checkRanges(window.chunk, firstRow + row, count);
+      }
+      batch.setRowCount(batch.getRowCount() + count);
+      row += count;
+      if (batch.getRowCount() == batch.getCapacity()) {
+        flushBatch();
+      }
+    }
+  }
+
+  /** Checks the latitudes, longitudes and weights among the rows that were just appended. */
+  private void checkRanges(SelectedChunk chunk, long firstRow, int rowCount) {
+    int startRow = batch.getRowCount();
+    for (int column = chunk.batchColumn();
+        column < chunk.batchColumn() + chunk.valuesPerRow();
+        column++) {
+      ValueRange range = ValueRange.forColumn(schema, column);
+      double[] values = batch.getDoubles(column);
+      int endRow = startRow + rowCount;
+      int invalidRow =
+          range.equals(ValueRange.FINITE)
+              ? endRow
+              : range.findInvalidValue(values, startRow, endRow);
+      if (invalidRow < endRow) {
+        throw InputErrors.createMalformed(
+            chunk.describeRow(file, firstRow + invalidRow - startRow),
+            new ValueConverter(chunk.column(), schema, batch, column)
+                .describeInvalidValue(Double.toString(values[invalidRow])));
+      }
+    }
+  }
+
+  @Override
+  public void flushBatch() {
+    if (batch.getRowCount() > 0) {
+      writer.writeBatch(batch);
+      batch.setRowCount(0);
+    }
+  }
+}
