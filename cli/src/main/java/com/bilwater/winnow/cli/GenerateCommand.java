@@ -208,7 +208,9 @@ public final class GenerateCommand {
 
     @Option(
         names = "--preset",
-        description = "standard, or fleet for two 1B-edge graphs and 200M points.")
+        description =
+            "standard; fleet for two 1B-edge graphs and 200M points; or production for 30B edges"
+                + " and 2B points.")
     NightSpec.Preset preset = NightSpec.Preset.STANDARD;
 
     @Option(names = "--ids", description = "dense, sparse or mixed.")

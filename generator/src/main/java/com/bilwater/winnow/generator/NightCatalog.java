@@ -41,15 +41,19 @@ final class NightCatalog {
   }
 
   private void addLargestJobs() {
-    if (spec.preset() == NightSpec.Preset.FLEET) {
-      addForest("backbone", 1_000_000_000, 4_000_000, CITIES, DENSE, 0.05);
-      addMatching("backups", 1_000_000_000, 4_000_000, CITIES, NONE, DENSE, 0);
-      addPoints("caches", 200_000_000, 2, 5000, Distribution.CITIES);
-    } else {
-      addForest("backbone", 100_000_000, 1_000_000, CITIES, DENSE, 0);
-      addMatching("backups", 100_000_000, 4_000_000, CITIES, NONE, DENSE, 0);
-      addPoints("caches", 80_000_000, 2, 5000, Distribution.CITIES);
+    switch (spec.preset()) {
+      case STANDARD -> addLargestJobs(100_000_000, 1_000_000, 0, 100_000_000, 80_000_000);
+      case FLEET -> addLargestJobs(1_000_000_000, 4_000_000, 0.05, 1_000_000_000, 200_000_000);
+      case PRODUCTION ->
+          addLargestJobs(30_000_000_000L, 125_000_000, 1.0 / 600, 1_000_000_000, 2_000_000_000);
     }
+  }
+
+  private void addLargestJobs(
+      long edgeCount, long vertexCount, double hubFraction, long pairCount, long pointCount) {
+    addForest("backbone", edgeCount, vertexCount, CITIES, DENSE, hubFraction);
+    addMatching("backups", pairCount, 4_000_000, CITIES, NONE, DENSE, 0);
+    addPoints("caches", pointCount, 2, 5000, Distribution.CITIES);
   }
 
   private void addForests() {

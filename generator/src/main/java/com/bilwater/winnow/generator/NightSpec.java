@@ -13,7 +13,9 @@ public record NightSpec(long seed, double scale, Preset preset, IdMix ids) {
     /** A 100M-edge forest, a 100M-edge matching and 80M points; about 10 GB with mixed ids. */
     STANDARD,
     /** A 1B-edge forest with a 50M-edge hub, a 1B-edge matching and 200M points. */
-    FLEET
+    FLEET,
+    /** A 30B-edge forest on 125M vertices, a 1B-edge matching and 2B points; about 800 GB. */
+    PRODUCTION
   }
 
   /** The vertex ids of the graph jobs. */

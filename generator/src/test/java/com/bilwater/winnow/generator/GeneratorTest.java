@@ -1,5 +1,6 @@
 package com.bilwater.winnow.generator;
 
+import static com.bilwater.winnow.core.page.PageFormat.INT64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -157,6 +158,16 @@ class GeneratorTest {
       assertEquals(job.type().equals("kmeans"), job.centerCount() >= 2, job.name());
       assertTrue(job.centerCount() <= job.dataset().getRecordCount(), job.name());
     }
+  }
+
+  @Test
+  void productionNightHasProductionSizes() {
+    List<NightJob> jobs =
+        new NightSpec(1, 1, NightSpec.Preset.PRODUCTION, NightSpec.IdMix.MIXED).createJobs();
+    assertEquals(40, jobs.size());
+    assertEquals(
+        List.of(30_000_000_000L, 1_000_000_000L, 2_000_000_000L),
+        jobs.stream().limit(3).map(job -> job.dataset().getRecordCount()).toList());
   }
 
   @Test
