@@ -13,38 +13,21 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from winnow import Client
+from winnow import Client, WinnowError
 
-JOB_KEYS = ("seed", "max_rounds", "max_input_fraction", "min_records", "priority")
-INPUT_KEYS = (
-    "format",
-    "delimiter",
-    "quoting",
-    "decimal_mark",
-    "header",
-    "columns",
-    "weight_column",
-    "id_type",
-    "metric",
-)
 MAX_CONCURRENT_JOBS = 64
 
 
 def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output_directory: Path, date: str) -> bool:
-    name, job_type, location = entry.pop("name"), entry.pop("type"), entry.pop("input")
-    options = {key: entry.pop(key) for key in JOB_KEYS if key in entry}
-    options["input_options"] = {key: entry.pop(key) for key in INPUT_KEYS if key in entry}
-    job = client.submit_job(
-        job_type,
-        location if "://" in location else input_directory / location,
-        name=name,
-        request_id=f"night-{date}/{name}",
-        parameters=entry,
-        options=options,
-    )
+    name = entry.get("name")
+    try:
+        job = client.submit_manifest_entry(entry, input_directory, request_id=f"night-{date}/{name}")
+    except WinnowError as error:
+        sys.stdout.write(f"{name}: ERROR {error}\n")
+        return False
     job = client.wait_for_job(job.id)
     if job.state == "SUCCEEDED":
-        client.download_result(job, output_directory / f"{name}.csv")
+        client.download_tables(job, output_directory / f"{name}.csv")
     sys.stdout.write(f"{name}: {job.state} {job.reason.message if job.reason else ''}\n")
     return job.state == "SUCCEEDED"
 

@@ -26,15 +26,17 @@ class ClientTest(unittest.TestCase):
         self.directory = Path(temporary_directory.name)
         (self.directory / "client.token").write_text("token\n")
         self.request_bodies: list[bytes] = []
+        self.request_paths: list[str] = []
 
     def start_server(self, *responses: tuple[int, bytes]) -> str:
         """Sends the responses in order and repeats the last. The body of a 307 is its location."""
         pending = list(responses)
-        request_bodies = self.request_bodies
+        request_bodies, request_paths = self.request_bodies, self.request_paths
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 request_bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+                request_paths.append(self.path)
                 status, body = pending.pop(0) if len(pending) > 1 else pending[0]
                 self.send_response_only(status)
                 if status == 307:
@@ -99,3 +101,34 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([path.name for path in self.directory.iterdir()], ["client.token"])
         Client(self.start_server((200, 2 * RESULT), (200, RESULT)), self.directory).download_result(job, output_file)
         self.assertEqual(output_file.read_bytes(), RESULT)
+
+    def test_writes_parquet_only_if_its_trailer_has_the_published_digest(self) -> None:
+        def encode_download(csv_digest: object) -> tuple[int, bytes]:
+            return 200, b"PAR1" + hashlib.sha256(f"PAR1{csv_digest}".encode()).hexdigest().encode()
+
+        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [TABLE]})))
+        output_file = self.directory / "result.parquet"
+        with self.assertRaisesRegex(WinnowError, "RESULT_LOST"):
+            Client(self.start_server(encode_download(64 * "0")), self.directory).download_result(job, output_file)
+        self.assertFalse(output_file.exists())
+        Client(self.start_server(encode_download(TABLE["digest"])), self.directory).download_result(job, output_file)
+        self.assertEqual(output_file.read_bytes(), b"PAR1")
+        self.assertIn("format=parquet", self.request_paths[-1])
+
+    def test_refuses_output_url(self) -> None:
+        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [TABLE]})))
+        client = Client(self.start_server((200, RESULT)), self.directory)
+        for output_file in ("s3://results/today.csv", Path("s3://results/today.csv")):
+            with self.assertRaisesRegex(WinnowError, "scheme s3"):
+                client.download_result(job, output_file)
+
+    def test_submits_manifest_entry_unchanged_below_the_path_of_the_url(self) -> None:
+        for name in ("points.csv", "centers.csv"):
+            (self.directory / name).write_bytes(RESULT)
+        entry = {"name": "a", "input": "points.csv", "initial_centers": "centers.csv", "timeout": "10m"}
+        client = Client(self.start_server((200, encode_job("ACCEPTED"))) + "/winnow/", self.directory)
+        client.submit_manifest_entry(entry, self.directory)
+        request = json.loads(self.request_bodies[0])
+        self.assertEqual(self.request_paths, ["/winnow/v1/jobs"])
+        self.assertEqual((request["manifest_entry"], request["base_directory"]), (entry, str(self.directory)))
+        self.assertEqual(request["upload"]["side_files"][0]["location"], str(self.directory / "centers.csv"))

@@ -2,23 +2,19 @@
 
 from __future__ import annotations
 
-import hashlib
-import http.client
 import math
-import os
 import time
 import uuid
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import BinaryIO
 from urllib.parse import quote
 
+from .download import download_table
 from .model import Job, WinnowError
-from .transport import RETRY_DELAY_SECONDS, RetrySchedule, TransientError, Transport, read_body
+from .transport import RETRY_DELAY_SECONDS, RetrySchedule, TransientError, Transport
 from .upload import Upload
 
 POLL_SECONDS = 1.0
-BUFFER_BYTES = 1 << 20
 
 
 class Client:
@@ -52,10 +48,8 @@ class Client:
         options are further members of the API's job object, such as seed or input_options.
         """
         location = str(input_location)
-        upload = None
         if "://" not in location:
-            path = Path(location).absolute()
-            location, upload = str(path), Upload.from_path(path)
+            location = str(Path(location).absolute())
         spec: dict[str, object] = {
             "name": name or job_type,
             "type": job_type,
@@ -66,13 +60,15 @@ class Client:
             },
             **(options or {}),
         }
-        request = {
-            "request_id": request_id or str(uuid.uuid4()),
-            "job": spec,
-            "upload": upload.create_offer() if upload else None,
-        }
-        job = self._request_job("POST", "/v1/jobs", request)
-        return self._await_acceptance(job, upload)
+        return self._submit_request({"job": spec}, request_id, Upload.from_locations(Path("/"), location, spec.get("side_input")))
+
+    def submit_manifest_entry(
+        self, entry: Mapping[str, object], base_directory: str | Path, *, request_id: str | None = None
+    ) -> Job:
+        """Submits an element of a manifest's jobs, with paths relative to base_directory; see submit_job."""
+        directory = Path(base_directory).absolute()
+        upload = Upload.from_locations(directory, entry.get("input"), entry.get("initial_centers"))
+        return self._submit_request({"manifest_entry": entry, "base_directory": str(directory)}, request_id, upload)
 
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
         """Returns the job once it is terminal, or as it is after timeout seconds."""
@@ -95,23 +91,24 @@ class Client:
         self._transport.request_json("DELETE", _get_job_path(job_id))
 
     def download_result(self, job: Job, output_file: str | Path, table: str = "result") -> None:
-        """Writes a table as CSV. output_file appears atomically, and only if its digest matches."""
+        """Writes a table as Parquet if output_file ends in .parquet, else as CSV.
+
+        output_file appears atomically, and only if it matches the published digest.
+        """
         if table not in job.tables:
             raise WinnowError("INVALID_PARAMETER", f"Job {job.id} is {job.state} and has no table '{table}'")
-        target = Path(output_file).resolve()
-        if target.exists() and not target.is_file():
-            raise WinnowError("INVALID_PARAMETER", f"output_file {target} is not a regular file")
-        temporary_file = target.with_name(f".winnow-{uuid.uuid4().hex}.tmp")
-        path = f"{_get_job_path(job.id)}/result?table={quote(table)}"
-        digest = job.tables[table].digest
-        try:
-            with temporary_file.open("xb") as file:
-                self._transport.call_coordinator("GET", path, None, lambda body: _copy_table(body, file, digest))
-                file.flush()
-                os.fsync(file.fileno())
-            temporary_file.replace(target)
-        finally:
-            temporary_file.unlink(missing_ok=True)
+        download_table(self._transport, _get_job_path(job.id), table, job.tables[table].digest, output_file)
+
+    def download_tables(self, job: Job, output_file: str | Path) -> None:
+        """Writes the primary table to NAME.csv, last, and any other to NAME.TABLE.csv, as the commands do."""
+        path = Path(output_file)
+        for table in job.tables.keys() - {"result"}:
+            self.download_result(job, path.with_suffix(f".{table}{path.suffix}"), table)
+        self.download_result(job, output_file)
+
+    def _submit_request(self, members: dict[str, object], request_id: str | None, upload: Upload | None) -> Job:
+        request = {"request_id": request_id or str(uuid.uuid4()), "upload": upload.offer if upload else None, **members}
+        return self._await_acceptance(self._request_job("POST", "/v1/jobs", request), upload)
 
     def _await_acceptance(self, job: Job, upload: Upload | None) -> Job:
         schedule = RetrySchedule(self._transport.retry_timeout)
@@ -139,14 +136,3 @@ class Client:
 
 def _get_job_path(job_id: str) -> str:
     return f"/v1/jobs/{quote(job_id, safe='')}"
-
-
-def _copy_table(response: http.client.HTTPResponse, file: BinaryIO, expected_digest: str) -> None:
-    file.seek(0)
-    file.truncate()
-    digest = hashlib.sha256()
-    while data := read_body(response, BUFFER_BYTES):
-        digest.update(data)
-        file.write(data)
-    if digest.hexdigest() != expected_digest:
-        raise TransientError(f"The download has SHA-256 {digest.hexdigest()}, expected {expected_digest}")

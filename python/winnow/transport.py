@@ -48,9 +48,13 @@ class RetrySchedule:
 
 def read_body(response: http.client.HTTPResponse, byte_count: int | None = None) -> bytes:
     try:
-        return response.read(byte_count)
+        data = response.read(byte_count)
     except NETWORK_ERRORS as error:
         raise TransientError(repr(error)) from error
+    # With a byte_count, http.client does not report a body that ends before its Content-Length.
+    if not data and response.length:
+        raise TransientError(f"The response ended {response.length} bytes early")
+    return data
 
 
 class Transport:
@@ -58,7 +62,7 @@ class Transport:
 
     def __init__(self, urls: Sequence[str], credentials_directory: Path, retry_timeout: float) -> None:
         self.retry_timeout = retry_timeout
-        self._urls = list(urls)
+        self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
         self._token = (credentials_directory / "client.token").read_text().strip()
         self._tls_context: ssl.SSLContext | None = None
@@ -79,7 +83,7 @@ class Transport:
         index = self._url_index
         while True:
             try:
-                return self.send_request(method, urljoin(self._urls[index], path), body, reader, schedule.timeout)
+                return self.send_request(method, self._urls[index] + path, body, reader, schedule.timeout)
             except TransientError as error:
                 schedule.await_retry(error)
                 self._url_index = index = (index + 1) % len(self._urls)
@@ -113,7 +117,11 @@ class Transport:
         parts = urlsplit(url)
         expected_scheme = "https" if self._tls_context else "http"
         if parts.scheme != expected_scheme:
-            raise WinnowError("INVALID_PARAMETER", f"URL {url} must use {expected_scheme}")
+            raise WinnowError(
+                "INVALID_PARAMETER",
+                f"URL {url} must use {expected_scheme}, as the first coordinator URL does. Uploads and results go "
+                f"directly to the workers, so use {parts.scheme} in every coordinator URL, or change the nodes' TLS setting",
+            )
         if self._tls_context:
             return http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=self._tls_context)
         return http.client.HTTPConnection(parts.netloc, timeout=timeout)

@@ -16,17 +16,19 @@ BASE_36_DIGITS = string.digits + string.ascii_lowercase
 class Upload:
     """The files that a client offers, with the sizes and versions that they must keep."""
 
-    def __init__(self, paths: list[Path]) -> None:
-        self._files = {str(path): _describe_file(path) for path in paths}
+    def __init__(self, paths: list[Path], side_paths: list[Path]) -> None:
+        self._files = {str(path): _describe_file(path) for path in paths + side_paths}
+        self.offer: dict[str, object] = {
+            "files": [self._files[str(path)] for path in paths],
+            "side_files": [self._files[str(path)] for path in side_paths],
+            "forced": False,
+        }
 
     @classmethod
-    def from_path(cls, path: Path) -> Upload | None:
-        """Returns None unless path is a file or a directory without subdirectories of parts."""
-        paths = list_parts(path) if path.is_dir() else [path]
-        return cls(paths) if paths and all(part.is_file() for part in paths) else None
-
-    def create_offer(self) -> dict[str, object]:
-        return {"files": list(self._files.values()), "side_files": [], "forced": False}
+    def from_locations(cls, base_directory: Path, location: object, side_location: object) -> Upload | None:
+        """Returns None unless location is a local file or a directory without subdirectories of parts."""
+        paths = _list_files(base_directory, location)
+        return cls(paths, _list_files(base_directory, side_location)) if paths else None
 
     def send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
         location = chunk["location"]
@@ -42,6 +44,14 @@ class Upload:
         except WinnowError as error:
             # A new driver has replaced the chunk's URL; the next listing has the current one.
             raise TransientError(str(error)) from error
+
+
+def _list_files(base_directory: Path, location: object) -> list[Path]:
+    if not isinstance(location, str) or not location or "://" in location:
+        return []
+    path = base_directory / location
+    paths = list_parts(path) if path.is_dir() else [path]
+    return paths if all(part.is_file() for part in paths) else []
 
 
 def _describe_file(path: Path) -> dict[str, object]:

@@ -3,6 +3,7 @@ package com.bilwater.winnow.cli;
 import com.bilwater.winnow.cli.cluster.ClusterCommand;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
+import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.job.BatchCommand;
 import com.bilwater.winnow.cli.job.InspectCommand;
 import com.bilwater.winnow.cli.job.JobCommands;
@@ -15,6 +16,7 @@ import com.bilwater.winnow.cli.job.VerifyCommand;
 import com.bilwater.winnow.cli.node.CredentialsCommand;
 import com.bilwater.winnow.cli.node.NodeCommand;
 import com.bilwater.winnow.server.node.ProcessInfo;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -77,6 +79,7 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new Main());
     selectCommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine
+        .registerConverter(Path.class, new LocalPathConverter())
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))

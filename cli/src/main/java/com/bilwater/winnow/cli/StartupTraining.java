@@ -6,21 +6,21 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.page.PageEncoder;
 import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.Addresses;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -97,30 +97,31 @@ public final class StartupTraining {
     batch.getLongs(0)[0] = 1;
     batch.getDoubles(1)[0] = 0.5;
     batch.setRowCount(1);
-    byte[] header = PageStream.encodeHeader(columns);
-    byte[] stream =
-        Arrays.copyOf(
-            header,
-            header.length
-                + (int) PageEncoder.getMaxByteCount(batch, 0, 1)
-                + PageStream.MIN_PADDING_BYTES);
-    int pageBytes =
-        new PageEncoder()
-            .encodePage(batch, 0, 1, MemorySegment.ofArray(stream).asSlice(header.length), 0);
-    Arrays.fill(stream, header.length + pageBytes, stream.length, (byte) 0);
-    return stream;
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    stream.write(PageStream.encodeHeader(columns));
+    PageStream.createPageWriter(stream).writeBatch(batch);
+    stream.write(new byte[PageStream.MIN_PADDING_BYTES]);
+    return stream.toByteArray();
   }
 
   private static void sendResponse(HttpExchange exchange) throws IOException {
     try (exchange) {
-      exchange.sendResponseHeaders(200, 0);
-      if (exchange.getRequestURI().getPath().endsWith("/result")) {
-        exchange.getResponseBody().write(encodeResult());
+      String path = exchange.getRequestURI().getPath();
+      byte[] body;
+      if (path.endsWith("/result")) {
+        exchange.getResponseHeaders().set("Content-Type", PageStream.CONTENT_TYPE);
+        body = encodeResult();
+      } else if (path.endsWith("/parts")) {
+        String url = "https://" + exchange.getRequestHeaders().getFirst("Host");
+        ResultPartList.Part part = new ResultPartList.Part(0, 1, List.of(url));
+        body = ApiJson.GSON.toJson(new ResultPartList(List.of(part))).getBytes(UTF_8);
       } else {
         JobState state =
             exchange.getRequestMethod().equals("POST") ? JobState.LOADING : JobState.SUCCEEDED;
-        exchange.getResponseBody().write(JOB_JSON.replace("STATE", state.name()).getBytes(UTF_8));
+        body = JOB_JSON.replace("STATE", state.name()).getBytes(UTF_8);
       }
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(body);
     }
   }
 }

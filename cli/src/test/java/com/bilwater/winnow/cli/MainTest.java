@@ -2,22 +2,30 @@ package com.bilwater.winnow.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.cli.job.BatchManifest;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.result.ResultWriter;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +75,10 @@ class MainTest {
           2 | run forest --input a --output DIR/b | msf, matching, kmeans
           2 | run msf --input a --output DIR/b --task-memory much | is not a size
           2 | run msf --input a --output DIR/b --cluster DIR --workers 2 | temporary cluster
+          2 | run msf --input a --output s3://results/today | has the scheme s3
+          2 | batch DIR/night.json --output gs://results | has the scheme gs
+          2 | result 1 --output file:/tmp/a.csv | has the scheme file
+          2 | generate night --output s3://inputs | has the scheme s3
           2 | cluster up DIR --workers 1 | --workers is 1
           2 | cluster up DIR --coordinators 2 | 1, 3 or 5
           2 | cluster up DIR --memory 64m | --memory 64m
@@ -152,6 +164,62 @@ class MainTest {
   }
 
   @Test
+  void acceptsManifestAtItsLimitsAndRejectsOneMore() throws IOException {
+    String job = "{\"name\": \"%s\", \"type\": \"msf\", \"input\": \"i\"}";
+    List<IntFunction<String>> jobsByExcess =
+        List.of(
+            excess -> job.formatted("é".repeat(100) + "a".repeat(excess)),
+            excess -> " ".repeat((16 << 20) - "{\"jobs\": []}".length() + excess),
+            excess ->
+                IntStream.range(0, 1000 + excess)
+                    .mapToObj(job::formatted)
+                    .collect(Collectors.joining(",")));
+    Path manifest = directory.resolve("night.json");
+    for (IntFunction<String> jobs : jobsByExcess) {
+      writeFile("night.json", "{\"jobs\": [" + jobs.apply(0) + "]}");
+      assertThat(BatchManifest.readJobs(manifest)).hasSizeLessThanOrEqualTo(1000);
+      writeFile("night.json", "{\"jobs\": [" + jobs.apply(1) + "]}");
+      assertThatThrownBy(() -> BatchManifest.readJobs(manifest)).isInstanceOf(UsageException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"401, 401, 1, results", "503, 503, 5, results", "200, 503, 5, results/_previous"})
+  void batchKeepsEarlierResultsUnlessTheClusterEndsTheirJobs(
+      int listStatus, int submissionStatus, int exitStatus, String expectedDirectory)
+      throws IOException {
+    ClusterCredentials.generate(directory);
+    Files.createDirectory(directory.resolve("results"));
+    writeFile("results/links.csv", "earlier result");
+    writeFile("results/_MANIFEST.json", "earlier manifest");
+    writeFile(
+        "night.json", "{\"jobs\": [{\"name\": \"links\", \"type\": \"msf\", \"input\": \"i\"}]}");
+    HttpServer coordinator =
+        HttpServer.create(
+            new InetSocketAddress("127.0.0.1", 0),
+            0,
+            "/",
+            exchange -> {
+              boolean listing = exchange.getRequestMethod().equals("GET");
+              exchange.sendResponseHeaders(listing ? listStatus : submissionStatus, -1);
+              exchange.close();
+            });
+    coordinator.start();
+    try {
+      runCommand(
+          exitStatus,
+          "batch DIR/night.json --output DIR/results --retry-timeout 0 --credentials DIR"
+              + " --cluster http://127.0.0.1:"
+              + coordinator.getAddress().getPort());
+    } finally {
+      coordinator.stop(0);
+    }
+    assertThat(directory.resolve(expectedDirectory, "links.csv")).hasContent("earlier result");
+    assertThat(directory.resolve(expectedDirectory, "_MANIFEST.json"))
+        .hasContent("earlier manifest");
+  }
+
+  @Test
   void verifiesEachManifestJobWithItsOwnOptions() throws IOException {
     writeFile("pings.csv", "ms,from,to\n-1,a,c\n1,a,b\n2,b,c\n9,d,e\n");
     writeFile("filtered.csv", "source,target,weight\na,b,1\nb,c,2\n");
@@ -189,6 +257,7 @@ class MainTest {
         "\uFEFF# comment\r\nmemory = 1g\r\nRack = \"row 4\" # comment\r\nmax_disk=2g\r\n");
     assertThat(runCommand(0, WORKER + " --config DIR/worker.conf --memory 512m").split("\0"))
         .contains("memory=512m", "rack=row 4", "max-disk=2g");
+    assertThat(runCommand(2, WORKER + " --memory 100m")).contains("--memory 100m");
     writeFile("worker.conf", "memroy = 1g");
     assertThat(runCommand(2, WORKER + " --config DIR/worker.conf")).contains("'memroy'");
   }

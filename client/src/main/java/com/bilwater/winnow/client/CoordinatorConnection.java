@@ -2,6 +2,7 @@ package com.bilwater.winnow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
@@ -42,15 +43,21 @@ final class CoordinatorConnection {
   /** Outlasts a restart of the whole cluster. */
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
+  /** Each may have a path prefix, and none ends with a slash. */
   private final List<URI> coordinatorUrls;
+
   private final HttpTransport transport;
   private final @Nullable Duration retryTimeout;
   private volatile URI preferredUrl;
   private volatile boolean contacted;
+  private volatile @Nullable String nodeScheme;
 
   CoordinatorConnection(
       List<URI> coordinatorUrls, HttpTransport transport, @Nullable Duration retryTimeout) {
-    this.coordinatorUrls = coordinatorUrls.stream().map(url -> url.resolve("/")).toList();
+    this.coordinatorUrls =
+        coordinatorUrls.stream()
+            .map(url -> URI.create(url.toString().replaceFirst("/+$", "")))
+            .toList();
     this.transport = transport;
     this.retryTimeout = retryTimeout;
     preferredUrl = this.coordinatorUrls.getFirst();
@@ -59,6 +66,14 @@ final class CoordinatorConnection {
   Duration getRetryTimeout() {
     return Objects.requireNonNullElse(
         retryTimeout, contacted ? DEFAULT_RETRY_TIMEOUT : FIRST_CONTACT_TIMEOUT);
+  }
+
+  /** Throws if the latest response shows that the transport would reject the workers' URLs. */
+  void requireNodeScheme() {
+    String scheme = nodeScheme;
+    if (scheme != null) {
+      transport.requireScheme(scheme, "The cluster behind " + preferredUrl);
+    }
   }
 
   <T> T requestJson(Request request, Class<T> responseType) throws InterruptedException {
@@ -82,7 +97,10 @@ final class CoordinatorConnection {
     while (true) {
       try {
         return followRedirects(
-            coordinatorUrl.resolve(request.path()), request, reader, schedule.getTimeoutMillis());
+            URI.create(coordinatorUrl + request.path()),
+            request,
+            reader,
+            schedule.getTimeoutMillis());
       } catch (IOException e) {
         schedule.awaitRetry(
             e,
@@ -114,8 +132,10 @@ final class CoordinatorConnection {
       }
       try (InputStream body = HttpTransport.openResponse(connection)) {
         // Workers serve results; the leader serves everything else.
-        if (!url.getPath().endsWith("/result")) {
-          preferredUrl = url.resolve("/");
+        int pathIndex = url.toString().lastIndexOf(request.path());
+        if (!url.getPath().endsWith("/result") && pathIndex > 0) {
+          preferredUrl = URI.create(url.toString().substring(0, pathIndex));
+          nodeScheme = connection.getHeaderField(ApiHeaders.NODE_SCHEME);
         }
         return reader.readResponse(body);
       }

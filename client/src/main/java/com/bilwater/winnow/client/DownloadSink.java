@@ -1,6 +1,7 @@
 package com.bilwater.winnow.client;
 
 import com.bilwater.winnow.core.result.DigestSink;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -18,7 +19,7 @@ final class DownloadSink extends OutputStream {
   private static final int BUFFER_BYTES = 256 * 1024;
   private static final int MAX_PENDING_BUFFERS = 8;
   private static final long FLUSH_INTERVAL_BYTES = 4 << 20;
-  private static final Executor THREADS =
+  static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("winnow-download").factory());
 
   private final AtomicFile file;
@@ -31,7 +32,9 @@ final class DownloadSink extends OutputStream {
   private int position;
   private long unflushedBytes;
 
-  DownloadSink(AtomicFile file) {
+  /** Discards the contents of {@code file}. */
+  DownloadSink(AtomicFile file) throws IOException {
+    file.truncate();
     this.file = file;
   }
 

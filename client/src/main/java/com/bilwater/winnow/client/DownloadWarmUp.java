@@ -4,14 +4,12 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.hash.Hashing;
-import com.bilwater.winnow.core.page.PageEncoder;
-import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.core.result.ResultWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -73,7 +71,7 @@ final class DownloadWarmUp {
   private static void convertPages() throws IOException {
     byte[] stream = createPageStream();
     for (int pass = 0; pass < PASS_COUNT; pass++) {
-      PageStream.convertToCsv(new ByteArrayInputStream(stream), new DigestSink());
+      PageStream.convertToCsv(new ByteArrayInputStream(stream), new DigestSink(), true);
     }
   }
 
@@ -85,17 +83,14 @@ final class DownloadWarmUp {
     batch.setRowCount(batch.getCapacity());
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
     stream.write(PageStream.encodeHeader(columns));
-    byte[] page = new byte[PageFormat.MAX_PAGE_BYTES];
+    ResultWriter writer = PageStream.createPageWriter(stream);
     for (int idBits : new int[] {22, 63}) {
       for (int row = 0; row < batch.getRowCount(); row++) {
         batch.getLongs(0)[row] = Hashing.mixBits(row) >>> (Long.SIZE - idBits);
         batch.getDoubles(1)[row] = (row + (Hashing.mixBits(row) & 1)) / 1e3;
       }
-      int byteCount =
-          new PageEncoder()
-              .encodePage(batch, 0, batch.getRowCount(), MemorySegment.ofArray(page), 0);
       for (int repetition = 0; repetition < PAGE_REPETITIONS; repetition++) {
-        stream.write(page, 0, byteCount);
+        writer.writeBatch(batch);
       }
     }
     stream.write(new byte[PageStream.MIN_PADDING_BYTES]);

@@ -35,14 +35,22 @@ public final class HttpTransport {
     socketFactory = tls ? credentials.createSslContext().getSocketFactory() : null;
   }
 
-  public HttpURLConnection createRequest(String method, URI url, int timeoutMillis)
-      throws IOException {
+  /** Throws unless {@code scheme}, which {@code subject} uses, is that of the coordinator URLs. */
+  void requireScheme(String scheme, String subject) {
     String expectedScheme = socketFactory == null ? "http" : "https";
-    if (!expectedScheme.equals(url.getScheme())) {
+    if (!expectedScheme.equals(scheme)) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
-          "URL %s must use %s, as the first coordinator URL does".formatted(url, expectedScheme));
+          ("%s uses %s, but the first coordinator URL uses %s. Uploads and results go directly to"
+                  + " the workers, so use %2$s in every coordinator URL, or change the nodes' TLS"
+                  + " setting")
+              .formatted(subject, scheme, expectedScheme));
     }
+  }
+
+  public HttpURLConnection createRequest(String method, URI url, int timeoutMillis)
+      throws IOException {
+    requireScheme(url.getScheme(), "URL " + url);
     HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection secureConnection) {
       secureConnection.setSSLSocketFactory(socketFactory);

@@ -1,13 +1,13 @@
 package com.bilwater.winnow.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.bilwater.winnow.client.ApiPaths.encodeComponent;
+import static com.bilwater.winnow.client.ApiPaths.getJobPath;
 
 import com.bilwater.winnow.client.CoordinatorConnection.Request;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
-import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
@@ -28,7 +28,6 @@ import com.bilwater.winnow.protocol.security.ClientCredentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,9 +49,6 @@ public final class WinnowClient {
   /** The pause before listing chunks again when the driver has none to offer yet. */
   private static final int UPLOAD_POLL_MILLIS = 20;
 
-  /** A smaller table arrives as CSV before this process could load and compile the page decoder. */
-  private static final long MIN_PAGE_STREAM_CSV_BYTES = 2 << 20;
-
   /** The address of a local cluster. */
   private static final String LOOPBACK_HOST = "127.0.0.1";
 
@@ -63,6 +59,7 @@ public final class WinnowClient {
 
   private final CoordinatorConnection coordinators;
   private final ChunkUploader uploader;
+  private final TableDownloader downloader;
 
   /**
    * Creates a client without connecting.
@@ -77,6 +74,16 @@ public final class WinnowClient {
     HttpTransport transport = new HttpTransport(credentials, tlsEnabled);
     coordinators = new CoordinatorConnection(coordinatorUrls, transport, retryTimeout);
     uploader = new ChunkUploader(transport);
+    downloader = new TableDownloader(coordinators, transport, pageStreamsEnabled);
+  }
+
+  /**
+   * Throws unless the cluster has a leader, accepts the token, and serves results with the scheme
+   * of the coordinator URLs.
+   */
+  public void checkConnection() throws InterruptedException {
+    coordinators.sendRequest(new Request("GET", "/v1/jobs?limit=0"), InputStream::readAllBytes);
+    coordinators.requireNodeScheme();
   }
 
   /**
@@ -223,7 +230,7 @@ public final class WinnowClient {
 
   /**
    * Atomically writes a table of a succeeded job to {@code outputFile}: as Parquet if the file name
-   * ends in {@code .parquet}, else as CSV that is checked against the published digest.
+   * ends in {@code .parquet}, else as CSV. Both are checked against the published digest.
    */
   public void downloadTable(JobStatus job, String tableName, Path outputFile)
       throws IOException, InterruptedException {
@@ -241,21 +248,7 @@ public final class WinnowClient {
                                 job.id(),
                                 tableName,
                                 tables.stream().map(JobStatus.Table::name).toList())));
-    boolean parquet = outputFile.toString().endsWith(".parquet");
-    String path =
-        getJobPath(job.id())
-            + "/result?table="
-            + encodeComponent(tableName)
-            + "&format="
-            + (parquet ? "parquet" : "csv")
-            + (parquet || !pageStreamsEnabled || table.byteCount() < MIN_PAGE_STREAM_CSV_BYTES
-                ? ""
-                : "&page_version=" + PageFormat.VERSION);
-    try (AtomicFile file = new AtomicFile(outputFile)) {
-      coordinators.sendRequest(
-          new Request("GET", path), new ResultDownload(file, parquet ? null : table.digest()));
-      file.commit();
-    }
+    downloader.downloadTable(job.id(), table, outputFile);
   }
 
   private JobStatus pollJob(String jobId, String condition, int waitMillis)
@@ -302,13 +295,5 @@ public final class WinnowClient {
       // The workers may see the input; otherwise the driver refuses the job with the reason.
       return null;
     }
-  }
-
-  private static String getJobPath(String jobId) {
-    return "/v1/jobs/" + encodeComponent(jobId);
-  }
-
-  private static String encodeComponent(String value) {
-    return URLEncoder.encode(value, UTF_8).replace("+", "%20");
   }
 }

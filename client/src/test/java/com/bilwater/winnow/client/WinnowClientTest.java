@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.UploadChunk;
@@ -39,7 +40,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the client against scripted loopback servers. */
 @Timeout(120)
 class WinnowClientTest {
-  private static final String RESULT = "abc";
   private static final String SUCCEEDED_JOB =
       """
       {"id": "7", "state": "SUCCEEDED", "result": {"record_count": 0, "digest": "", "tables": [{"name": "result",
@@ -102,18 +102,30 @@ class WinnowClientTest {
   }
 
   @Test
-  void replacesOutputOnlyWithMatchingDigest() throws Exception {
-    Deque<String> bodies = new ArrayDeque<>(List.of("ab", "corrupt", RESULT));
-    URI url = startServer(exchange -> sendResponse(exchange, 200, bodies.removeFirst()));
-    JobStatus job = ApiJson.GSON.fromJson(SUCCEEDED_JOB, JobStatus.class);
-    Path output = Files.writeString(directory.resolve("result.csv"), "earlier");
-    assertThatThrownBy(() -> createClient(Duration.ZERO, url).downloadResult(job, output))
-        .hasMessageContaining("published digest");
-    assertThat(output).hasContent("earlier");
-    bodies.addFirst("longer than the result");
-    createClient(Duration.ofMinutes(1), url).downloadResult(job, output);
-    assertThat(output).hasContent(RESULT);
-    assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+  void keepsThePathPrefixOfAProxy() throws Exception {
+    URI url =
+        startServer(
+            exchange ->
+                sendResponse(
+                    exchange,
+                    exchange.getRequestURI().getPath().equals("/winnow/v1/jobs/7") ? 200 : 404,
+                    SUCCEEDED_JOB));
+    WinnowClient client = createClient(Duration.ofMinutes(1), url.resolve("/winnow/"));
+    assertThat(List.of(client.getJob("7"), client.getJob("7")))
+        .extracting(JobStatus::id)
+        .containsExactly("7", "7");
+  }
+
+  @Test
+  void rejectsProxyWhoseSchemeDiffersFromTheWorkers() throws Exception {
+    URI url =
+        startServer(
+            exchange -> {
+              exchange.getResponseHeaders().add(ApiHeaders.NODE_SCHEME, "https");
+              sendResponse(exchange, 200, "{}");
+            });
+    assertThatThrownBy(() -> createClient(Duration.ofMinutes(1), url).checkConnection())
+        .hasMessageContaining("use https in every coordinator URL");
   }
 
   @Test

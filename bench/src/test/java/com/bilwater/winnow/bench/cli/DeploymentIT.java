@@ -20,6 +20,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deploys the archive with its configuration files and TLS, and runs a night from Python. */
 class DeploymentIT {
@@ -33,8 +35,9 @@ class DeploymentIT {
     }
   }
 
-  @Test
-  void readsNonAsciiPathInPosixLocale() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"C", "xx_XX.UTF-8"})
+  void readsNonAsciiPathInPosixOrMissingLocale(String locale) throws Exception {
     // The shell creates the file, because this JVM may run in that locale too.
     Files.writeString(
         directory.resolve("inspect.sh"),
@@ -43,7 +46,7 @@ class DeploymentIT {
         .startProgram(
             Path.of("sh"),
             "inspect.sh",
-            Map.of("LC_ALL", "C", "WINNOW", CommandRunner.WINNOW.toString()))
+            Map.of("LC_ALL", locale, "WINNOW", CommandRunner.WINNOW.toString()))
         .expectExit(0);
   }
 
@@ -72,7 +75,10 @@ class DeploymentIT {
             + " --data-directory %2$s";
     nodes.add(
         runner.startProgram(
-            winnow, template.formatted("coordinator", "c0") + " --max-input-fraction 1", Map.of()));
+            winnow,
+            template.formatted("coordinator", "c0") + " --max-input-fraction 1",
+            // Machine-wide options that log to standard output and select another collector.
+            Map.of("JAVA_TOOL_OPTIONS", "-Xlog:gc -XX:+UseG1GC")));
     for (String id : List.of("w0", "w1", "w2", "w3")) {
       nodes.add(
           runner.startProgram(
@@ -105,10 +111,13 @@ class DeploymentIT {
             "credentials",
             "PYTHONPATH",
             home.resolve("python").toString());
+    Path manifest = directory.resolve("examples/night.json");
+    Files.writeString(
+        manifest, Files.readString(manifest).replace("\"type\"", "\"timeout\": \"10m\", \"type\""));
     runner
         .startProgram(
             home.resolve("python/examples/nightly.py"),
-            release + "/examples/night.json results 2030-01-01",
+            "examples/night.json results 2030-01-01",
             environment)
         .expectExit(0);
     runner.runWinnow(0, "verify-batch examples/night.json --results results/2030-01-01");

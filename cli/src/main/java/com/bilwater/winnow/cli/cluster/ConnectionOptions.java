@@ -77,7 +77,7 @@ public final class ConnectionOptions {
   }
 
   private static URI parseUrl(String text) {
-    if (!text.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?/?")) {
+    if (!text.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?(/[\\w.~-]+)*/?")) {
       throw new UsageException(
           "--cluster has '" + text + "', which is not a URL such as https://HOST:7400");
     }

@@ -71,11 +71,13 @@ public final class BatchCommand implements Callable<Integer> {
     List<JobSpec> jobs = BatchManifest.readJobs(manifestFile);
     WinnowClient client = cluster.createClient();
     BatchDirectory directory = new BatchDirectory(outputDirectory, outputFormat);
-    directory.prepareDirectory(jobs);
+    directory.validateFiles(jobs);
+    long startNanos = System.nanoTime();
+    client.checkConnection();
+    directory.moveEarlierResults(jobs);
     System.err.println(
         "Submitting " + jobs.size() + " jobs with --request-id " + submission.getRequestId());
 
-    long startNanos = System.nanoTime();
     ProgressReporter progress = new ProgressReporter(jobs.size());
     List<JobOutcome> outcomes = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_JOBS)) {
@@ -93,6 +95,7 @@ public final class BatchCommand implements Callable<Integer> {
     double makespanSeconds = (System.nanoTime() - startNanos) / 1e9;
 
     directory.writeManifest(submission.getRequestId(), outcomes);
+    directory.deleteEarlierResults(outcomes);
     output.printResult(
         new Report(makespanSeconds, outcomes.stream().map(JobOutcome::toJson).toList()),
         () -> formatSummary(outcomes, makespanSeconds));

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record BatchDirectory(Path path, ResultFormat format) {
   private static final String MANIFEST_NAME = "_MANIFEST.json";
+  private static final String PREVIOUS_NAME = "_previous";
   private static final int FORMAT_VERSION = 1;
 
   private record Manifest(int version, String requestId, List<Entry> jobs) {}
@@ -40,12 +41,8 @@ record BatchDirectory(Path path, ResultFormat format) {
     return path.resolve(job.name() + "." + format.name().toLowerCase(Locale.ROOT));
   }
 
-  /**
-   * Deletes an earlier run's manifest and results, so that none survives even a killed batch. A
-   * result that is a job's side input, such as last night's centers, is kept until the batch ends.
-   */
-  void prepareDirectory(List<JobSpec> jobs) throws IOException {
-    Files.createDirectories(path);
+  /** Throws if two jobs would write one file, or if a job would replace an input. */
+  void validateFiles(List<JobSpec> jobs) throws IOException {
     Set<Path> files = new HashSet<>();
     for (JobSpec job : jobs) {
       for (Path file : listFiles(job)) {
@@ -55,18 +52,58 @@ record BatchDirectory(Path path, ResultFormat format) {
         }
       }
     }
-    List<Path> existingFiles = files.stream().filter(Files::exists).toList();
+    ResultFiles.requireSeparateFromInput(jobs, List.copyOf(files));
+  }
+
+  /**
+   * Moves an earlier run's manifest and results to {@code _previous}, so that even after a killed
+   * batch none is lost or passes for a new one. A result that is a job's side input, such as last
+   * night's centers, stays until the batch ends.
+   */
+  void moveEarlierResults(List<JobSpec> jobs) throws IOException {
+    Files.createDirectories(path);
     Set<Path> sideInputs = new HashSet<>();
-    ResultFiles.requireSeparateFromInput(jobs, existingFiles);
+    List<Path> files = new ArrayList<>(List.of(path.resolve(MANIFEST_NAME)));
     for (JobSpec job : jobs) {
       sideInputs.addAll(ResultFiles.listRealPaths(job.sideInput()));
+      files.addAll(listFiles(job));
     }
-    Files.deleteIfExists(path.resolve(MANIFEST_NAME));
-    for (Path file : existingFiles) {
-      if (!sideInputs.contains(file.toRealPath())) {
-        Files.delete(file);
+    for (Path file : files) {
+      if (Files.isRegularFile(file) && !sideInputs.contains(file.toRealPath())) {
+        Files.createDirectories(path.resolve(PREVIOUS_NAME));
+        Files.move(file, getPreviousFile(file), StandardCopyOption.ATOMIC_MOVE);
       }
     }
+  }
+
+  /** Deletes the earlier results of the jobs whose end the client has seen. */
+  void deleteEarlierResults(List<JobOutcome> outcomes) throws IOException {
+    if (!Files.isDirectory(path.resolve(PREVIOUS_NAME))) {
+      return;
+    }
+    Set<Path> sideInputs = new HashSet<>();
+    List<Path> files = new ArrayList<>();
+    for (JobOutcome outcome : outcomes) {
+      sideInputs.addAll(ResultFiles.listRealPaths(outcome.spec().sideInput()));
+      if (outcome.error() == null) {
+        files.addAll(listFiles(outcome.spec()));
+      }
+    }
+    if (outcomes.stream().allMatch(outcome -> outcome.error() == null)) {
+      files.add(path.resolve(MANIFEST_NAME));
+    }
+    for (Path file : files) {
+      Path previousFile = getPreviousFile(file);
+      if (Files.exists(previousFile) && !sideInputs.contains(previousFile.toRealPath())) {
+        Files.delete(previousFile);
+      }
+    }
+    // This removes the directory only if it is empty.
+    var _ = path.resolve(PREVIOUS_NAME).toFile().delete();
+  }
+
+  private Path getPreviousFile(Path file) {
+    return path.resolve(PREVIOUS_NAME).resolve(path.relativize(file));
   }
 
   /** Removes the files of the jobs that did not succeed, then writes the manifest atomically. */

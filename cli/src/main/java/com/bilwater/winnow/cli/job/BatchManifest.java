@@ -11,6 +11,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,7 +30,10 @@ public final class BatchManifest {
   private static final long MAX_MANIFEST_BYTES = 16 << 20;
   private static final int MAX_JOB_COUNT = 1_000;
   private static final Pattern JOB_NAME =
-      Pattern.compile("[^/\\\\._\\p{Cntrl}][^/\\\\\\p{Cntrl}]{0,199}");
+      Pattern.compile("[^/\\\\._\\p{Cntrl}][^/\\\\\\p{Cntrl}]*");
+
+  /** Leaves room for the suffixes of result files within the usual limit of 255 bytes. */
+  private static final int MAX_NAME_BYTES = 200;
 
   private final JobArguments arguments = new JobArguments();
   private final CommandLine parser = new CommandLine(arguments).setExpandAtFiles(false);
@@ -52,12 +56,17 @@ public final class BatchManifest {
           throw new UsageException("name '" + job.name() + "' is used by an earlier job");
         }
         jobs.add(job);
-      } catch (ParameterException | UsageException e) {
+      } catch (UsageException e) {
         throw new UsageException(
             "%s, job %d: %s".formatted(file, jobs.size() + 1, e.getMessage()), e);
       }
     }
     return jobs;
+  }
+
+  /** Implements {@link com.bilwater.winnow.protocol.api.ManifestEntryParser} for the HTTP API. */
+  public static JobSpec parseEntry(JsonElement entry, Path baseDirectory) {
+    return new BatchManifest(baseDirectory).parseJob(entry);
   }
 
   private static JsonArray readJobArray(Path file) throws IOException {
@@ -112,14 +121,21 @@ public final class BatchManifest {
                     "unknown key '%s'; expected one of %s".formatted(key, listKeys()));
               }
             });
-    parser.parseArgs(options.toArray(String[]::new));
-    JobSpec spec = arguments.createSpec(baseDirectory);
-    if (!JOB_NAME.matcher(spec.name()).matches()) {
+    JobSpec spec;
+    try {
+      parser.parseArgs(options.toArray(String[]::new));
+      spec = arguments.createSpec(baseDirectory);
+    } catch (ParameterException | InvalidPathException e) {
+      throw new UsageException(String.valueOf(e.getMessage()), e);
+    }
+    if (!JOB_NAME.matcher(spec.name()).matches()
+        || spec.name().getBytes(UTF_8).length > MAX_NAME_BYTES) {
       throw new UsageException(
           "name '"
               + spec.name()
-              + "' must be a file name of up to 200 characters that starts with neither '.' nor"
-              + " '_'");
+              + "' must be a file name of up to "
+              + MAX_NAME_BYTES
+              + " bytes of UTF-8 that starts with neither '.' nor '_'");
     }
     return spec;
   }

@@ -37,9 +37,11 @@ public final class RunCommand implements Callable<Integer> {
     JobSpec spec = job.createSpec(Path.of(""));
     ResultFiles.requireSeparateFromInput(
         List.of(spec), List.of(AtomicFile.resolveTarget(outputFile)));
+    WinnowClient client = cluster.createClient();
+    client.checkConnection();
     JobStatus status =
         runJob(
-            cluster.createClient(),
+            client,
             submission.getRequestId(),
             spec,
             submission.isUploadForced(),

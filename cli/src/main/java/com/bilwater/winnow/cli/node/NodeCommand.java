@@ -1,7 +1,11 @@
 package com.bilwater.winnow.cli.node;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.core.error.WinnowException;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
@@ -17,8 +21,9 @@ import picocli.CommandLine.Spec;
  * {@code winnow coordinator} and {@code winnow worker}.
  *
  * <p>A node's JVM options depend on its settings, and a JVM cannot replace itself. So these
- * commands print the node's command line, NUL-separated, and {@code bin/winnow} executes it in its
- * own process.
+ * commands write the node's command line, NUL-separated, to the file that the system property
+ * {@code winnow.commandFile} names, or else to standard output, and {@code bin/winnow} executes it
+ * in its own process.
  */
 public abstract class NodeCommand implements Callable<Integer> {
   private final NodeRole role;
@@ -82,8 +87,21 @@ public abstract class NodeCommand implements Callable<Integer> {
             settings.setValue(option, value);
           }
         });
-    System.out.print(String.join("\0", NodeCommandLine.createCommand(settings)) + "\0");
-    System.out.flush();
+    String command;
+    try {
+      command = String.join("\0", NodeCommandLine.createCommand(settings)) + "\0";
+    } catch (WinnowException e) {
+      // Nothing has been started, so the cause is a setting, and a restart cannot help.
+      throw new UsageException(String.valueOf(e.getMessage()), e);
+    }
+    String commandFile = System.getProperty("winnow.commandFile");
+    if (commandFile == null) {
+      System.out.print(command);
+    } else {
+      Files.write(
+          Path.of(commandFile),
+          command.getBytes(Charset.forName(System.getProperty("native.encoding"))));
+    }
     return ExitStatus.SUCCESS;
   }
 }

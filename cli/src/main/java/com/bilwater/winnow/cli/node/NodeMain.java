@@ -3,6 +3,7 @@ package com.bilwater.winnow.cli.node;
 import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
+import com.bilwater.winnow.cli.job.BatchManifest;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
 import com.bilwater.winnow.server.coordinator.CoordinatorNode;
@@ -57,7 +58,9 @@ public final class NodeMain {
       WorkerNode.start(configuration, algorithms).awaitTermination();
     } else {
       CoordinatorConfiguration configuration = NodeConfigurations.configureCoordinator(settings);
-      CoordinatorNode node = CoordinatorNode.start(configuration, Algorithms.createRegistry());
+      CoordinatorNode node =
+          CoordinatorNode.start(
+              configuration, Algorithms.createRegistry(), BatchManifest::parseEntry);
       if (configuration.tlsEnabled()) {
         HandshakeWarmUp.runHandshakes(settings.getValue(NodeOption.CREDENTIALS, Path::of));
       }

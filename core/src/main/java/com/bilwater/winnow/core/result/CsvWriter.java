@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -50,8 +51,22 @@ public final class CsvWriter implements ResultWriter {
             : null;
   }
 
+  /** Returns the header line, which precedes the output of a writer. */
+  public static byte[] encodeHeader(List<Column> columns) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    // Without columns, the writer allocates no formatters.
+    CsvWriter writer = new CsvWriter(List.of(), bytes);
+    writer.writeNames(columns);
+    writer.finish();
+    return bytes.toByteArray();
+  }
+
   public void writeHeader() {
-    for (Column column : columns) {
+    writeNames(columns);
+  }
+
+  private void writeNames(List<Column> namedColumns) {
+    for (Column column : namedColumns) {
       byte[] name = column.name().getBytes(StandardCharsets.UTF_8);
       writeString(name, 0, name.length);
       buffer[position++] = ',';

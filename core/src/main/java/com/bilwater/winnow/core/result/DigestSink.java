@@ -1,6 +1,8 @@
 package com.bilwater.winnow.core.result;
 
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -28,6 +30,24 @@ public final class DigestSink extends OutputStream {
   public void write(byte[] bytes, int offset, int length) {
     digest.update(bytes, offset, length);
     byteCount += length;
+  }
+
+  @Override
+  public void write(byte[] bytes) {
+    write(bytes, 0, bytes.length);
+  }
+
+  /** Hashes the remaining bytes of {@code bytes}. */
+  public void writeBuffer(ByteBuffer bytes) {
+    byteCount += bytes.remaining();
+    digest.update(bytes);
+  }
+
+  /**
+   * Returns a stream that writes to {@code output} and adds to this digest, but not to its size.
+   */
+  public OutputStream observeStream(OutputStream output) {
+    return new DigestOutputStream(output, digest);
   }
 
   public long getByteCount() {

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.page.PageDecoder;
+import com.bilwater.winnow.core.page.PageEncoder;
 import com.bilwater.winnow.core.page.PageFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -11,18 +12,18 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A table as its stored pages, which a client converts to CSV. They take about a third of the
- * bytes, and a worker sends them without decoding.
+ * Rows of a table as pages, which a client converts to CSV. They take about a third of the bytes.
  *
  * <p>The stream is {@link #FIRST_BYTE}, the column count, each column's type and name, the pages,
- * and at least {@link #MIN_PADDING_BYTES} zeros. Its version is {@link PageFormat#VERSION}. Page
- * checksums are salted with storage addresses, so a reader checks the digest of the CSV instead.
+ * and at least {@link #MIN_PADDING_BYTES} zeros. Its version is {@link PageFormat#VERSION}. A
+ * reader checks the digest of the CSV instead of the pages' checksums.
  */
 public final class PageStream {
   public static final String CONTENT_TYPE = "application/vnd.winnow.pages";
@@ -49,16 +50,46 @@ public final class PageStream {
     return bytes.toByteArray();
   }
 
+  /** Returns a writer of the pages between the header and the padding. It buffers no rows. */
+  public static ResultWriter createPageWriter(OutputStream output) {
+    return new ResultWriter() {
+      private final PageEncoder encoder = new PageEncoder();
+      private byte[] page = new byte[0];
+
+      @Override
+      public void writeBatch(RecordBatch batch) {
+        for (int row = 0; row < batch.getRowCount(); ) {
+          int rowCount = PageEncoder.getPageRowCount(batch, row, Long.MAX_VALUE);
+          int maxByteCount = (int) PageEncoder.getMaxByteCount(batch, row, rowCount);
+          page = page.length < maxByteCount ? new byte[maxByteCount] : page;
+          int byteCount = encoder.encodePage(batch, row, rowCount, MemorySegment.ofArray(page), 0);
+          try {
+            output.write(page, 0, byteCount);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          row += rowCount;
+        }
+      }
+
+      @Override
+      public void finish() {}
+    };
+  }
+
   /**
-   * Reads {@code stream} to its end and writes its table to {@code output}.
+   * Reads {@code stream} to its end and writes its rows to {@code output}.
    *
    * @throws IOException if {@code stream} fails, is truncated or is malformed
    */
-  public static void convertToCsv(InputStream stream, OutputStream output) throws IOException {
+  public static void convertToCsv(InputStream stream, OutputStream output, boolean hasHeader)
+      throws IOException {
     DataInputStream input = new DataInputStream(stream);
     List<Column> columns = readHeader(input);
     CsvWriter writer = new CsvWriter(columns, output);
-    writer.writeHeader();
+    if (hasHeader) {
+      writer.writeHeader();
+    }
     RecordBatch batch = new RecordBatch(Column.getTypes(columns));
     PageDecoder decoder = new PageDecoder();
     byte[] bytes = new byte[PageFormat.MAX_PAGE_BYTES];

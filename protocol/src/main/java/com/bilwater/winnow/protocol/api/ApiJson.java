@@ -8,7 +8,7 @@ import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
 import com.google.gson.Strictness;
 
-/** The JSON form of the API records: snake-case names, explicit nulls and strict syntax. */
+/** The JSON form of the API records: snake-case names, explicit nulls and strict types. */
 public final class ApiJson {
   private static final Gson PLAIN_GSON =
       new GsonBuilder()
@@ -16,6 +16,7 @@ public final class ApiJson {
           .serializeNulls()
           .disableHtmlEscaping()
           .setStrictness(Strictness.STRICT)
+          .registerTypeAdapterFactory(new StrictTypeAdapterFactory())
           .create();
 
   /** JSON has no infinite numbers, so a value that is not finite becomes a string. */

@@ -2,11 +2,13 @@ package com.bilwater.winnow.protocol.api;
 
 import com.bilwater.winnow.core.job.JobSpec;
 import com.google.gson.Gson;
+import com.google.gson.JsonArray;
 import com.google.gson.JsonDeserializationContext;
 import com.google.gson.JsonDeserializer;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
+import com.google.gson.JsonPrimitive;
 import java.lang.reflect.Type;
 import java.util.Map;
 
@@ -24,8 +26,24 @@ final class JobSpecDeserializer implements JsonDeserializer<JobSpec> {
   public JobSpec deserialize(JsonElement json, Type type, JsonDeserializationContext context) {
     JsonObject job = gson.toJsonTree(DEFAULTS).getAsJsonObject();
     overrideDefaults(job, json.getAsJsonObject());
+    if (job.get("parameters") instanceof JsonObject parameters) {
+      parameters.asMap().replaceAll((_, value) -> convertToString(value));
+    }
+    if (job.get("input_options") instanceof JsonObject options
+        && options.get("columns") instanceof JsonArray columns) {
+      columns.asList().replaceAll(JobSpecDeserializer::convertToString);
+    }
     // Parsed from text, because Gson's tree reader truncates fractions and out-of-range integers.
     return gson.fromJson(job.toString(), JobSpec.class);
+  }
+
+  /** A parameter or a column index may be written without quotes. */
+  private static JsonElement convertToString(JsonElement value) {
+    if (!value.isJsonPrimitive()) {
+      throw new JsonParseException(
+          "A parameter or column is null, an array or an object but must be a string or number");
+    }
+    return new JsonPrimitive(value.getAsString());
   }
 
   private static void overrideDefaults(JsonObject defaults, JsonObject overrides) {

@@ -1,8 +1,11 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A published result.
@@ -11,6 +14,19 @@ import java.util.List;
  */
 public record ResultManifest(
     List<Table> tables, List<Replicas> blocks, ResultMetrics metrics, long maxStoredRecords) {
+  /** Returns the table of that name, or the primary table for null, or refuses the request. */
+  public Table getTable(@Nullable String name) {
+    return tables.stream()
+        .filter(table -> name == null || table.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new WinnowException(
+                    ErrorCode.INVALID_PARAMETER,
+                    "table is '%s' but must be one of %s"
+                        .formatted(name, tables.stream().map(Table::name).toList())));
+  }
+
   /**
    * The concatenation of {@code slices}, whose addresses are empty.
    *

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.memory.ProcessMemory;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -61,7 +62,10 @@ public final class CoordinatorNode implements AutoCloseable {
   private final RequestRelay relay;
 
   private CoordinatorNode(
-      CoordinatorConfiguration configuration, AlgorithmRegistry algorithms, ResourceStack resources)
+      CoordinatorConfiguration configuration,
+      AlgorithmRegistry algorithms,
+      ManifestEntryParser entryParser,
+      ResourceStack resources)
       throws IOException {
     this.configuration = configuration;
     this.resources = resources;
@@ -145,7 +149,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 this::describeNode,
                 this::checkCoordinatorCount));
 
-    new CoordinatorApi(endpoint, service, peers, log).addRoutes(workerClient, credentials);
+    new CoordinatorApi(endpoint, service, peers, log)
+        .addRoutes(workerClient, credentials, entryParser);
     raftServer.start((request, _) -> Reply.of(handlePeerRequest(request)));
     nodeServer.start((request, _) -> Reply.of(handleWorkerRequest(request)));
     endpoint.start();
@@ -160,10 +165,13 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** Starts a coordinator. It serves requests once enough of its peers are running. */
   public static CoordinatorNode start(
-      CoordinatorConfiguration configuration, AlgorithmRegistry algorithms) throws IOException {
+      CoordinatorConfiguration configuration,
+      AlgorithmRegistry algorithms,
+      ManifestEntryParser entryParser)
+      throws IOException {
     ResourceStack resources = new ResourceStack();
     try {
-      return new CoordinatorNode(configuration, algorithms, resources);
+      return new CoordinatorNode(configuration, algorithms, entryParser, resources);
     } catch (IOException | RuntimeException exception) {
       resources.close();
       throw exception;

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.http;
 
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLDecoder;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One request to an {@link HttpEndpoint} and its response. Every read and write has a timeout. */
@@ -31,6 +33,11 @@ public final class HttpCall {
   /** Returns the exchange, for its URI and headers. Its own streams have no timeout. */
   public HttpExchange getExchange() {
     return exchange;
+  }
+
+  /** Returns whether the client asked for the headers of a GET request without its body. */
+  public boolean isHeadRequest() {
+    return exchange.getRequestMethod().equals("HEAD");
   }
 
   /** Returns the path segment that the route's template calls <code>{name}</code>. */
@@ -60,6 +67,13 @@ public final class HttpCall {
     return value == null ? defaultValue : parseLong(name, value);
   }
 
+  /** Returns a query parameter that is false by default, or refuses the request. */
+  public boolean getBooleanQueryParameter(String name) {
+    String value = Objects.requireNonNullElse(getQueryParameter(name), "false");
+    requireValid(value.matches("true|false"), name, "'" + value + "'", "true or false");
+    return value.equals("true");
+  }
+
   /** Returns the request body; the caller must limit its size. */
   public InputStream openRequestBody() {
     return deadline.guardInput(exchange.getRequestBody());
@@ -82,6 +96,14 @@ public final class HttpCall {
     setHeader("X-Content-Type-Options", "nosniff");
     setHeader("Cache-Control", "no-store");
     deadline.arm();
+    if (isHeadRequest()) {
+      if (byteCount >= 0) {
+        setHeader("Content-Length", Long.toString(byteCount));
+      }
+      exchange.sendResponseHeaders(status, -1);
+      deadline.disarm();
+      return OutputStream.nullOutputStream();
+    }
     // To the JDK, 0 means an unknown size and -1 means an empty body.
     exchange.sendResponseHeaders(status, byteCount > 0 ? byteCount : -1 - byteCount);
     deadline.disarm();

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.http;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.security.TlsSettings;
 import com.bilwater.winnow.protocol.transport.Addresses;
@@ -92,8 +93,11 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /** Returns the base URL of this endpoint for clients that reach it at {@code host}. */
   public String getUrl(String host) {
-    return (server instanceof HttpsServer ? "https://" : "http://")
-        + Addresses.formatAddress(host, getPort());
+    return getScheme() + "://" + Addresses.formatAddress(host, getPort());
+  }
+
+  private String getScheme() {
+    return server instanceof HttpsServer ? "https" : "http";
   }
 
   @Override
@@ -119,6 +123,7 @@ public final class HttpEndpoint implements AutoCloseable {
     StallWatchdog.Deadline deadline = watchdog.getCurrentDeadline();
     deadline.disarm();
     HttpCall call = new HttpCall(exchange, deadline);
+    call.setHeader(ApiHeaders.NODE_SCHEME, getScheme());
     try {
       dispatchCall(call);
     } catch (WinnowException e) {
@@ -133,7 +138,7 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private void dispatchCall(HttpCall call) throws IOException {
-    String method = call.getExchange().getRequestMethod();
+    String method = call.isHeadRequest() ? "GET" : call.getExchange().getRequestMethod();
     String path = call.getExchange().getRequestURI().getPath();
     boolean pathExists = false;
     for (Route route : routes) {

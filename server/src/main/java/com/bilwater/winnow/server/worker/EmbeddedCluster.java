@@ -22,6 +22,7 @@ import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
+import com.bilwater.winnow.server.worker.result.DownloadHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

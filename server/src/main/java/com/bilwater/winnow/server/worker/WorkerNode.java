@@ -31,6 +31,7 @@ import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
+import com.bilwater.winnow.server.worker.result.DownloadHandler;
 import com.bilwater.winnow.server.worker.task.TaskService;
 import com.bilwater.winnow.server.worker.task.WorkExecutor;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.Message;
@@ -117,7 +118,12 @@ final class CoordinatorCluster implements AutoCloseable {
             settings,
             backupFile);
     nodes.put(
-        index, resources.add(CoordinatorNode.start(configuration, CoordinatorFixtures.ALGORITHMS)));
+        index,
+        resources.add(
+            CoordinatorNode.start(
+                configuration,
+                CoordinatorFixtures.ALGORITHMS,
+                (entry, _) -> ApiJson.GSON.fromJson(entry, JobSpec.class))));
   }
 
   /** Returns the index of the leader, once every running coordinator is ready. */

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +144,7 @@ class CoordinatorNodeTest {
               .headers()
               .firstValue("Location")
               .orElseThrow());
+      cluster.callApi("GET", "/v1/jobs/1/parts", "", 200);
       cluster.callApi("GET", "/v1/jobs/1/centers", "", 400);
       assertEquals(
           JobState.SUCCEEDED,
@@ -208,6 +210,18 @@ class CoordinatorNodeTest {
               "{'job': {}} {}",
               "{'job': {'parameters': {'k': null}}}",
               "{'job': {'sead': 1}}",
+              "{'job': {}, 'requestId': 'a'}",
+              "{'job': {}, 'request_id': 1}",
+              "{'job': {'seed': '1'}}",
+              "{'job': {'name': true}}",
+              "{'job': {'max_input_fraction': '0.5'}}",
+              "{'job': {'parameters': [['k', '5']]}}",
+              "{'job': {'input_options': {'header': 'yes'}}}",
+              "{'job': {'input_options': {'columns': 'a,b'}}}",
+              "{'job': {'input_options': {'columns': [null]}}}",
+              "{'job': {}, 'upload': {'files': [], 'forced': 'yes'}}",
+              "{'job': {}, 'manifest_entry': {}, 'base_directory': '/'}",
+              "{'manifest_entry': {}, 'base_directory': 'night'}",
               "{'job': {'seed': 1.5}}",
               "{'job': {'max_rounds': 4294967302}}",
               "{'job': {'max_input_fraction': 'x'}}",
@@ -233,6 +247,33 @@ class CoordinatorNodeTest {
           cluster
               .callApi("POST", "/v1/jobs", "{\"job\": {\"type\": \"other\"}}", JobStatus.class)
               .state());
+    }
+  }
+
+  @Test
+  void acceptsEachLimitAtItsValueAndRejectsOneMore() throws Exception {
+    String file = "{'location': '/a', 'size_bytes': 1, 'version': '1'}";
+    List<IntFunction<String>> bodiesByExcess =
+        List.of(
+            excess -> "{'job': {}}" + " ".repeat((8 << 20) - 11 + excess),
+            excess -> "{'job': {'name': '" + "😀".repeat(512 + excess) + "'}}",
+            excess -> "{'job': {}, 'request_id': '" + "😀".repeat(1024 + excess) + "'}",
+            excess ->
+                "{'job': {}, 'upload': {'files': ["
+                    + file
+                    + ("," + file).repeat(49_999 + excess)
+                    + "]}}",
+            // The document, job and 299,998 members, of which Gson keeps the last.
+            excess -> "{'job': {'seed': 1" + ", 'seed': 1".repeat(299_997 + excess) + "}}");
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      String token = cluster.credentials.getClientToken();
+      cluster.waitForLeader();
+      for (IntFunction<String> bodyByExcess : bodiesByExcess) {
+        cluster.callApi("POST", "/v1/jobs", bodyByExcess.apply(0).replace('\'', '"'), 200);
+        String body = bodyByExcess.apply(1).replace('\'', '"');
+        int status = cluster.sendRequest(0, "POST", "/v1/jobs", body, token).statusCode();
+        assertTrue(status == 400 || status == 413, "status " + status);
+      }
     }
   }
 

@@ -23,7 +23,10 @@ class DownloadRoutingTest {
     FleetView fleet = cluster.coordinator.leader.getFleet();
 
     assertThat(result.holderIds()).hasSizeGreaterThan(3);
-    assertThat(Stream.generate(() -> fleet.selectDownloadWorker(result)).limit(12).distinct())
+    assertThat(
+            Stream.generate(() -> fleet.listDownloadWorkers(result).getFirst())
+                .limit(12)
+                .distinct())
         .extracting(WorkerInfo::machineId)
         .containsExactlyInAnyOrder("machine-0", "machine-1", "machine-2");
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -27,6 +28,7 @@ import com.bilwater.winnow.server.node.ResourceStack;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
@@ -37,6 +39,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -116,20 +120,77 @@ class WorkerNodeTest {
   }
 
   @Test
-  void servesStoredPagesOnlyInTheRequestedVersion() throws Exception {
+  void servesPagesOnlyInTheRequestedVersion() throws Exception {
     Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
     cluster.submitJob(createSpec(input), null).get();
     String path = "/v1/jobs/0/result?page_version=";
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(workerUrl + path + PageFormat.VERSION))
-            .header("Authorization", "Bearer " + credentials.getClientToken())
-            .build();
-    byte[] pageStream = httpClient.send(request, HttpResponse.BodyHandlers.ofByteArray()).body();
+    byte[] pageStream = openDownload(path + PageFormat.VERSION).readAllBytes();
     assertThat(pageStream.length).isLessThan(CSV.length() / 2);
     ByteArrayOutputStream csv = new ByteArrayOutputStream();
-    PageStream.convertToCsv(new ByteArrayInputStream(pageStream), csv);
+    PageStream.convertToCsv(new ByteArrayInputStream(pageStream), csv, true);
     assertThat(csv.toString(UTF_8)).isEqualTo(CSV);
     assertThat(sendGet(path + (PageFormat.VERSION + 1)).body()).isEqualTo(CSV);
+  }
+
+  @Test
+  void servesRowRangesAndTheParquetTrailer() throws Exception {
+    Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
+    String digest = cluster.submitJob(createSpec(input), null).get().tables().getFirst().digest();
+    String path = "/v1/jobs/0/result?";
+    assertThat(
+            sendGet(path + "row_count=5000").body()
+                + sendGet(path + "first_row=5000&row_count=1").body()
+                + sendGet(path + "first_row=5001").body())
+        .isEqualTo(CSV);
+    assertThat(sendGet(path + "first_row=1&row_count=100000").statusCode()).isEqualTo(400);
+    assertThat(sendGet(path + "first_row=1&format=parquet").statusCode()).isEqualTo(400);
+
+    byte[] file = openDownload(path + "format=parquet").readAllBytes();
+    MessageDigest trailer = MessageDigest.getInstance("SHA-256");
+    trailer.update(file);
+    assertThat(openDownload(path + "format=parquet&trailer=true").readAllBytes())
+        .startsWith(file)
+        .endsWith(HexFormat.of().formatHex(trailer.digest(digest.getBytes(UTF_8))).getBytes(UTF_8))
+        .hasSize(file.length + 64);
+  }
+
+  @Test
+  void hashesALargeTableInParallelAndServesItBesideStalledDownloads() throws Exception {
+    // Larger than the socket buffers, so that the worker's writes to a stalled client block.
+    String csv =
+        IntStream.range(0, 600_000)
+            .mapToObj(row -> Hashing.mixBits(row) + "," + row + "\n")
+            .collect(Collectors.joining("", "source,target\n", ""));
+    Path input = Files.writeString(directory.resolve("edges.csv"), csv);
+    ResultManifest manifest = cluster.submitJob(createSpec(input), null).get();
+    assertThat(input).hasDigest("SHA-256", manifest.tables().getFirst().digest());
+
+    String path = "/v1/jobs/0/result?format=";
+    byte[] parquet = openDownload(path + "parquet").readAllBytes();
+    List<InputStream> stalledDownloads = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      stalledDownloads.add(openDownload(path + (index % 2 == 0 ? "csv" : "parquet")));
+    }
+    assertThat(sendGet(path + "csv").body()).isEqualTo(csv);
+    for (int index = 0; index < stalledDownloads.size(); index++) {
+      assertThat(
+              Arrays.mismatch(
+                  stalledDownloads.get(index).readAllBytes(),
+                  index % 2 == 0 ? csv.getBytes(UTF_8) : parquet))
+          .isEqualTo(-1);
+    }
+  }
+
+  /** Returns the unread body of a successful response. */
+  private InputStream openDownload(String path) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(workerUrl + path))
+            .header("Authorization", "Bearer " + credentials.getClientToken())
+            .build();
+    HttpResponse<InputStream> response =
+        httpClient.send(request, HttpResponse.BodyHandlers.ofInputStream());
+    assertThat(response.statusCode()).isEqualTo(200);
+    return resources.add(response.body());
   }
 
   @Test
@@ -193,6 +254,8 @@ class WorkerNodeTest {
           .isEqualTo(401);
     }
     assertThat(sendRequest("GET", workerUrl + "/health", "", "").statusCode()).isEqualTo(200);
+    assertThat(sendRequest("HEAD", workerUrl + "/health", "", "").statusCode()).isEqualTo(200);
+    assertThat(sendRequest("HEAD", workerUrl + "/metrics", "", "").statusCode()).isEqualTo(401);
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -51,8 +52,11 @@ public final class CoordinatorApi {
   }
 
   /** Adds every route to the endpoint. */
-  public void addRoutes(RpcClient<Message> workerClient, ClusterCredentials credentials) {
-    JobRoutes jobs = new JobRoutes(service, workerClient);
+  public void addRoutes(
+      RpcClient<Message> workerClient,
+      ClusterCredentials credentials,
+      ManifestEntryParser entryParser) {
+    JobRoutes jobs = new JobRoutes(service, workerClient, entryParser);
     addLeaderRoute(
         "POST",
         "/v1/jobs",
@@ -69,6 +73,7 @@ public final class CoordinatorApi {
 
     ResultRoutes results = new ResultRoutes(service, credentials);
     addLeaderRoute("GET", "/v1/jobs/{job}/result", results::redirectDownload);
+    addLeaderRoute("GET", "/v1/jobs/{job}/parts", results::listParts);
     addLeaderRoute("GET", "/v1/jobs/{job}/centers", results::relayCenters);
 
     ClusterRoutes cluster = new ClusterRoutes(service, peers);

@@ -5,15 +5,14 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
-import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -30,8 +29,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /** The requests that create, inspect and end jobs. Every answer is linearizable. */
 final class JobRoutes {
@@ -40,8 +37,13 @@ final class JobRoutes {
 
   private final CoordinatorService service;
   private final RpcClient<Message> workerClient;
+  private final ManifestEntryParser entryParser;
 
-  JobRoutes(CoordinatorService service, RpcClient<Message> workerClient) {
+  JobRoutes(
+      CoordinatorService service,
+      RpcClient<Message> workerClient,
+      ManifestEntryParser entryParser) {
+    this.entryParser = entryParser;
     this.service = service;
     this.workerClient = workerClient;
   }
@@ -57,7 +59,7 @@ final class JobRoutes {
   }
 
   void submitJob(HttpCall call) throws IOException {
-    SubmitRequest request = completeRequest(JsonBodies.readBody(call, SubmitRequest.class));
+    SubmitRequest request = JsonBodies.readBody(call, Submission.class).toRequest(entryParser);
     service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
     JsonBodies.sendValue(
         call,
@@ -71,40 +73,6 @@ final class JobRoutes {
               }
               return leader.getJobStatus(job);
             }));
-  }
-
-  /** Replaces or rejects the nulls that Gson gives to absent members. */
-  private static SubmitRequest completeRequest(SubmitRequest request) {
-    requireValid(request.job() != null, "job", "absent", "an object");
-    request
-        .job()
-        .parameters()
-        .forEach(
-            (name, value) ->
-                requireValid(value != null, "Parameter " + name, null, "a string or number"));
-    UploadOffer offer = request.upload();
-    return new SubmitRequest(
-        Objects.requireNonNullElseGet(request.requestId(), () -> UUID.randomUUID().toString()),
-        request.job(),
-        offer == null
-            ? null
-            : new UploadOffer(
-                completeFiles(offer.files()), completeFiles(offer.sideFiles()), offer.forced()));
-  }
-
-  private static List<InputFile> completeFiles(@Nullable List<InputFile> files) {
-    List<InputFile> presentFiles = Objects.requireNonNullElse(files, List.of());
-    for (InputFile file : presentFiles) {
-      requireValid(
-          file != null
-              && file.location() != null
-              && file.version() != null
-              && file.sizeBytes() >= 0,
-          "A file in upload",
-          file,
-          "an object with location, version and a size_bytes of at least 0");
-    }
-    return presentFiles;
   }
 
   void listJobs(HttpCall call) throws IOException {

@@ -3,15 +3,21 @@ package com.bilwater.winnow.server.coordinator.api;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** The requests for a published result, which a worker serves. */
 final class ResultRoutes {
@@ -27,18 +33,45 @@ final class ResultRoutes {
   }
 
   void redirectDownload(HttpCall call) throws IOException {
+    StoredResult result = readResult(call);
+    if (result != null) {
+      String query = call.getExchange().getRequestURI().getRawQuery();
+      call.sendRedirect(
+          selectDownloadUrl(JobRoutes.getJobId(call), result) + (query == null ? "" : "?" + query));
+    }
+  }
+
+  void listParts(HttpCall call) throws IOException {
+    StoredResult result = readResult(call);
+    if (result != null) {
+      ResultManifest manifest = result.decodeManifest();
+      ResultManifest.Table table = manifest.getTable(call.getQueryParameter("table"));
+      List<WorkerInfo> workers =
+          service.callLeader(leader -> leader.getFleet().listDownloadWorkers(result));
+      Map<String, String> machineIds =
+          service.callLeader(
+              leader ->
+                  leader.getCatalog().getWorkers().getEntries().stream()
+                      .filter(worker -> result.isHeldBy(worker.getId()))
+                      .collect(
+                          Collectors.toMap(
+                              WorkerEntry::getId, worker -> worker.getInfo().machineId())));
+      JsonBodies.sendValue(call, ResultPartPlanner.planParts(manifest, table, workers, machineIds));
+    }
+  }
+
+  /** Returns the job's result, or null after responding with the reason why it has none. */
+  private @Nullable StoredResult readResult(HttpCall call) throws IOException {
     long jobId = JobRoutes.getJobId(call);
     try {
-      StoredResult result =
-          service.readLinearizable(leader -> leader.getCatalog().getResult(jobId));
-      String query = call.getExchange().getRequestURI().getRawQuery();
-      call.sendRedirect(selectDownloadUrl(jobId, result) + (query == null ? "" : "?" + query));
+      return service.readLinearizable(leader -> leader.getCatalog().getResult(jobId));
     } catch (WinnowException failure) {
       if (failure.getCode() == ErrorCode.JOB_NOT_FOUND
           || failure.getCode() == ErrorCode.CLUSTER_UNAVAILABLE) {
         throw failure;
       }
       call.sendError(409, failure.getReason());
+      return null;
     }
   }
 
@@ -76,7 +109,10 @@ final class ResultRoutes {
   }
 
   private String selectDownloadUrl(long jobId, StoredResult result) {
-    return service.callLeader(leader -> leader.getFleet().selectDownloadWorker(result)).httpUrl()
+    return service
+            .callLeader(leader -> leader.getFleet().listDownloadWorkers(result))
+            .getFirst()
+            .httpUrl()
         + "/v1/jobs/"
         + jobId
         + "/result";

@@ -10,6 +10,8 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,10 +108,10 @@ public final class FleetView {
   }
 
   /**
-   * Returns a worker to serve {@code result}, a responsive holder if possible. Retries get others,
-   * but only one worker per machine, which limits the records that its downloads buffer.
+   * Returns the workers to serve {@code result}, responsive holders if possible. Each call rotates
+   * them. There is only one per machine, which limits the records that its downloads buffer.
    */
-  public WorkerInfo selectDownloadWorker(StoredResult result) {
+  public List<WorkerInfo> listDownloadWorkers(StoredResult result) {
     TreeMap<Integer, List<WorkerEntry>> workersByCost =
         catalog.getWorkers().getEntries().stream()
             .filter(worker -> !worker.down())
@@ -128,7 +130,8 @@ public final class FleetView {
     for (WorkerEntry worker : workersByCost.firstEntry().getValue()) {
       workersByMachineId.putIfAbsent(worker.getInfo().machineId(), worker);
     }
-    List<WorkerEntry> candidates = List.copyOf(workersByMachineId.values());
-    return candidates.get(Math.floorMod(downloadRotation++, candidates.size())).getInfo();
+    List<WorkerEntry> candidates = new ArrayList<>(workersByMachineId.values());
+    Collections.rotate(candidates, -Math.floorMod(downloadRotation++, candidates.size()));
+    return candidates.stream().map(WorkerEntry::getInfo).toList();
   }
 }

@@ -33,13 +33,13 @@ final class SubmissionChecks {
 
   /** Throws unless the catalog can store {@code request} as a job. */
   static void requireStorable(SubmitRequest request, Catalog catalog) {
-    int idLength = request.requestId().length();
+    int idLength = request.requestId().codePointCount(0, request.requestId().length());
     requireValid(
         idLength > 0 && idLength <= 2 * MAX_NAME_LENGTH,
         "The length of request_id",
         idLength,
         "from 1 to " + 2 * MAX_NAME_LENGTH);
-    int nameLength = request.job().name().length();
+    int nameLength = request.job().name().codePointCount(0, request.job().name().length());
     requireValid(
         nameLength <= MAX_NAME_LENGTH,
         "The length of name",

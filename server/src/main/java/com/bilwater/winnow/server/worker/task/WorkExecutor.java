@@ -1,18 +1,12 @@
 package com.bilwater.winnow.server.worker.task;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.data.Column;
-import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.memory.MemoryReservation;
-import com.bilwater.winnow.core.result.DigestSink;
-import com.bilwater.winnow.core.result.ResultWriter;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.core.round.Run;
-import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
@@ -22,25 +16,24 @@ import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.TaskOutputWriter;
 import com.bilwater.winnow.server.worker.MemoryBudget;
+import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Executes each kind of {@link TaskWork} against the worker's storage and input stores. */
 public final class WorkExecutor implements AttemptExecutor {
-  private static final int DIGEST_BUFFER_BYTES = 1 << 20;
-
   private final AlgorithmRegistry algorithms;
   private final StorageService storage;
   private final InputStore inputStore;
   private final ParallelLoops loops;
-  private final long maxMemoryBytes;
+  private final MemoryBudget budget;
 
   public WorkExecutor(
       AlgorithmRegistry algorithms,
       StorageService storage,
       InputStore inputStore,
       MemoryBudget budget) {
-    this.maxMemoryBytes = budget.taskMemoryBytes();
+    this.budget = budget;
     this.algorithms = algorithms;
     this.storage = storage;
     this.inputStore = inputStore;
@@ -56,7 +49,8 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work.files());
       case TaskWork.CountRecords work -> getReadMemoryBytes(work.inspection(), work.splits());
       case TaskWork.LoadInput work -> getReadMemoryBytes(work.inspection(), work.splits());
-      case TaskWork.DigestTable _ -> DIGEST_BUFFER_BYTES;
+      case TaskWork.DigestTable work ->
+          TableDigester.getMemoryBytes(work, attempt.bufferedRecords(), budget);
     };
   }
 
@@ -118,19 +112,17 @@ public final class WorkExecutor implements AttemptExecutor {
           new InputTask(context, inputStore, session, memory)
               .loadInput(work, output.startRun(work.kind(), 0));
       case TaskWork.DigestTable work ->
-          digestTable(
-              work.columns(),
-              session.openRuns(
-                  work.runs(),
-                  memory.allocateBytes("input buffer", DIGEST_BUFFER_BYTES),
-                  context.getAttempt().bufferedRecords()));
+          RecordCodec.encode(
+              TaskWork.TableDigest.class,
+              TableDigester.computeDigest(
+                  work, context.getAttempt().bufferedRecords(), session, memory));
     };
   }
 
   /** Readers ask for the memory that their largest permitted page needs, and can work with less. */
   private long getReadMemoryBytes(
       TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits) {
-    return Math.min(maxMemoryBytes, InputTask.getReadMemoryBytes(inspection, splits));
+    return Math.min(budget.taskMemoryBytes(), InputTask.getReadMemoryBytes(inspection, splits));
   }
 
   private byte[] listInput(TaskWork.ListInput work) {
@@ -152,18 +144,5 @@ public final class WorkExecutor implements AttemptExecutor {
 
   private static List<Run> getRuns(List<TaskWork.LocatedRun> locatedRuns) {
     return locatedRuns.stream().map(TaskWork.LocatedRun::run).toList();
-  }
-
-  private static byte[] digestTable(List<Column> columns, RecordReader reader) {
-    DigestSink sink = new DigestSink();
-    ResultWriter writer = ResultFormat.CSV.openWriter(columns, sink);
-    RecordBatch batch = new RecordBatch(Column.getTypes(columns));
-    while (reader.readBatch(batch)) {
-      writer.writeBatch(batch);
-    }
-    writer.finish();
-    return RecordCodec.encode(
-        TaskWork.TableDigest.class,
-        new TaskWork.TableDigest(sink.finishDigest(), sink.getByteCount()));
   }
 }

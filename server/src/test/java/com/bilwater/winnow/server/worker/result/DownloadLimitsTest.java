@@ -1,4 +1,4 @@
-package com.bilwater.winnow.server.worker;
+package com.bilwater.winnow.server.worker.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package com.bilwater.winnow.server.worker;
+package com.bilwater.winnow.server.worker.result;
 
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;

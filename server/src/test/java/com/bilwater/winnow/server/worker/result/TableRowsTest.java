@@ -1,4 +1,4 @@
-package com.bilwater.winnow.server.worker;
+package com.bilwater.winnow.server.worker.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,7 @@ import com.bilwater.winnow.protocol.message.BlockSlice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class DownloadHandlerTest {
+class TableRowsTest {
   @Test
   void selectsARowRangeAcrossSlices() {
     List<BlockSlice> slices =
@@ -16,10 +16,10 @@ class DownloadHandlerTest {
             createSlice(3, 7, 10),
             createSlice(4, 0, 10));
 
-    assertThat(DownloadHandler.selectRows(slices, 12, 11).getFirst().slices())
+    assertThat(new TableRows(slices).selectRows(12, 11, 0).getFirst().slices())
         .containsExactly(createSlice(2, 7, 8), createSlice(3, 7, 3));
-    assertThat(DownloadHandler.selectRows(slices, 0, 40).getFirst().slices()).isEqualTo(slices);
-    assertThat(DownloadHandler.selectRows(List.of(), 0, 0)).isEmpty();
+    assertThat(new TableRows(slices).selectRows(0, 40, 0).getFirst().slices()).isEqualTo(slices);
+    assertThat(new TableRows(List.of()).selectRows(0, 0, 0)).isEmpty();
   }
 
   private static BlockSlice createSlice(long blockId, long firstRecord, long recordCount) {

@@ -1,0 +1,165 @@
+package com.bilwater.winnow.client;
+
+import com.bilwater.winnow.client.CoordinatorConnection.Request;
+import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.ResultPartList;
+import com.bilwater.winnow.protocol.api.ResultPartList.Part;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Downloads the row ranges of a table from several workers at once, and writes them in order. */
+final class CsvDownload implements PartFetch.Source {
+  /** Enough connections to fill a link, and threads to format faster than SHA-256 runs. */
+  private static final int MAX_CONCURRENT_PARTS = 12;
+
+  /** A smaller table arrives as CSV before this process could load and compile the page decoder. */
+  private static final long MIN_PAGE_STREAM_CSV_BYTES = 2 << 20;
+
+  /** A request is slow after this multiple of the median time of recent ones. */
+  private static final int SLOW_REQUEST_FACTOR = 4;
+
+  private static final int RECENT_REQUEST_COUNT = 15;
+  private static final long MIN_SLOW_REQUEST_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long INITIAL_SLOW_REQUEST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The text that all downloads of this process may hold, in KiB. */
+  private static final int TEXT_BUDGET_KIB =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 1024, 1, Integer.MAX_VALUE);
+
+  private static final Semaphore TEXT_PERMITS = new Semaphore(TEXT_BUDGET_KIB, true);
+
+  private final CoordinatorConnection coordinators;
+  private final HttpTransport transport;
+  private final WorkerRanking ranking;
+  private final String jobPath;
+  private final String tableQuery;
+  private final long tableBytes;
+  private final boolean usesPageStreams;
+  private final Queue<ByteArrayOutputStream> freeBuffers = new ConcurrentLinkedQueue<>();
+
+  /** Guarded by this object. */
+  private final Deque<Long> recentRequestNanos = new ArrayDeque<>();
+
+  private volatile int partBytes;
+
+  CsvDownload(
+      CoordinatorConnection coordinators,
+      HttpTransport transport,
+      WorkerRanking ranking,
+      String jobId,
+      JobStatus.Table table,
+      boolean pageStreamsEnabled) {
+    this.coordinators = coordinators;
+    this.transport = transport;
+    this.ranking = ranking;
+    jobPath = ApiPaths.getJobPath(jobId);
+    tableQuery = "?table=" + ApiPaths.encodeComponent(table.name());
+    tableBytes = table.byteCount();
+    usesPageStreams = pageStreamsEnabled && tableBytes >= MIN_PAGE_STREAM_CSV_BYTES;
+  }
+
+  void writeTable(OutputStream output) throws IOException, InterruptedException {
+    Deque<Part> pendingParts = new ArrayDeque<>(listParts());
+    // Rows differ in length, so a buffer has a margin.
+    partBytes = Math.toIntExact(tableBytes / pendingParts.size() * 9 / 8);
+    int partKib = Math.min(partBytes / 1024, TEXT_BUDGET_KIB);
+    Deque<PartFetch> fetches = new ArrayDeque<>();
+    try {
+      while (!pendingParts.isEmpty() || !fetches.isEmpty()) {
+        // Only a download that holds no permit may wait for one.
+        while (!pendingParts.isEmpty()
+            && fetches.size() < MAX_CONCURRENT_PARTS
+            && TEXT_PERMITS.tryAcquire(
+                partKib, fetches.isEmpty() ? Long.MAX_VALUE : 0, TimeUnit.NANOSECONDS)) {
+          fetches.addLast(new PartFetch(pendingParts.removeFirst(), this, ranking));
+        }
+        ByteArrayOutputStream text = fetches.getFirst().awaitText();
+        fetches.getFirst().close();
+        text.writeTo(output);
+        text.reset();
+        freeBuffers.add(text);
+        fetches.removeFirst();
+        TEXT_PERMITS.release(partKib);
+      }
+    } finally {
+      fetches.forEach(PartFetch::close);
+      TEXT_PERMITS.release(fetches.size() * partKib);
+    }
+  }
+
+  private List<Part> listParts() throws InterruptedException {
+    return coordinators
+        .requestJson(new Request("GET", jobPath + "/parts" + tableQuery), ResultPartList.class)
+        .parts();
+  }
+
+  @Override
+  public List<String> listWorkerUrls(Part part) throws InterruptedException {
+    return listParts().reversed().stream()
+        .filter(listedPart -> listedPart.firstRow() <= part.firstRow())
+        .findFirst()
+        .orElseThrow()
+        .workerUrls();
+  }
+
+  @Override
+  public void readPart(Part part, String workerUrl, int timeoutMillis, OutputStream output)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    String range = "&first_row=" + part.firstRow() + "&row_count=" + part.rowCount();
+    String pageVersion = usesPageStreams ? "&page_version=" + PageFormat.VERSION : "";
+    URI url = URI.create(workerUrl + jobPath + "/result" + tableQuery + range + pageVersion);
+    HttpURLConnection connection = transport.createRequest("GET", url, timeoutMillis);
+    try (InputStream body = HttpTransport.openResponse(connection)) {
+      if (PageStream.CONTENT_TYPE.equals(connection.getContentType())) {
+        PageStream.convertToCsv(body, output, part.firstRow() == 0);
+      } else {
+        body.transferTo(output);
+      }
+    }
+    recordRequestTime(System.nanoTime() - startNanos);
+  }
+
+  private synchronized void recordRequestTime(long nanos) {
+    if (recentRequestNanos.size() == RECENT_REQUEST_COUNT) {
+      recentRequestNanos.removeFirst();
+    }
+    recentRequestNanos.addLast(nanos);
+  }
+
+  @Override
+  public synchronized long getSlowRequestNanos() {
+    if (recentRequestNanos.isEmpty()) {
+      return INITIAL_SLOW_REQUEST_NANOS;
+    }
+    long medianNanos =
+        recentRequestNanos.stream().sorted().toList().get(recentRequestNanos.size() / 2);
+    return Math.max(MIN_SLOW_REQUEST_NANOS, SLOW_REQUEST_FACTOR * medianNanos);
+  }
+
+  @Override
+  public Duration getRetryTimeout() {
+    return coordinators.getRetryTimeout();
+  }
+
+  @Override
+  public ByteArrayOutputStream acquireBuffer() {
+    return Objects.requireNonNullElseGet(
+        freeBuffers.poll(), () -> new ByteArrayOutputStream(partBytes));
+  }
+}

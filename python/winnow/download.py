@@ -1,0 +1,72 @@
+"""The download of a result table, checked against its published digest."""
+
+from __future__ import annotations
+
+import hashlib
+import http.client
+import os
+import re
+import uuid
+from pathlib import Path
+from typing import BinaryIO
+from urllib.parse import quote
+
+from .model import WinnowError
+from .transport import Transport, read_body
+
+BUFFER_BYTES = 1 << 20
+PARQUET_TRAILER_BYTES = 64
+# Damage in transit does not recur, so further mismatches mean that the stored rows differ.
+MAX_MISMATCH_COUNT = 3
+# One slash is enough, because pathlib collapses the two of a URL.
+URL_PREFIX = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):/")
+
+
+def download_table(transport: Transport, job_path: str, table: str, digest: str, output_file: str | Path) -> None:
+    if match := URL_PREFIX.match(str(output_file)):
+        raise WinnowError(
+            "INVALID_PARAMETER", f"output_file {output_file} has the scheme {match[1]}, but must be a local path"
+        )
+    target = Path(output_file).resolve()
+    if target.exists() and not target.is_file():
+        raise WinnowError("INVALID_PARAMETER", f"output_file {target} is not a regular file")
+    is_parquet = str(output_file).lower().endswith(".parquet")
+    path = f"{job_path}/result?table={quote(table)}" + ("&format=parquet&trailer=true" if is_parquet else "")
+    temporary_file = target.with_name(f".winnow-{uuid.uuid4().hex}.tmp")
+    try:
+        with temporary_file.open("xb") as file:
+            if not any(
+                transport.call_coordinator("GET", path, None, lambda body: _copy_table(body, file, digest, is_parquet))
+                for _ in range(MAX_MISMATCH_COUNT)
+            ):
+                raise WinnowError(
+                    "RESULT_LOST",
+                    f"{MAX_MISMATCH_COUNT} downloads of {path} did not match the published SHA-256 {digest}; "
+                    "run the job again",
+                )
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_file.replace(target)
+    finally:
+        temporary_file.unlink(missing_ok=True)
+
+
+def _copy_table(response: http.client.HTTPResponse, file: BinaryIO, csv_digest: str, is_parquet: bool) -> bool:
+    """Replaces the contents of file, and returns whether they match csv_digest.
+
+    Parquet is followed by a trailer: the SHA-256 of the file and then of the digest of its rows as CSV.
+    """
+    file.seek(0)
+    file.truncate()
+    file_digest = hashlib.sha256()
+    trailer = b""
+    while data := read_body(response, BUFFER_BYTES):
+        if is_parquet:
+            data = trailer + data
+            data, trailer = data[:-PARQUET_TRAILER_BYTES], data[-PARQUET_TRAILER_BYTES:]
+        file_digest.update(data)
+        file.write(data)
+    if not is_parquet:
+        return file_digest.hexdigest() == csv_digest
+    file_digest.update(csv_digest.encode())
+    return file_digest.hexdigest().encode() == trailer

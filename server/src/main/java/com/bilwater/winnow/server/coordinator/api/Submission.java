@@ -1,0 +1,69 @@
+package com.bilwater.winnow.server.coordinator.api;
+
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.ManifestEntryParser;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.google.gson.JsonElement;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/jobs} as received; an absent member is null.
+ *
+ * @param manifestEntry one job of a manifest, in place of {@code job}
+ * @param baseDirectory the directory that the paths of {@code manifestEntry} are relative to
+ */
+record Submission(
+    @Nullable String requestId,
+    @Nullable JobSpec job,
+    @Nullable JsonElement manifestEntry,
+    @Nullable String baseDirectory,
+    @Nullable UploadOffer upload) {
+  /** Validates the members and gives the absent ones their defaults. */
+  SubmitRequest toRequest(ManifestEntryParser entryParser) {
+    return new SubmitRequest(
+        Objects.requireNonNullElseGet(requestId, () -> UUID.randomUUID().toString()),
+        resolveJob(entryParser),
+        upload == null
+            ? null
+            : new UploadOffer(
+                completeFiles(upload.files()), completeFiles(upload.sideFiles()), upload.forced()));
+  }
+
+  private JobSpec resolveJob(ManifestEntryParser entryParser) {
+    if (manifestEntry == null || manifestEntry.isJsonNull()) {
+      requireValid(job != null, "job", "absent", "an object, unless manifest_entry is set");
+      return Objects.requireNonNull(job);
+    }
+    requireValid(job == null, "job", "present", "absent if manifest_entry is set");
+    String directory = Objects.requireNonNullElse(baseDirectory, "absent");
+    requireValid(
+        directory.startsWith("/") && directory.indexOf(0) < 0,
+        "base_directory",
+        directory,
+        "an absolute path");
+    return entryParser.parseEntry(manifestEntry, Path.of(directory));
+  }
+
+  private static List<InputFile> completeFiles(@Nullable List<InputFile> files) {
+    List<InputFile> presentFiles = Objects.requireNonNullElse(files, List.of());
+    for (InputFile file : presentFiles) {
+      requireValid(
+          file != null
+              && file.location() != null
+              && file.version() != null
+              && file.sizeBytes() >= 0,
+          "A file in upload",
+          file,
+          "an object with location, version and a size_bytes of at least 0");
+    }
+    return presentFiles;
+  }
+}

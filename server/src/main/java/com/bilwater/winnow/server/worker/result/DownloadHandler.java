@@ -1,0 +1,151 @@
+package com.bilwater.winnow.server.worker.result;
+
+import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.http.HttpCall;
+import com.bilwater.winnow.server.http.HttpEndpoint;
+import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
+import com.bilwater.winnow.server.worker.membership.MembershipAgent;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the tables of published results. */
+public final class DownloadHandler implements HttpEndpoint.Handler {
+  public static final String PATH = "/v1/jobs/{job}/result";
+
+  private static final Duration TIME_SLICE = Duration.ofMillis(100);
+
+  /** About twice what a download without a slot keeps on the heap, its connection included. */
+  private static final long HEAP_BYTES_PER_DOWNLOAD = 600 << 10;
+
+  /** Further Parquet downloads read each row group again for each column. */
+  private static final int MAX_BUFFERED_ROW_GROUPS = 2;
+
+  private final CoordinatorClient coordinators;
+  private final MembershipAgent membership;
+  private final StorageService storage;
+  private final DownloadSlots slots;
+  private final Semaphore downloadPermits =
+      new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DOWNLOAD));
+  private final Semaphore rowGroupPermits = new Semaphore(MAX_BUFFERED_ROW_GROUPS);
+
+  public DownloadHandler(
+      CoordinatorClient coordinators,
+      MembershipAgent membership,
+      StorageService storage,
+      int coreCount) {
+    this.coordinators = coordinators;
+    this.membership = membership;
+    this.storage = storage;
+    slots = new DownloadSlots(3 + coreCount, TIME_SLICE);
+  }
+
+  @Override
+  public void handleCall(HttpCall call) throws IOException {
+    if (!downloadPermits.tryAcquire()) {
+      throw DownloadSession.createBusyFailure();
+    }
+    try {
+      sendTable(call);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      downloadPermits.release();
+    }
+  }
+
+  private void sendTable(HttpCall call) throws IOException {
+    long jobId = call.getLongPathParameter("job");
+    ResultFormat format = parseFormat(call.getQueryParameter("format"));
+    Message reply = coordinators.callLeader(new CatalogMessage.GetResult(jobId));
+    CatalogMessage.PublishedResult result =
+        CoordinatorClient.requireReply(reply, CatalogMessage.PublishedResult.class);
+    ResultManifest.Table table = result.manifest().getTable(call.getQueryParameter("table"));
+    long firstRow = getRowParameter(call, "first_row", 0, table.recordCount());
+    long remainingRowCount = table.recordCount() - firstRow;
+    long rowCount = getRowParameter(call, "row_count", remainingRowCount, remainingRowCount);
+    DownloadLimits limits = DownloadLimits.create(result);
+    TableRows rows = new TableRows(locateSlices(result.manifest(), table));
+    try (DownloadSession session = new DownloadSession(jobId, rows, limits, slots, storage)) {
+      TableResponse response = new TableResponse(call, table, session);
+      if (format == ResultFormat.PARQUET) {
+        requireValid(
+            rowCount == table.recordCount(), "row_count", rowCount, "all rows with format=parquet");
+        sendParquet(response, limits, call.getBooleanQueryParameter("trailer"));
+      } else if (call.getLongQueryParameter("page_version", -1) == PageFormat.VERSION) {
+        response.sendPages(firstRow, rowCount);
+      } else {
+        response.sendCsv(firstRow, rowCount);
+      }
+    }
+  }
+
+  private void sendParquet(TableResponse response, DownloadLimits limits, boolean hasTrailer)
+      throws IOException {
+    // A preempted download keeps its row group, which therefore needs a share of the cap of its
+    // own.
+    boolean buffered =
+        limits.maxDownloadCount() >= slots.getSlotCount() + MAX_BUFFERED_ROW_GROUPS
+            && rowGroupPermits.tryAcquire();
+    try {
+      response.sendParquet(buffered ? 2 * limits.bufferRecords() : 0, hasTrailer);
+    } finally {
+      rowGroupPermits.release(buffered ? 1 : 0);
+    }
+  }
+
+  private static long getRowParameter(HttpCall call, String name, long defaultValue, long max) {
+    long value = call.getLongQueryParameter(name, defaultValue);
+    requireValid(value >= 0 && value <= max, name, value, "from 0 to " + max);
+    return value;
+  }
+
+  private List<BlockSlice> locateSlices(ResultManifest manifest, ResultManifest.Table table) {
+    Map<String, WorkerInfo> workers = membership.getView().workers();
+    Map<Long, List<String>> addressesByBlockId = new HashMap<>();
+    for (ResultManifest.Replicas replicas : manifest.blocks()) {
+      List<String> addresses = new ArrayList<>();
+      for (String workerId : replicas.workerIds()) {
+        WorkerInfo worker = workers.get(workerId);
+        if (worker != null) {
+          addresses.add(worker.address());
+        }
+      }
+      addressesByBlockId.put(replicas.block().blockId(), addresses);
+    }
+    List<BlockSlice> slices = new ArrayList<>();
+    for (BlockSlice slice : table.slices()) {
+      List<String> addresses = addressesByBlockId.getOrDefault(slice.blockId(), List.of());
+      slices.add(
+          new BlockSlice(slice.blockId(), slice.firstRecord(), slice.recordCount(), addresses));
+    }
+    return slices;
+  }
+
+  private static ResultFormat parseFormat(@Nullable String name) {
+    for (ResultFormat format : ResultFormat.values()) {
+      if (format.name().equalsIgnoreCase(name == null ? "csv" : name)) {
+        return format;
+      }
+    }
+    throw new WinnowException(
+        ErrorCode.INVALID_PARAMETER, "format is '" + name + "' but must be csv or parquet");
+  }
+}

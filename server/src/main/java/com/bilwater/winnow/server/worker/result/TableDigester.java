@@ -1,0 +1,229 @@
+package com.bilwater.winnow.server.worker.result;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.result.CsvWriter;
+import com.bilwater.winnow.core.result.DigestSink;
+import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.storage.ReadSession;
+import com.bilwater.winnow.server.worker.MemoryBudget;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Computes the SHA-256 of a table's CSV form on several threads.
+ *
+ * <p>The table is cut into row ranges. Each thread reads one, from a different holder than its
+ * neighbors, formats it into its own buffer, and hashes that when all earlier ranges are hashed.
+ * Only SHA-256 is sequential, and the result does not depend on the ranges or the thread count.
+ */
+public final class TableDigester {
+  private static final int READ_BUFFER_BYTES = 1 << 20;
+  private static final int TEXT_BUFFER_BYTES = 3 << 20;
+  private static final int THREAD_MEMORY_BYTES = READ_BUFFER_BYTES + TEXT_BUFFER_BYTES;
+
+  /** Typical values take under 10 bytes, so such a range fits the text buffer. */
+  private static final int MAX_RANGE_VALUE_COUNT = TEXT_BUFFER_BYTES / 16;
+
+  /** A smaller range would spend more time on requests than on formatting. */
+  private static final int MIN_RANGE_ROW_COUNT = 4096;
+
+  /** More threads would wait for SHA-256. */
+  private static final int MAX_THREAD_COUNT = 12;
+
+  private final List<Column> columns;
+  private final TableRows rows;
+  private final ReadSession session;
+  private final long rangeRowCount;
+  private final long readerRecords;
+  private final AtomicLong nextRow = new AtomicLong();
+  private final DigestSink digest = new DigestSink();
+
+  /** The first row of the range that may write to {@link #digest}. Guarded by this object. */
+  private long hashedRowCount;
+
+  /** Guarded by this object. */
+  private boolean failed;
+
+  private TableDigester(
+      List<Column> columns,
+      TableRows rows,
+      ReadSession session,
+      long rangeRowCount,
+      long readerRecords) {
+    this.columns = columns;
+    this.rows = rows;
+    this.session = session;
+    this.rangeRowCount = rangeRowCount;
+    this.readerRecords = readerRecords;
+  }
+
+  /** Returns the reservation of a task that may hold {@code bufferedRecords} rows. */
+  public static long getMemoryBytes(
+      TaskWork.DigestTable work, long bufferedRecords, MemoryBudget budget) {
+    long rowCount = work.runs().stream().mapToLong(run -> run.run().recordCount()).sum();
+    // Threads beyond the core count keep several transfers in flight.
+    long threadCount =
+        LongStream.of(
+                MAX_THREAD_COUNT,
+                2L * budget.coreCount() + 2,
+                budget.taskMemoryBytes() / 4 / THREAD_MEMORY_BYTES,
+                rowCount * work.columns().size() / MAX_RANGE_VALUE_COUNT / 2,
+                bufferedRecords / MIN_RANGE_ROW_COUNT)
+            .min()
+            .orElseThrow();
+    return threadCount < 2 ? READ_BUFFER_BYTES : threadCount * THREAD_MEMORY_BYTES;
+  }
+
+  /** Returns the digest, using as many threads as {@code memory} has buffers for. */
+  public static TaskWork.TableDigest computeDigest(
+      TaskWork.DigestTable work, long bufferedRecords, ReadSession session, TaskMemory memory) {
+    TableRows rows =
+        new TableRows(work.runs().stream().flatMap(run -> run.slices().stream()).toList());
+    int threadCount = (int) (memory.getAvailableBytes() / THREAD_MEMORY_BYTES);
+    if (threadCount < 2) {
+      TableDigester digester =
+          new TableDigester(work.columns(), rows, session, rows.getRowCount(), bufferedRecords);
+      return digester.runThreads(List.of(memory.allocateBytes("input buffer", READ_BUFFER_BYTES)));
+    }
+    // A thread holds no row outside its range, whether as a page or as text.
+    long rangeRowCount =
+        Math.clamp(
+            MAX_RANGE_VALUE_COUNT / work.columns().size(),
+            1,
+            Math.max(1, bufferedRecords / threadCount));
+    return new TableDigester(work.columns(), rows, session, rangeRowCount, rangeRowCount)
+        .runThreads(
+            Stream.generate(() -> memory.allocateBytes("digest buffers", THREAD_MEMORY_BYTES))
+                .limit(threadCount)
+                .toList());
+  }
+
+  private TaskWork.TableDigest runThreads(List<MemorySegment> buffers) {
+    digest.write(CsvWriter.encodeHeader(columns));
+    List<CompletableFuture<?>> helpers = new ArrayList<>();
+    for (int index = 1; index < buffers.size(); index++) {
+      int threadIndex = index;
+      helpers.add(
+          CompletableFuture.runAsync(
+              () -> hashRanges(buffers.get(threadIndex), threadIndex),
+              Thread.ofPlatform().daemon().name("digest")::start));
+    }
+    helpers.add(CompletableFuture.runAsync(() -> hashRanges(buffers.getFirst(), 0), Runnable::run));
+    try {
+      // This waits for every thread, so that none uses its buffer after a failure is reported.
+      CompletableFuture.allOf(helpers.toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    return new TaskWork.TableDigest(digest.finishDigest(), digest.getByteCount());
+  }
+
+  private void hashRanges(MemorySegment buffer, int threadIndex) {
+    boolean finished = false;
+    try {
+      RangeText text = new RangeText(buffer.asSlice(READ_BUFFER_BYTES).asByteBuffer());
+      CsvWriter writer = new CsvWriter(columns, text);
+      RecordBatch batch = new RecordBatch(Column.getTypes(columns));
+      while (!hasFailed()
+          && (text.firstRow = nextRow.getAndAdd(rangeRowCount)) < rows.getRowCount()) {
+        long rowCount = Math.min(rangeRowCount, rows.getRowCount() - text.firstRow);
+        try (RecordReader reader =
+            session.openRuns(
+                rows.selectRows(text.firstRow, rowCount, threadIndex),
+                buffer.asSlice(0, READ_BUFFER_BYTES),
+                readerRecords)) {
+          while (reader.readBatch(batch)) {
+            writer.writeBatch(batch);
+          }
+        }
+        writer.finish();
+        finishRange(rowCount);
+      }
+      finished = true;
+    } finally {
+      if (!finished) {
+        reportFailure();
+      }
+    }
+  }
+
+  /** Returns true once the rows before {@code firstRow} are hashed, or false after a failure. */
+  private synchronized boolean awaitPrecedingRows(long firstRow) {
+    try {
+      while (hashedRowCount < firstRow && !failed) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new WinnowException(ErrorCode.CANCELLED, "The digest task was interrupted", e);
+    }
+    return !failed;
+  }
+
+  private synchronized void finishRange(long rowCount) {
+    hashedRowCount += rowCount;
+    notifyAll();
+  }
+
+  private synchronized void reportFailure() {
+    failed = true;
+    notifyAll();
+  }
+
+  private synchronized boolean hasFailed() {
+    return failed;
+  }
+
+  /**
+   * The text of one thread's current range. It is hashed on a flush, or when it fills the buffer.
+   */
+  private final class RangeText extends OutputStream {
+    private final ByteBuffer buffer;
+    long firstRow;
+
+    RangeText(ByteBuffer buffer) {
+      this.buffer = buffer;
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      if (length <= buffer.remaining()) {
+        buffer.put(bytes, offset, length);
+      } else if (hashBuffer()) {
+        digest.write(bytes, offset, length);
+      }
+    }
+
+    @Override
+    public void flush() {
+      hashBuffer();
+    }
+
+    private boolean hashBuffer() {
+      boolean hashable = awaitPrecedingRows(firstRow);
+      if (hashable) {
+        digest.writeBuffer(buffer.flip());
+      }
+      buffer.clear();
+      return hashable;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package com.bilwater.winnow.server.worker.result;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.result.CsvWriter;
+import com.bilwater.winnow.core.result.DigestSink;
+import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.core.result.ParquetTrailer;
+import com.bilwater.winnow.core.result.ResultWriter;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.server.http.HttpCall;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.function.Function;
+
+/** Formats rows of a published table as the response to one download. */
+final class TableResponse {
+  /** A preempted download keeps one batch and its text, so both are small. */
+  private static final int MAX_BATCH_ROW_COUNT = 1024;
+
+  private final HttpCall call;
+  private final ResultManifest.Table table;
+  private final DownloadSession session;
+  private final RecordBatch batch;
+
+  TableResponse(HttpCall call, ResultManifest.Table table, DownloadSession session) {
+    this.call = call;
+    this.table = table;
+    this.session = session;
+    int capacity = RecordBatch.getMaxCapacity(table.columns().size());
+    batch =
+        new RecordBatch(
+            Column.getTypes(table.columns()), Math.clamp(capacity / 4, 1, MAX_BATCH_ROW_COUNT));
+  }
+
+  /** Sends a row range as CSV, with the header if {@code firstRow} is 0. */
+  void sendCsv(long firstRow, long rowCount) throws IOException {
+    RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
+    long byteCount = rowCount == table.recordCount() ? table.csvBytes() : -1;
+    OutputStream body = startResponse(reader, "text/csv; charset=utf-8", byteCount);
+    if (firstRow == 0) {
+      body.write(CsvWriter.encodeHeader(table.columns()));
+    }
+    sendBatches(reader, body, output -> new CsvWriter(table.columns(), output));
+  }
+
+  /** Sends a row range as a {@link PageStream}. */
+  void sendPages(long firstRow, long rowCount) throws IOException {
+    RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
+    OutputStream body = startResponse(reader, PageStream.CONTENT_TYPE, -1);
+    body.write(PageStream.encodeHeader(table.columns()));
+    sendBatches(reader, body, PageStream::createPageWriter);
+    body.write(new byte[PageStream.MIN_PADDING_BYTES]);
+  }
+
+  /**
+   * Sends the table as Parquet, and computes the digest of the same rows as CSV. That digest either
+   * goes into a {@link ParquetTrailer} for the client to check, or is checked here before the
+   * footer is sent.
+   *
+   * @param maxBufferedRowCount the rows of a row group that may be buffered instead of read again
+   */
+  void sendParquet(long maxBufferedRowCount, boolean hasTrailer) throws IOException {
+    RecordReader reader = session.openRows(0, table.recordCount(), 0, 2);
+    OutputStream body = startResponse(reader, "application/vnd.apache.parquet", -1);
+    DigestSink fileDigest = new DigestSink();
+    DigestSink csvDigest = new DigestSink();
+    csvDigest.write(CsvWriter.encodeHeader(table.columns()));
+    ResultWriter writer =
+        ResultFormat.PARQUET.openWriter(
+            table.columns(),
+            hasTrailer ? fileDigest.observeStream(body) : body,
+            maxBufferedRowCount,
+            (firstRow, rowCount) -> session.openRows(firstRow, rowCount, 1, 2));
+    for (; hasRowsToSend(); reader.readBatch(batch)) {
+      session.formatBatch(batch, () -> new CsvWriter(table.columns(), csvDigest));
+      writer.writeBatch(batch);
+    }
+    String digest = csvDigest.finishDigest();
+    if (!hasTrailer && !call.isHeadRequest() && !digest.equals(table.digest())) {
+      throw new IOException(
+          "The stored rows have SHA-256 %s but the published digest is %s"
+              .formatted(digest, table.digest()));
+    }
+    writer.finish();
+    if (hasTrailer) {
+      body.write(ParquetTrailer.computeTrailer(fileDigest, digest));
+    }
+  }
+
+  /**
+   * Reads the first batch before the headers, so that an unavailable result gets an error status.
+   */
+  private OutputStream startResponse(RecordReader reader, String contentType, long byteCount)
+      throws IOException {
+    reader.readBatch(batch);
+    return session.createPreemptibleStream(call.startResponse(200, contentType, byteCount));
+  }
+
+  private boolean hasRowsToSend() {
+    return batch.getRowCount() > 0 && !call.isHeadRequest();
+  }
+
+  private void sendBatches(
+      RecordReader reader, OutputStream body, Function<OutputStream, ResultWriter> writerFactory)
+      throws IOException {
+    ByteArrayOutputStream formattedBatch = new ByteArrayOutputStream();
+    for (; hasRowsToSend(); reader.readBatch(batch)) {
+      session.formatBatch(batch, () -> writerFactory.apply(formattedBatch));
+      formattedBatch.writeTo(body);
+      formattedBatch.reset();
+    }
+  }
+}
