@@ -1,6 +1,5 @@
 package com.bilwater.winnow.formats;
 
-import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
@@ -62,8 +61,9 @@ public record InputLayout(
     if (schema().declaredVertexCount() > 0) {
       settings.put("declared_vertex_count", Long.toString(schema().declaredVertexCount()));
     }
-    if (schema().columns().getFirst().type() == ColumnType.FLOAT64) {
-      settings.put("metric", schema().geographic() ? "geographic" : "euclidean");
+    String metric = schema().getMetricName();
+    if (metric != null) {
+      settings.put("metric", metric);
     }
     settings.put("weighted", Boolean.toString(schema().weighted()));
     return settings;

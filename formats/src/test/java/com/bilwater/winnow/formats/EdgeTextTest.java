@@ -67,6 +67,19 @@ class EdgeTextTest {
         "source,target,weight,note\n1,2,0.5,\"a\n7,8,9,b\"\n2,3,1234.25,\n3,4,-2,\"\n\"\n",
         "," + HEADER + "0,1,2,0.5\n1,2,3,1234.25\n2,3,4,-2\n",
         HEADER + "1.0,2.0,5e-1\n+2,3,1.23425E+3\n3e0,4.000000000000000000e+00,-2.\n",
+        ",0,1,2\n0,1,2,0.5\n1,2,3,1234.25\n2,3,4,-2\n",
+        "\"a\" \"b\" \"ms\"\n\"1\" 1 2 0.5\n\"2\" 2 3 1234.25\n\"5\" 3 4 -2\n",
+        CLEAN.replace("\n", "\n\ufeff"),
+        RECORDS.replace(',', '\1'),
+        SPACED.replaceFirst(" ", "\t"),
+        SPACED.replaceAll("(?m) (\\S+)$", "\t$1"),
+        SPACED.replaceAll("(?m)(\\S+)$", "{'weight': $1}"),
+        SPACED.replaceAll("(?m)(\\S+)$", "{'kind': 'a b', 'weight': np.float64($1), 'n': 1}"),
+        "source,target,weight,note\n"
+            + "1,2,0.5,\"a \\\"b,\\\"\"\n"
+            + "2,3,1234.25,\"5\\\"\"\n"
+            + "3,4,-2,\"\\\\\"\n",
+        "p 0 4 3\n" + SPACED.replaceAll("(?m)^", "a "),
         "5\n3\n" + SPACED,
         "5 3\n" + SPACED,
         "3\n" + SPACED,

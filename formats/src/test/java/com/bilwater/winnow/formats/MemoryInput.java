@@ -59,6 +59,17 @@ final class MemoryInput {
     return this;
   }
 
+  MemoryInput addPart(String location, String text) {
+    byte[] content = text.getBytes(StandardCharsets.UTF_8);
+    parts.put(new InputFile(location, content.length, "1"), content);
+    return this;
+  }
+
+  MemoryInput requireTerminators() {
+    reader = reader.withRequiredTerminators();
+    return this;
+  }
+
   MemoryInput setOption(String name, String value) {
     options.put(name, value);
     return this;

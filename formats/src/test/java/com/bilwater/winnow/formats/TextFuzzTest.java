@@ -23,7 +23,7 @@ class TextFuzzTest {
   private static final int SCALE = Integer.getInteger("fuzz.scale", 1);
   private static final List<String> FIELD_FORMATS = List.of("%s", "%s", "\"%s\"", " %s", " \"%s\"");
   private static final byte[] SYNTAX_BYTES =
-      "0123456789,,,;|\t  \n\n\r\"\"#%.-+eEacp/`\u00e9\0\1".getBytes(StandardCharsets.UTF_8);
+      "0123456789,,,;|\t  \n\n\r\"\"#%.-+eEacp/`\\N\u00e9\0\1".getBytes(StandardCharsets.UTF_8);
 
   @Test
   void parsesNumbersAsTheJdkDoes() {
@@ -196,6 +196,8 @@ class TextFuzzTest {
             InputFormat.values()[random.nextInt(InputFormat.values().length)].getOptionValue());
       } else if (seed % 10 == 1) {
         input.setOption("header", Boolean.toString(random.nextBoolean()));
+      } else if (seed % 10 == 2) {
+        input.setOption("quoting", random.nextBoolean() ? "none" : "backslash");
       }
       Object outcome = readOutcome(input, Integer.MAX_VALUE, seed);
       assertThat(readOutcome(input, 1, seed))

@@ -35,6 +35,9 @@ import java.util.stream.Stream;
  */
 final class MatchingProgram implements JobProgram {
   private static final String UNMATCHED_TABLE = "unmatched";
+  private static final String NO_PAIRS_NOTE =
+      "Every row is a self-loop or outside the weight range; if the two columns number different"
+          + " things, such as workers and tasks, give them distinct ids";
 
   /** A map task may write this multiple of its share of a speculative window. */
   private static final int MAX_TASK_SKEW = 4;
@@ -284,11 +287,14 @@ final class MatchingProgram implements JobProgram {
     }
     double totalWeight =
         graph.weighted() ? WeightSum.roundSum(weightSum) : (double) Runs.countRecords(pairs);
+    Map<String, String> labels =
+        new TreeMap<>(
+            Map.of("edge_order", plan.getOptions().prefersLightEdges() ? "weight" : "random"));
+    // A maximal matching has a pair if any edge is not a self-loop.
+    if (vertexCount > 0 && Runs.countRecords(pairs) == 0) {
+      labels.put("note", NO_PAIRS_NOTE);
+    }
     return new Step.Finish(
-        tables,
-        new ResultMetrics(
-            counts,
-            Map.of("total_weight", totalWeight),
-            Map.of("edge_order", plan.getOptions().prefersLightEdges() ? "weight" : "random")));
+        tables, new ResultMetrics(counts, Map.of("total_weight", totalWeight), labels));
   }
 }

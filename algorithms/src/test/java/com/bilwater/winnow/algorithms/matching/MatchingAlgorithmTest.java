@@ -392,6 +392,14 @@ class MatchingAlgorithmTest {
         Map.of("vertex_count", 5L, "unmatched_vertex_count", 3L, "unlisted_vertex_count", 2L),
         outcome.metrics().counts());
     assertArrayEquals(new long[] {3}, outcome.getTable("unmatched").getLongs(0));
+    assertEquals(Set.of("edge_order"), outcome.metrics().labels().keySet());
+  }
+
+  @Test
+  void notesThatEveryRowIsASelfLoop() {
+    JobInput input = JobInput.createEdges(new long[] {1, 2}, new long[] {1, 2}, null);
+    String note = runJob(input, 0, Map.of(), EVERYDAY).metrics().labels().getOrDefault("note", "");
+    assertTrue(note.startsWith("Every row is a self-loop"), note);
   }
 
   @ParameterizedTest

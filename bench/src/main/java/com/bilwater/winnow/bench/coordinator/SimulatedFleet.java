@@ -228,7 +228,7 @@ final class SimulatedFleet implements AutoCloseable {
         new CatalogMessage.AcceptJob(
             lease,
             manifest,
-            new InputReport(List.of("source", "target"), 1, 1, 1),
+            new InputReport(List.of("source", "target"), 1, 1, 1, null),
             new JobPlan(
                 Collections.nCopies(ROUND_COUNT, new RoundBound("round", 1, 1, 1, 1)), 1, 1),
             1,

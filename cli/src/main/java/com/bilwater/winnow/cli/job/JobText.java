@@ -12,6 +12,8 @@ import java.util.List;
 
 /** The human-readable forms of jobs. */
 final class JobText {
+  private static final int MAX_TABLE_COLUMN_COUNT = 5;
+
   private JobText() {}
 
   /** Prints the outcome of a command; the reason of a refusal or failure goes to standard error. */
@@ -42,7 +44,7 @@ final class JobText {
                   Units.formatCount(input.recordCount()),
                   Units.formatSize(input.byteCount()),
                   input.fileCount(),
-                  String.join(", ", input.columns())));
+                  formatColumns(input, Integer.MAX_VALUE)));
     }
     if (job.plannedRounds() > 0) {
       appendLine(
@@ -104,7 +106,16 @@ final class JobText {
   static String formatJobTable(List<JobStatus> jobs) {
     TextTable table =
         new TextTable(
-            ">ID", "NAME", "TYPE", "STATE", ">INPUT", ">ROUNDS", ">LOAD", ">COMPUTE", ">RESULT");
+            ">ID",
+            "NAME",
+            "TYPE",
+            "STATE",
+            ">INPUT",
+            ">ROUNDS",
+            ">LOAD",
+            ">COMPUTE",
+            ">RESULT",
+            "COLUMNS");
     for (JobStatus job : jobs) {
       table.addRow(
           job.id(),
@@ -115,9 +126,31 @@ final class JobText {
           job.committedRounds() + "/" + job.plannedRounds(),
           Units.formatSeconds(job.loadSeconds()),
           Units.formatSeconds(job.computeSeconds()),
-          job.result() == null ? "" : Units.formatCount(job.result().recordCount()));
+          job.result() == null ? "" : Units.formatCount(job.result().recordCount()),
+          job.input() == null ? "" : formatColumns(job.input(), MAX_TABLE_COLUMN_COUNT));
     }
-    return table.toString();
+    StringBuilder text = new StringBuilder(table.toString());
+    for (JobStatus job : jobs) {
+      String note = job.result() == null ? null : job.result().metrics().labels().get("note");
+      if (note != null) {
+        appendLine(text, job.name() + ": " + note);
+      }
+    }
+    return text.toString();
+  }
+
+  /** Lists the input's columns in the order of their roles, and then the metric of points. */
+  private static String formatColumns(InputReport input, int maxCount) {
+    List<String> columns = input.columns();
+    String names =
+        columns.size() <= maxCount
+            ? String.join(", ", columns)
+            : "%s, %d more, %s"
+                .formatted(
+                    String.join(", ", columns.subList(0, maxCount - 2)),
+                    columns.size() - maxCount + 1,
+                    columns.getLast());
+    return input.metric() == null ? names : names + " (" + input.metric() + ")";
   }
 
   static String formatProgress(JobStatus job) {

@@ -3,6 +3,7 @@ package com.bilwater.winnow.core.job;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resolved columns of an input, in the order that its {@link InputShape} defines.
@@ -41,6 +42,14 @@ public record InputSchema(
           default -> weight;
         };
     return Double.isInfinite(rounded) ? weight : rounded + 0.0;
+  }
+
+  /** Returns the value of {@code --metric} that applies to points, or null for a graph. */
+  public @Nullable String getMetricName() {
+    if (columns.getFirst().type() != ColumnType.FLOAT64) {
+      return null;
+    }
+    return geographic ? "geographic" : "euclidean";
   }
 
   public List<ColumnType> getTypes() {

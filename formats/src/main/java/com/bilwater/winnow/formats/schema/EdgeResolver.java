@@ -98,18 +98,18 @@ final class EdgeResolver {
     return endpoints.contains(ABSENT) ? List.of() : endpoints;
   }
 
-  /** Returns the only two fields beside the weight, unless a name shows another role. */
+  /**
+   * Returns the only two fields beside the weight, unless a name shows another role or just one of
+   * them is a row index.
+   */
   private List<Integer> findPositionalEndpoints(List<Integer> candidates) {
     boolean mayHavePartitionEndpoint =
         storedFields.size() < 3
             && !table.filterNames(partitionFields, EdgeResolver::isEndpoint).isEmpty();
-    if (storedFields.size() > 3
-        || candidates.size() < 2
-        || mayHavePartitionEndpoint
-        || !candidates.stream().map(table::getField).allMatch(SourceField::isData)) {
+    if (storedFields.size() > 3 || candidates.size() < 2 || mayHavePartitionEndpoint) {
       return List.of();
     }
-    if (hasGeneratedNames()) {
+    if (hasGeneratedNames() && table.filterFields(candidates, SourceField::index).isEmpty()) {
       return candidates.subList(0, 2);
     }
     List<Integer> endpoints =
@@ -117,6 +117,7 @@ final class EdgeResolver {
             ? candidates
             : excludeFields(candidates, List.of(table.findRole(ColumnRole.WEIGHT, candidates)));
     return endpoints.size() == 2
+            && table.filterFields(endpoints, SourceField::index).size() != 1
             && table.filterNames(endpoints, EdgeResolver::hasOtherRole).isEmpty()
             && !ColumnRole.TARGET.matchesName(table.getName(endpoints.getFirst()))
             && !ColumnRole.SOURCE.matchesName(table.getName(endpoints.getLast()))
@@ -222,9 +223,15 @@ final class EdgeResolver {
       for (int rank = 0; rank < Math.min(2, Math.min(sources.size(), targets.size())); rank++) {
         readings.addAll(listReadings(List.of(sources.get(rank), targets.get(rank))));
       }
+      if (readings.isEmpty()) {
+        readings.addAll(listReadings(ranked.subList(0, 2)));
+      }
+      if (storedFields.size() == 2
+          && storedFields.equals(excludeFields(plausible, partitionFields))) {
+        readings.add(table.formatOption(storedFields));
+      }
       return table.createAmbiguity(
-          "the names do not identify the source, target and weight",
-          readings.isEmpty() ? listReadings(ranked.subList(0, 2)) : readings);
+          "the names do not identify the source, target and weight", readings);
     }
     if (candidates.size() >= 2) {
       return table.createAmbiguity(

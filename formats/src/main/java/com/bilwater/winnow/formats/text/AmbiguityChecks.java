@@ -142,7 +142,7 @@ final class AmbiguityChecks {
     }
     for (int row = 0; row < width; row++) {
       int next = (row + 1) % width;
-      if (!records.get(row).getField(row).matches("0(\\.0*)?")
+      if (!isZero(records.get(row).getField(row))
           || !records.get(row).getField(next).equals(records.get(next).getField(row))) {
         return false;
       }
@@ -150,13 +150,22 @@ final class AmbiguityChecks {
     return true;
   }
 
-  /** Returns whether the first column repeats the names of the other columns. */
+  /**
+   * Returns whether the first column repeats the names of the other columns. Default names equal a
+   * default row index in any square table, so they also need a zero diagonal.
+   */
   private boolean isLabeledMatrix() {
-    List<String> names = table.names();
-    return names.size() > 2
-        && names
-            .subList(1, names.size())
-            .equals(table.records().stream().map(row -> row.getField(0)).toList());
+    List<Row> records = table.records();
+    List<String> labels = records.stream().map(row -> row.getField(0)).toList();
+    return labels.size() > 1
+        && table.names().subList(1, table.names().size()).equals(labels)
+        && (!HeaderDetector.isIndexSequence(labels)
+            || IntStream.range(0, labels.size())
+                .allMatch(row -> isZero(records.get(row).getField(row + 1))));
+  }
+
+  private static boolean isZero(String field) {
+    return field.matches("0(\\.0*)?");
   }
 
   /** Returns whether the first row "n m" is consistent with m further rows of ids up to n. */

@@ -109,12 +109,12 @@ final class LineBuffer {
 
   /** Consumes the next line, without a byte order mark; returns false at the end of the stream. */
   boolean readLine() throws IOException {
-    lineStart = position;
-    boolean hasLine = extendLine();
-    if (hasByteOrderMark(bytes, lineStart, lineEnd)) {
-      lineStart += BYTE_ORDER_MARK.length;
+    requestBytes(BYTE_ORDER_MARK.length);
+    if (hasByteOrderMark(bytes, position, limit)) {
+      position += BYTE_ORDER_MARK.length;
     }
-    return hasLine;
+    lineStart = position;
+    return extendLine();
   }
 
   /** Appends the next line to the current one; returns false at the end of the stream. */

@@ -118,7 +118,12 @@ final class Acceptance implements CommitQueue.Commit {
   @Override
   public CatalogMessage.DriverRequest createRequest(ManifestPointer manifest) {
     InputReport report =
-        new InputReport(columns, fileCount, statistics.byteCount(), statistics.recordCount());
+        new InputReport(
+            columns,
+            fileCount,
+            statistics.byteCount(),
+            statistics.recordCount(),
+            statistics.schema().getMetricName());
     return new CatalogMessage.AcceptJob(
         engine.context.lease,
         manifest,

@@ -103,7 +103,7 @@ public final class CoordinatorFixtures {
     return new CatalogMessage.AcceptJob(
         lease,
         MANIFEST,
-        new InputReport(List.of("x"), 1, 100, 10),
+        new InputReport(List.of("x"), 1, 100, 10, "euclidean"),
         new JobPlan(Collections.nCopies(2, new RoundBound("round", 1, 1, 1, 1)), 1, 1),
         1,
         JobCounters.ZERO);
