@@ -6,6 +6,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.cli.node.NodeOption;
 import com.bilwater.winnow.cli.node.NodeRole;
 import com.bilwater.winnow.cli.node.NodeSettings;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -152,7 +153,14 @@ final class ClusterUpCommand implements Callable<Integer> {
         requireNonNullElse(rackCount, base.rackCount()),
         requireNonNullElse(tls, base.tls()),
         options,
-        requireNonNullElse(coordinatorOptions, base.coordinatorOptions()));
+        requireNonNullElse(coordinatorOptions, listReusableOptions(base)));
+  }
+
+  /** A backup is restored once. */
+  private static List<String> listReusableOptions(ClusterSettings saved) {
+    return saved.coordinatorOptions().stream()
+        .filter(option -> !NodeSettings.getKey(option).equals(NodeOption.RESTORE.getKey()))
+        .toList();
   }
 
   private void requireUnchanged(String option, @Nullable Object value, Object savedValue) {
