@@ -11,10 +11,8 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.BlockSlice;
-import com.bilwater.winnow.protocol.message.DriverMessage.AllocateBlock;
-import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
-import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocations;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork.LocatedRun;
@@ -117,14 +115,7 @@ public final class BlockStoreBenchmark {
     }
 
     Reply<Message> handleRequest(Message request, BodyReader body) throws IOException {
-      if (request instanceof AllocateBlock allocation) {
-        long blockId = ((long) server.getPort() << 32) + allocation.blockIndex();
-        return Reply.of(
-            new BlockAllocations(
-                List.of(
-                    new BlockAllocation(blockId, getAddress(), Long.MAX_VALUE, Integer.MAX_VALUE)),
-                0));
-      }
+
       return storage.handleRequest((BlockMessage) request, body);
     }
 
@@ -135,7 +126,17 @@ public final class BlockStoreBenchmark {
       Arrays.setAll(batch.getLongs(1), _ -> random.nextInt(1_000_000));
       Arrays.setAll(batch.getDoubles(2), _ -> random.nextInt(300_000) / 1e3);
       batch.setRowCount(batch.getCapacity());
-      try (TaskOutputWriter output = storage.openOutput(lease, getAddress(), 1, () -> {})) {
+      BlockQuota quota =
+          new BlockQuota(
+              (long) server.getPort() << 32,
+              256,
+              new BlockQuota.Holder(getAddress(), 1),
+              Long.MAX_VALUE,
+              Integer.MAX_VALUE,
+              Integer.MAX_VALUE,
+              List.of(),
+              false);
+      try (TaskOutputWriter output = storage.openOutput(lease, getAddress(), 1, quota, () -> {})) {
         RecordWriter writer = output.startRun(OutputKind.ROUND_RECORDS, 0);
         for (int count = 0; count < BATCHES_PER_NODE; count++) {
           writer.writeBatch(batch);

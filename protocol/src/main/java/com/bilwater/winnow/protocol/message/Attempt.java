@@ -1,5 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One execution of a task.
  *
@@ -11,6 +13,7 @@ package com.bilwater.winnow.protocol.message;
  * @param workBytes an estimate of the input size; attempts under about 1 MiB are short
  * @param bufferedRecords the most capped records that the attempt may hold at once
  * @param prefetchRecords further capped records that the attempt's readers share
+ * @param quota the quota that all of its streams use before they request their own
  */
 public record Attempt(
     long attemptId,
@@ -22,4 +25,5 @@ public record Attempt(
     long bufferedRecords,
     long prefetchRecords,
     int maxThreadCount,
+    @Nullable BlockQuota quota,
     TaskWork work) {}

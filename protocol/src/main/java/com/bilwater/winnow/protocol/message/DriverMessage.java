@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import java.util.List;
+import java.util.Set;
 
 /** Requests to the worker that hosts a job's driver, and their replies. */
 public sealed interface DriverMessage extends Message {
@@ -14,38 +15,54 @@ public sealed interface DriverMessage extends Message {
     JobLease lease();
   }
 
+  /** A complete and readable block of an attempt. */
+  record WrittenBlock(OutputKind kind, BlockInfo info) {}
+
   /**
-   * Asks where to write an attempt's next block.
+   * Asks for more quota for the stream of {@code kind}.
    *
-   * @param blockIndex the position of the new block in the stream of {@code kind}
-   * @param previousBlocks the blocks of the previous reply, which are complete and readable
+   * @param requestIndex the number of earlier requests of the attempt that were granted
+   * @param writtenBlocks the blocks that no granted request has reported
+   * @param closedQuotaIds the quotas in which the attempt has stopped writing since then
    */
-  record AllocateBlock(
+  record RequestQuota(
       JobLease lease,
       long attemptId,
       OutputKind kind,
-      int blockIndex,
-      List<BlockInfo> previousBlocks)
+      int requestIndex,
+      List<WrittenBlock> writtenBlocks,
+      List<Long> closedQuotaIds)
       implements Request {}
 
   /**
-   * The task writes one replica at {@code address}, which is normally its own worker. It ends the
-   * block at {@code maxRecords} or at about 8 MiB, and never leaves it empty.
-   */
-  record BlockAllocation(long blockId, String address, long maxRecords, int maxPageRecords) {}
-
-  /**
-   * The reply to {@link AllocateBlock}: the stream's next blocks. The task uses the first, and the
-   * others as far as it needs them.
+   * The reply to {@link RequestQuota}. The stream uses the quotas in order.
    *
    * @param writeBufferRecords the most capped records of the stream that may wait for a remote
    *     write
    */
-  record BlockAllocations(List<BlockAllocation> blocks, long writeBufferRecords)
-      implements DriverMessage {}
+  record QuotaGrant(List<BlockQuota> quotas, long writeBufferRecords) implements DriverMessage {}
 
   /** No machine has capacity yet; the task asks again after a few milliseconds, until cancelled. */
-  record AllocationDeferred() implements DriverMessage {}
+  record QuotaDeferred() implements DriverMessage {}
+
+  /** A block, and the addresses that have confirmed a replica as its quota requires. */
+  record ReplicatedBlock(WrittenBlock block, List<String> addresses) {}
+
+  /**
+   * Sent when a closed quota with successors has round output, and the writer has stopped copying
+   * it. Repeated until the driver answers.
+   *
+   * @param unconfirmedAddresses the workers with a failed or unanswered request, which may hold
+   *     further replicas
+   * @param slowAddresses the workers whose request a later one to another worker has overtaken
+   */
+  record QuotaReplicated(
+      JobLease lease,
+      long quotaId,
+      List<ReplicatedBlock> blocks,
+      Set<String> unconfirmedAddresses,
+      Set<String> slowAddresses)
+      implements Request {}
 
   /**
    * Sent once, as soon as an attempt ends. If it is lost, the driver's next query finds out.

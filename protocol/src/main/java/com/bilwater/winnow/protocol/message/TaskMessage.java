@@ -28,6 +28,13 @@ public sealed interface TaskMessage extends Message {
   /** The status of each attempt that the request named, and the worker's space for blocks. */
   record AttemptStatuses(List<AttemptStatus> statuses, long freeDiskBytes) implements TaskMessage {}
 
+  /**
+   * A writer's {@code request} for its output. Another incarnation rejects it, because it has
+   * forgotten the driver's deletions.
+   */
+  record StoreOutput(long workerIncarnation, BlockMessage.StoreBlock request)
+      implements TaskMessage {}
+
   /** Asks for the {@link PartList} of a path on the worker's own disk. */
   record ListParts(String path) implements TaskMessage {}
 

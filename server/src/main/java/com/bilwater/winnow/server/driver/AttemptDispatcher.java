@@ -83,6 +83,7 @@ final class AttemptDispatcher {
   private boolean isActive(WorkerState worker) {
     return !worker.attempts.isEmpty()
         || worker.pendingStoreCount > 0
+        || worker.copyingQuotaCount > 0
         || worker.isDiskFull()
         || (worker.replicaCount > 0 && context.hasRecentDiskFailure());
   }
@@ -167,6 +168,7 @@ final class AttemptDispatcher {
         attempt.resources.bufferedRecords(),
         attempt.prefetchRecords,
         attempt.resources.maxThreadCount(),
+        attempt.initialQuota,
         task.createWork(attempt.worker));
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class Block {
   final List<Replica> replicas = new ArrayList<>(2);
 
-  /** Until the block is complete, the record count is the limit of its allocation. */
   BlockInfo info;
 
   boolean complete;
@@ -18,6 +18,9 @@ final class Block {
   boolean durable;
   int failedCopyCount;
   long nextCopyMillis;
+
+  /** Whether its writer orders its second replica. */
+  boolean copiedByWriter;
 
   /** Whether the block is committed input, so that no commit waits for its further replicas. */
   boolean accepted;
@@ -100,6 +103,17 @@ final class Block {
       addresses.add(holder.info.address());
     }
     return addresses;
+  }
+
+  /**
+   * Returns the holders' addresses, with the writer last among the healthy ones: it has sent the
+   * most.
+   */
+  List<String> getCopySources() {
+    return getHolders().reversed().stream()
+        .sorted(Comparator.comparing(holder -> holder.suspect || !holder.isResponsive()))
+        .map(holder -> holder.info.address())
+        .toList();
   }
 
   /**

@@ -1,17 +1,22 @@
 package com.bilwater.winnow.server.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The job's blocks and replicas. Every change to them also updates the machines' ledgers. */
@@ -30,7 +35,17 @@ final class BlockTable {
   private final DriverContext context;
   private final Map<Long, Block> blocks = new LinkedHashMap<>();
   private final Set<Block> changedBlocks = new LinkedHashSet<>();
-  private final Map<WorkerState, List<Block>> deletions = new LinkedHashMap<>();
+  private final Map<WorkerState, Deletions> deletions = new LinkedHashMap<>();
+
+  /** The unreleased reservations of each worker, under which it may hold unknown blocks. */
+  private final Map<WorkerState, Set<Reservation>> reservations = new HashMap<>();
+
+  /** What one worker has yet to delete. */
+  private record Deletions(Set<Block> blocks, List<Reservation> reservations) {
+    boolean isEmpty() {
+      return blocks.isEmpty() && reservations.isEmpty();
+    }
+  }
 
   BlockTable(DriverContext context) {
     this.context = context;
@@ -49,19 +64,39 @@ final class BlockTable {
     return blocks.get(blockId);
   }
 
-  /** Creates a block of at most {@code cappedRecords} that is about to be written on a worker. */
-  Block allocateBlock(WorkerState worker, long cappedRecords) {
-    return addIncompleteBlock(
-        worker, new BlockInfo(context.createId(), cappedRecords, 0, cappedRecords > 0));
+  Reservation addReservation(
+      WorkerState worker, long firstBlockId, int blockCount, long recordCount) {
+    Reservation reservation = new Reservation(worker, firstBlockId, blockCount, recordCount);
+    reservations.computeIfAbsent(worker, _ -> new HashSet<>()).add(reservation);
+    return reservation;
+  }
+
+  List<Reservation> listReservations(WorkerState worker) {
+    return List.copyOf(reservations.getOrDefault(worker, Set.of()));
+  }
+
+  /** Ends a reservation whose replicas are all in this table. */
+  void releaseReservation(Reservation reservation) {
+    reservation.releaseCharge();
+    requireNonNull(reservations.get(reservation.worker)).remove(reservation);
+  }
+
+  /**
+   * Ends a reservation once its worker has deleted the blocks that this table does not place there.
+   */
+  void revokeReservation(Reservation reservation) {
+    reservation.state = Reservation.State.REVOKED;
+    getDeletions(reservation.worker).reservations().add(reservation);
+  }
+
+  private Deletions getDeletions(WorkerState worker) {
+    return deletions.computeIfAbsent(
+        worker, _ -> new Deletions(new LinkedHashSet<>(), new ArrayList<>()));
   }
 
   /** Creates a raw block that is about to be written on a worker. */
   Block allocateRawBlock(WorkerState worker, long byteCount) {
-    return addIncompleteBlock(worker, new BlockInfo(context.createId(), 0, byteCount, false));
-  }
-
-  private Block addIncompleteBlock(WorkerState worker, BlockInfo info) {
-    Block block = new Block(info, false);
+    Block block = new Block(new BlockInfo(context.createId(), 0, byteCount, false), false);
     blocks.put(block.getId(), block);
     addReplica(block, worker, Replica.State.WRITING);
     return block;
@@ -108,13 +143,8 @@ final class BlockTable {
     replica.worker.storedBytes += sign * block.info.byteCount();
     MachineLedger machine = replica.worker.machine;
     machine.rawBytes += block.isRaw() ? sign * block.info.byteCount() : 0;
-    if (block.complete) {
-      machine.addStoredRecords(sign * block.getCappedRecords());
-      context.recordHeldRecords(machine);
-    } else {
-      replica.worker.openBlockCount += block.isRaw() ? 0 : sign;
-      machine.addReservedRecords(sign * block.getCappedRecords());
-    }
+    machine.addStoredRecords(sign * block.getCappedRecords());
+    context.recordHeldRecords(machine);
   }
 
   /** Deletes every replica of {@code block}, including those that a later inventory finds. */
@@ -136,7 +166,7 @@ final class BlockTable {
         replica.worker.machine.unaccountedWorkers.add(replica.worker);
         replica.worker.machine.unaccountedMillis = context.getTimeMillis();
       }
-      deletions.computeIfAbsent(replica.worker, _ -> new ArrayList<>()).add(block);
+      getDeletions(replica.worker).blocks().add(block);
       changedBlocks.add(block);
     }
   }
@@ -178,7 +208,7 @@ final class BlockTable {
             .filter(worker -> worker.deletionPending && worker.isResponsive() && !worker.suspect)
             .count();
     boolean deferring = deletionDeferrable && deletions.size() >= MIN_DEFERRING_WORKERS;
-    for (Map.Entry<WorkerState, List<Block>> entry : deletions.entrySet()) {
+    for (Map.Entry<WorkerState, Deletions> entry : deletions.entrySet()) {
       WorkerState worker = entry.getKey();
       if (pendingCount < context.settings.requestLimits().getDeletionCount()
           && !worker.deletionPending
@@ -190,28 +220,29 @@ final class BlockTable {
     }
   }
 
-  private static boolean isNegligible(List<Block> queue) {
+  private static boolean isNegligible(Deletions queue) {
     long byteCount = 0;
-    for (Block block : queue) {
+    for (Block block : queue.blocks()) {
       if (!block.retired || !block.complete) {
         return false;
       }
       byteCount += block.info.byteCount();
     }
-    return byteCount <= MAX_DEFERRED_BYTES;
+    return byteCount <= MAX_DEFERRED_BYTES && queue.reservations().isEmpty();
   }
 
-  private void sendDeletions(WorkerState worker, List<Block> queue) {
+  private void sendDeletions(WorkerState worker, Deletions queue) {
     // A deletion could overtake an unanswered copy request and leave an uncharged replica.
-    Set<Block> batch = new LinkedHashSet<>(queue);
+    Set<Block> batch = new LinkedHashSet<>(queue.blocks());
     batch.removeIf(block -> Objects.requireNonNull(block.findReplica(worker)).requestPending);
-    if (batch.isEmpty()) {
+    List<Reservation> revoked = List.copyOf(queue.reservations());
+    if (batch.isEmpty() && revoked.isEmpty()) {
       return;
     }
     worker.deletionPending = true;
-    Message request =
-        new BlockMessage.DeleteBlocks(
-            context.lease, batch.stream().map(Block::getId).toList(), context.createId());
+    List<Long> blockIds = new ArrayList<>(batch.stream().map(Block::getId).toList());
+    revoked.forEach(reservation -> blockIds.addAll(listUnplacedIds(reservation)));
+    Message request = new BlockMessage.DeleteBlocks(context.lease, blockIds, context.createId());
     context.callWorker(
         worker,
         request,
@@ -219,12 +250,26 @@ final class BlockTable {
         reply -> {
           if (reply instanceof Message.Ack) {
             worker.deletionPending = false;
-            queue.removeAll(batch);
+            queue.blocks().removeAll(batch);
+            queue.reservations().subList(0, revoked.size()).clear();
+            revoked.forEach(this::releaseReservation);
             batch.forEach(block -> removeReplica(block, worker));
           } else {
             context.scheduleAction(JobDriver.TICK_MILLIS, () -> worker.deletionPending = false);
           }
         });
+  }
+
+  private List<Long> listUnplacedIds(Reservation reservation) {
+    return LongStream.range(
+            reservation.firstBlockId, reservation.firstBlockId + reservation.blockCount)
+        .filter(
+            blockId -> {
+              Block block = blocks.get(blockId);
+              return block == null || block.findReplica(reservation.worker) == null;
+            })
+        .boxed()
+        .toList();
   }
 
   private void removeReplica(Block block, WorkerState worker) {

@@ -176,7 +176,7 @@ final class CommitQueue {
       placement.reportShortage();
       return;
     }
-    Block block = blocks.allocateBlock(worker, 0);
+    Block block = blocks.allocateRawBlock(worker, 0);
     blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true);
     manifestParts.put(offset, block);
     putPending = true;

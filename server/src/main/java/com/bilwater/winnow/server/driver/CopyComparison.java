@@ -41,7 +41,7 @@ final class CopyComparison {
 
   private Task submitTask(List<SourceSet.FileRange> ranges, WorkerState holder) {
     // A stage per task, because the failure of one copy must not withdraw the other tasks.
-    Stage stage = new Stage("comparing copies", false);
+    Stage stage = new Stage("comparing copies", Stage.Output.NONE);
     Task task =
         new SourceTask(
             stage,

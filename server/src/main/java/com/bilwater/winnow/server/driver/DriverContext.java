@@ -77,7 +77,13 @@ final class DriverContext {
 
   /** Returns an id or sequence number above all that this or an earlier driver has created. */
   long createId() {
-    return ((long) lease.epoch() << Integer.SIZE) | ++lastSequence;
+    return reserveIds(1);
+  }
+
+  /** Returns the first of {@code count} consecutive new ids. */
+  long reserveIds(int count) {
+    lastSequence += count;
+    return ((long) lease.epoch() << Integer.SIZE) | (lastSequence - count + 1);
   }
 
   void recordHeldRecords(MachineLedger machine) {

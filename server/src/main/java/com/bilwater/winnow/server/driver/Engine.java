@@ -9,7 +9,8 @@ final class Engine {
   final Placement placement;
   final Replicator replicator;
   final TaskScheduler scheduler;
-  final BlockAllocator allocator;
+  final QuotaTable quotas;
+  final QuotaAllocator allocator;
   final AttemptDispatcher dispatcher;
   final InputReloader reloader;
   final Lineage lineage;
@@ -23,8 +24,9 @@ final class Engine {
     inventory = new Inventory(context, workers, blocks);
     placement = new Placement(context, workers);
     replicator = new Replicator(context, workers, blocks, placement);
-    scheduler = new TaskScheduler(context, workers, blocks, placement);
-    allocator = new BlockAllocator(blocks, placement, scheduler);
+    quotas = new QuotaTable(context, blocks);
+    allocator = new QuotaAllocator(quotas, placement);
+    scheduler = new TaskScheduler(context, workers, blocks, placement, quotas, allocator);
     dispatcher = new AttemptDispatcher(context, workers, scheduler);
     reloader = new InputReloader(this);
     lineage = new Lineage(context, blocks, scheduler, replicator, reloader);
@@ -37,6 +39,7 @@ final class Engine {
    */
   void sendRequests(boolean replicaTargetsKnown) {
     inventory.sendRequests();
+    quotas.checkWriters();
     reloader.checkReloads();
     scheduler.launchAttempts(reclaimer.getMaxLaunchStageIndex());
     dispatcher.sendUpdates();

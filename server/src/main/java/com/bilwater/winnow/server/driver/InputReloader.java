@@ -166,7 +166,7 @@ final class InputReloader {
       return;
     }
     engine.context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
-    Stage stage = new Stage("reloading", false);
+    Stage stage = new Stage("reloading", Stage.Output.RECOMPUTABLE);
     Task reload =
         new SourceTask(
             stage,

@@ -77,6 +77,9 @@ final class Inventory {
         }
       }
     }
+    // Writers report the blocks of their quotas themselves.
+    List<Reservation> reservations = blocks.listReservations(worker);
+    long requestId = context.createId();
     context.callWorker(
         worker,
         new BlockMessage.ListBlocks(context.lease),
@@ -94,7 +97,11 @@ final class Inventory {
               if (knownReplicas.containsKey(info.blockId())) {
                 expectedBlocks.remove(blocks.findBlock(info.blockId()));
                 confirmCopy(info.blockId(), knownReplicas.get(info.blockId()));
-              } else {
+              } else if (info.blockId() < requestId
+                  && reservations.stream()
+                      .noneMatch(reservation -> reservation.containsBlock(info.blockId()))) {
+                // Higher ids are of later quotas, or of a successor on a worker that lost its
+                // fence.
                 addReplica(worker, info);
               }
             }
@@ -116,10 +123,7 @@ final class Inventory {
   }
 
   private void addReplica(WorkerState worker, BlockInfo info) {
-    if (info.blockId() >>> Integer.SIZE > context.lease.epoch()) {
-      // A successor's block, on a worker that lost its fence in a restart.
-      return;
-    }
+
     boolean unreferenced = referencesKnown && blocks.findBlock(info.blockId()) == null;
     Block block = blocks.registerBlock(info);
     if (block.findReplica(worker) == null) {

@@ -70,7 +70,8 @@ public final class JobDriver {
     }
     context.scheduleAction(TICK_MILLIS, this::runTick);
     context.requestAdvance();
-    Stage stage = phase == null ? new Stage("starting", false) : phase.getCurrentStage();
+    Stage stage =
+        phase == null ? new Stage("starting", Stage.Output.NONE) : phase.getCurrentStage();
     context.environment.reportProgress(
         new DriverProgress(
             context.lease,
@@ -142,7 +143,11 @@ public final class JobDriver {
   public Message handleRequest(DriverMessage.Request request) {
     context.requestAdvance();
     return switch (request) {
-      case DriverMessage.AllocateBlock allocation -> engine.allocator.allocateBlock(allocation);
+      case DriverMessage.RequestQuota quotaRequest -> engine.scheduler.requestQuota(quotaRequest);
+      case DriverMessage.QuotaReplicated report -> {
+        context.runAction(() -> engine.quotas.applyReport(report));
+        yield new Message.Ack();
+      }
       case DriverMessage.AttemptFinished finished -> {
         context.runAction(() -> engine.scheduler.applyNotification(finished));
         yield new Message.Ack();

@@ -30,9 +30,15 @@ final class LoadCapacity {
     long loadedCount = 0;
     loadedBytes = 0;
     for (Task task : loadTasks) {
-      List<Block> blocks = findLongestOutput(task);
-      loadedCount += Block.countRecords(blocks);
-      loadedBytes += Block.countBytes(blocks);
+      List<Block> blocks = task.getBlocks(OutputKind.ROUND_RECORDS);
+      long recordCount = Block.countRecords(blocks);
+      long byteCount = Block.countBytes(blocks);
+      for (TaskAttempt attempt : task.attempts) {
+        recordCount = Math.max(recordCount, attempt.output.roundRecordCount);
+        byteCount = Math.max(byteCount, attempt.output.roundByteCount);
+      }
+      loadedCount += recordCount;
+      loadedBytes += byteCount;
     }
     provenRecordCount =
         Math.max(provenRecordCount, Math.max(loadedCount, loader.getCountedRecords()));
@@ -41,17 +47,6 @@ final class LoadCapacity {
             engine.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
     Upload upload = loader.getUpload();
     engine.placement.setCap(upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
-  }
-
-  private static List<Block> findLongestOutput(Task task) {
-    List<Block> longest = task.getBlocks(OutputKind.ROUND_RECORDS);
-    for (TaskAttempt attempt : task.attempts) {
-      List<Block> blocks = attempt.streams.getOrDefault(OutputKind.ROUND_RECORDS, List.of());
-      if (Block.countRecords(blocks) > Block.countRecords(longest)) {
-        longest = blocks;
-      }
-    }
-    return longest;
   }
 
   /**

@@ -194,7 +194,7 @@ final class LoadPhase implements Phase {
   }
 
   private void startLoad() {
-    Stage stage = new Stage("loading", true);
+    Stage stage = new Stage("loading", Stage.Output.DURABLE);
     collector = new InputStatisticsCollector(mainLoader.getSchema(), spec.seed());
     mainLoader.addLoadTasks(stage, collector::mergeState);
     if (sideLoader != null) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.RecordCap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ final class Placement {
   /** The number of successors among which the least loaded is chosen. */
   private static final int SCATTER_WIDTH = 3;
 
+  private static final int MAX_SUCCESSOR_DISTANCE = 64;
+
   /** How long a machine is avoided because an unaccounted worker of it is down. */
   private static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
 
@@ -25,7 +28,7 @@ final class Placement {
   /** About as many records as a reader's buffer holds. */
   private static final long MAX_PREFETCH_RECORDS = 1 << 18;
 
-  private static final int SUSPECT_PENALTY = 1;
+  private static final int SLOW_PENALTY = 1;
   private static final int SAME_RACK_PENALTY = 2;
   private static final int FAILING_DISK_PENALTY = 4;
   private static final int FULL_DISK_PENALTY = 5;
@@ -115,9 +118,36 @@ final class Placement {
         .orElse(null);
   }
 
+  boolean canWriteLocally(WorkerState writer, long cappedRecords) {
+    return canStore(writer, cappedRecords) && hasDiskSpace(writer);
+  }
+
+  /**
+   * Returns the first healthy workers after {@code writer} that are on distinct machines, and
+   * outside its rack if there are several.
+   */
+  List<WorkerState> listSuccessors(WorkerState writer) {
+    List<WorkerState> ring = workers.getRing();
+    List<Replica> firstReplica = List.of(new Replica(writer, Replica.State.PRESENT, 0));
+    List<MachineLedger> machines = new ArrayList<>(List.of(writer.machine));
+    List<WorkerState> successors = new ArrayList<>(SCATTER_WIDTH);
+    for (int step = 1;
+        step < Math.min(ring.size(), MAX_SUCCESSOR_DISTANCE) && successors.size() < SCATTER_WIDTH;
+        step++) {
+      WorkerState worker = ring.get((writer.ringIndex + step) % ring.size());
+      if (canStore(worker, 0)
+          && !machines.contains(worker.machine)
+          && getPenalty(worker, firstReplica) == 0) {
+        machines.add(worker.machine);
+        successors.add(worker);
+      }
+    }
+    return successors;
+  }
+
   /** Returns {@code writer} if it can store a new block, or else the least loaded worker. */
   @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
-    return canStore(writer, cappedRecords) && hasDiskSpace(writer)
+    return canWriteLocally(writer, cappedRecords)
         ? writer
         : chooseOverflowWorker(writer, List.of(), cappedRecords);
   }
@@ -147,7 +177,7 @@ final class Placement {
         if (getFreeRecords(worker) >= Math.max(cappedRecords, cap.blockRecords())
             && canStore(worker, cappedRecords)
             && hasDiskSpace(worker)
-            && !worker.suspect
+            && !worker.isStoringSlowly(context.getTimeMillis())
             && !sharesMachine(worker, replicas)
             && !isOnlyRack(worker, replicas)) {
           return worker;
@@ -195,7 +225,7 @@ final class Placement {
     if (!hasDiskSpace(worker)) {
       return worker.isDiskFull() ? FULL_DISK_PENALTY : FAILING_DISK_PENALTY;
     }
-    return (worker.suspect ? SUSPECT_PENALTY : 0)
+    return (worker.isStoringSlowly(context.getTimeMillis()) ? SLOW_PENALTY : 0)
         + (workers.hasSeveralRacks() && isOnlyRack(worker, replicas) ? SAME_RACK_PENALTY : 0);
   }
 

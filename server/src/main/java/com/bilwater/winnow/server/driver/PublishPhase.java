@@ -21,7 +21,7 @@ final class PublishPhase implements Phase {
 
   private final Engine engine;
   private final Step.Finish finish;
-  private final Stage digestStage = new Stage("publishing", false);
+  private final Stage digestStage = new Stage("publishing", Stage.Output.NONE);
   private final List<Run> resultRuns = new ArrayList<>();
   private boolean otherOutputsRetired;
 

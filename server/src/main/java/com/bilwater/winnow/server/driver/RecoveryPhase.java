@@ -21,7 +21,7 @@ final class RecoveryPhase implements Phase {
 
   private final Engine engine;
   private final Algorithm algorithm;
-  private final Stage stage = new Stage("recovering", false);
+  private final Stage stage = new Stage("recovering", Stage.Output.NONE);
   private final List<byte[]> manifests = new ArrayList<>();
   private final Set<Block> referencedBlocks = new HashSet<>();
   private final ByteArrayOutputStream readParts = new ByteArrayOutputStream();
@@ -91,7 +91,7 @@ final class RecoveryPhase implements Phase {
         .sorted(Comparator.comparingLong(Block::getId))
         .forEach(block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
     Manifest.Input input = (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
-    Stage loadStage = new Stage("loading", true);
+    Stage loadStage = new Stage("loading", Stage.Output.DURABLE);
     for (int index = 0; index < input.tasks().size(); index++) {
       loadStage.tasks.add(SourceTask.createAccepted(loadStage, engine.placement));
     }

@@ -19,6 +19,8 @@ final class Replica {
   /** Whether a copy or fsync request is unanswered. */
   boolean requestPending;
 
+  long requestMillis;
+
   /** Whether a copy request has ended without a reply, so that the copy may be complete. */
   boolean replyMissed;
 

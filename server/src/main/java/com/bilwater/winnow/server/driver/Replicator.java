@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.storage.output.StoreLatency;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -10,14 +11,14 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Brings every block to its target replication. New blocks and repairs take the same path: a worker
- * is told to copy the block from a holder, or to fsync the replica that it has.
+ * Brings every block to its target replication. This covers repairs, third replicas and what
+ * writers leave: a worker is told to copy the block from a holder, or to fsync the replica that it
+ * has.
  */
 final class Replicator {
   static final int MIN_DURABLE_REPLICAS = 2;
   static final int FULL_REPLICAS = 3;
 
-  private static final long STORE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_COPIES_PER_WORKER = 16;
 
   /** Leaves a worker's network and disk to tasks and to the copies that a commit waits for. */
@@ -35,6 +36,7 @@ final class Replicator {
   private final Placement placement;
   private final SurplusDeleter surplusDeleter;
   private final BitSet retainingWorkers = new BitSet();
+  private final StoreLatency latency = new StoreLatency();
   private int pendingRequestCount;
   private int reachableReplicaCount;
   private boolean shortOfCapacity;
@@ -117,7 +119,11 @@ final class Replicator {
   }
 
   private boolean needsReplica(Block block) {
-    return !block.retired && block.complete && block.targetReplicaCount > 1 && !isReplicated(block);
+    return !block.retired
+        && !block.copiedByWriter
+        && block.complete
+        && block.targetReplicaCount > 1
+        && !isReplicated(block);
   }
 
   private int getRequestLimit(Block block) {
@@ -132,6 +138,7 @@ final class Replicator {
         || context.getTimeMillis() < block.nextCopyMillis) {
       return;
     }
+    long now = context.getTimeMillis();
     Set<MachineLedger> expectedMachines = new HashSet<>();
     int slowCount = 0;
     for (Replica replica : block.replicas) {
@@ -144,7 +151,11 @@ final class Replicator {
         if (!replica.requestPending && worker.pendingStoreCount < 2 * MAX_COPIES_PER_WORKER) {
           sendRequest(block, replica);
         }
-        if (worker.suspect) {
+        if (replica.requestPending
+            && now - replica.requestMillis > latency.getHedgeMillis(block.info.byteCount())) {
+          worker.recordSlowStore(now);
+        }
+        if (worker.isStoringSlowly(now)) {
           slowCount++;
         } else {
           expectedMachines.add(worker.machine);
@@ -155,11 +166,11 @@ final class Replicator {
         missingCount > 0;
         missingCount--) {
       WorkerState worker = placement.chooseReplicaWorker(block);
-      // A request to a suspect worker is hedged, but only on a healthy one.
+      // A request to a slow worker is hedged, but only on a healthy one.
       boolean hedge = missingCount <= slowCount;
       shortOfCapacity |= worker == null && !hedge;
       if (worker == null
-          || (hedge && worker.suspect)
+          || (hedge && worker.isStoringSlowly(now))
           || worker.pendingCopyCount
               >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)) {
         return;
@@ -198,16 +209,21 @@ final class Replicator {
   private void sendRequest(Block block, Replica replica) {
     int copyCount = replica.state == Replica.State.WRITING ? 1 : 0;
     replica.requestPending = true;
+    replica.requestMillis = context.getTimeMillis();
     replica.worker.pendingCopyCount += copyCount;
     replica.worker.pendingStoreCount++;
     pendingRequestCount++;
     BlockMessage.StoreBlock request =
         new BlockMessage.StoreBlock(
-            context.lease, block.getId(), block.getAddresses(), block.durable, context.createId());
+            context.lease,
+            block.getId(),
+            block.getCopySources(),
+            block.durable,
+            context.createId());
     context.callWorker(
         replica.worker,
         request,
-        STORE_TIMEOUT_MILLIS,
+        StoreLatency.REQUEST_TIMEOUT_MILLIS,
         reply -> {
           replica.requestPending = false;
           replica.worker.pendingCopyCount -= copyCount;
@@ -223,6 +239,7 @@ final class Replicator {
       List<WorkerState> unreachableSources =
           blocks.applyReplicaFailures(outcome.replicaFailures(), request.sequence());
       if (outcome.stored()) {
+        latency.recordLatency(context.getTimeMillis() - replica.requestMillis);
         if (replica.state == Replica.State.WRITING) {
           replica.worker.recordWriteSuccess();
         }

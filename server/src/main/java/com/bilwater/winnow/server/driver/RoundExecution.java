@@ -43,8 +43,8 @@ final class RoundExecution implements CommitQueue.Commit {
     inputRecords =
         plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum();
     String label = "round " + (roundIndex + 1) + ": " + name;
-    mapStage = new Stage(label + " (map)", false);
-    reduceStage = new Stage(label + " (reduce)", false);
+    mapStage = new Stage(label + " (map)", Stage.Output.RECOMPUTABLE);
+    reduceStage = new Stage(label + " (reduce)", Stage.Output.RECOMPUTABLE);
     broadcastBytes = engine.lineage.estimateBytes(plan.broadcast());
     broadcastTree = new BroadcastTree(broadcastBytes);
     startMillis = engine.context.getTimeMillis();

@@ -145,7 +145,7 @@ final class SourceLoader {
             .toList();
     InputOptions options = engine.context.assignment.spec().inputOptions();
     InputSchema mainSchema = mainLoader == null ? null : mainLoader.getSchema();
-    stage = new Stage("inspecting the input", false);
+    stage = new Stage("inspecting the input", Stage.Output.NONE);
     stage.tasks.add(
         new SourceTask(
             stage,
@@ -179,7 +179,7 @@ final class SourceLoader {
         getSources()
             .splitFiles(
                 Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
-    stage = new Stage("counting records", false);
+    stage = new Stage("counting records", Stage.Output.NONE);
     double fraction = engine.context.assignment.maxInputFraction();
     if (mainLoader == null && fraction < 1) {
       int taskCount =

@@ -17,7 +17,7 @@ final class SourceLocator {
   private final ListingPurpose purpose;
   private final ListingBudget budget;
   private final SourceAccess access;
-  private final Stage stage = new Stage("listing the input", false);
+  private final Stage stage = new Stage("listing the input", Stage.Output.NONE);
   private @Nullable WorkerPartListing workerListing;
   private @Nullable SourceSet sources;
   private List<WorkerState> skippedWorkers = List.of();

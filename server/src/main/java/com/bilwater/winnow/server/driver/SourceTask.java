@@ -43,6 +43,7 @@ final class SourceTask extends Task {
     }
   }
 
+  private static final int MIN_TYPICAL_ROW_BYTES = 12;
   private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
   private final Placement placement;
@@ -97,6 +98,11 @@ final class SourceTask extends Task {
   @Override
   long getWorkBytes() {
     return source.byteCount();
+  }
+
+  @Override
+  long estimateOutputRecords() {
+    return getWorkBytes() / MIN_TYPICAL_ROW_BYTES;
   }
 
   @Override

@@ -14,9 +14,19 @@ import java.util.function.Predicate;
 final class Stage {
   static final int UNFINISHED_INDEX = Integer.MAX_VALUE;
 
+  /** What the tasks of a stage store. */
+  enum Output {
+    NONE,
+    RECOMPUTABLE,
+    DURABLE
+  }
+
   final String name;
   final List<Task> tasks = new ArrayList<>();
   final StageTimes times = new StageTimes(tasks);
+
+  /** Whether the tasks write blocks. */
+  final boolean writesBlocks;
 
   /** Whether the round output of the tasks must be fsynced. */
   final boolean durable;
@@ -24,9 +34,10 @@ final class Stage {
   /** The stage's position in the lineage, once it has finished. */
   int index = UNFINISHED_INDEX;
 
-  Stage(String name, boolean durable) {
+  Stage(String name, Output output) {
     this.name = name;
-    this.durable = durable;
+    writesBlocks = output != Output.NONE;
+    durable = output == Output.DURABLE;
   }
 
   /**

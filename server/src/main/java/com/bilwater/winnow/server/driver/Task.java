@@ -68,6 +68,11 @@ abstract class Task {
   /** Returns an estimate of the bytes that the task reads. */
   abstract long getWorkBytes();
 
+  /** Returns a guess of the capped records that the task writes. */
+  long estimateOutputRecords() {
+    return cappedInputRecords;
+  }
+
   /** Returns whether all inputs can be read, and requests the recovery of those that cannot. */
   abstract boolean prepareInputs();
 

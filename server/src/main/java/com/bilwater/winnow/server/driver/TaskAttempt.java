@@ -2,9 +2,9 @@ package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
-import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +15,17 @@ final class TaskAttempt {
   final WorkerState worker;
   final Task.Resources resources;
   final long launchMillis;
-  final Map<OutputKind, List<Block>> streams = new EnumMap<>(OutputKind.class);
+  final AttemptOutput output;
 
   /** The records of each stream that may wait for a remote write, charged to the machine. */
   final Map<OutputKind, Long> writeBufferRecords = new EnumMap<>(OutputKind.class);
 
   /** The part of its machine's share for blocks that the attempt's readers use. */
   long prefetchRecords;
+
+  @Nullable BlockQuota initialQuota;
+  int grantCount;
+  DriverMessage.@Nullable QuotaGrant lastGrant;
 
   /** The last state that the worker reported; UNKNOWN until it confirms the start. */
   AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
@@ -42,6 +46,7 @@ final class TaskAttempt {
     this.launchMillis = launchMillis;
     resources = task.getResources();
     progressMillis = launchMillis;
+    output = new AttemptOutput(worker, task.stage.durable);
   }
 
   /** Returns the run time if nothing has changed since the last status. A late start counts too. */
@@ -60,24 +65,5 @@ final class TaskAttempt {
       recordCount += streamRecords;
     }
     return recordCount;
-  }
-
-  /**
-   * Returns the blocks whose write may have failed: those in {@code failures}, else each stream's
-   * last.
-   */
-  List<Block> findFailedBlocks(List<ReplicaFailure> failures) {
-    List<Block> reported =
-        streams.values().stream()
-            .flatMap(List::stream)
-            .filter(
-                block ->
-                    !block.complete
-                        && failures.stream()
-                            .anyMatch(failure -> failure.blockId() == block.getId()))
-            .toList();
-    return reported.isEmpty()
-        ? streams.values().stream().map(List::getLast).filter(block -> !block.complete).toList()
-        : reported;
   }
 }

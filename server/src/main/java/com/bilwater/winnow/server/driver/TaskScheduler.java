@@ -1,11 +1,15 @@
 package com.bilwater.winnow.server.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import java.util.ArrayList;
@@ -36,6 +40,8 @@ final class TaskScheduler {
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
+  private final QuotaTable quotas;
+  private final QuotaAllocator allocator;
   private final WorkerSelector selector;
   private final Set<Task> activeTasks = new LinkedHashSet<>();
   private final Map<Long, TaskAttempt> attempts = new HashMap<>();
@@ -47,7 +53,14 @@ final class TaskScheduler {
   private long nextExpiryCheckMillis;
 
   TaskScheduler(
-      DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
+      DriverContext context,
+      WorkerTable workers,
+      BlockTable blocks,
+      Placement placement,
+      QuotaTable quotas,
+      QuotaAllocator allocator) {
+    this.quotas = quotas;
+    this.allocator = allocator;
     this.context = context;
     this.workers = workers;
     this.blocks = blocks;
@@ -87,8 +100,18 @@ final class TaskScheduler {
     List.copyOf(task.attempts).forEach(this::cancelAttempt);
   }
 
-  @Nullable TaskAttempt findAttempt(long attemptId) {
-    return attempts.get(attemptId);
+  /** Returns the reply to {@code request}. */
+  Message requestQuota(DriverMessage.RequestQuota request) {
+    TaskAttempt attempt = attempts.get(request.attemptId());
+    if (attempt != null && !attempt.cancelled) {
+      Message reply = allocator.requestQuota(attempt, request);
+      if (reply != null) {
+        return reply;
+      }
+      cancelAttempt(attempt);
+    }
+    return new Message.Failure(
+        new Reason(ErrorCode.CANCELLED, "Attempt " + request.attemptId() + " was cancelled"));
   }
 
   Set<Task> getActiveTasks() {
@@ -267,6 +290,7 @@ final class TaskScheduler {
     worker.machine.bufferedRecords += attempt.resources.bufferedRecords();
     attempt.prefetchRecords = selector.getPrefetchRecords(task, worker);
     worker.machine.addReservedRecords(attempt.prefetchRecords);
+    attempt.initialQuota = allocator.grantInitialQuota(attempt);
     context.recordHeldRecords(worker.machine);
     return true;
   }
@@ -275,13 +299,11 @@ final class TaskScheduler {
     attempt.cancelled = true;
     attempt.task.attempts.remove(attempt);
     attempt.worker.updateRequired = true;
-    for (List<Block> stream : attempt.streams.values()) {
-      for (Block block : stream) {
-        // An open block stays reserved until its writer has stopped or is lost.
-        if (block.complete || !attempt.worker.isResponsive()) {
-          blocks.retireBlock(block);
-        }
-      }
+    // An open quota stays reserved until its writer has stopped or is lost.
+    if (attempt.worker.isResponsive()) {
+      quotas.discardBlocks(attempt.output);
+    } else {
+      quotas.discardOutput(attempt.output);
     }
   }
 
@@ -312,6 +334,12 @@ final class TaskScheduler {
     attempts.remove(attempt.id);
     attempt.task.attempts.remove(attempt);
     attempt.worker.attempts.remove(attempt);
+    if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
+      // The peak of held records includes these blocks beside the attempt's buffers.
+      registerStreams(attempt, requireNonNull(status.output()));
+    } else if (status.runMillis() < 0 && status.failure() != null) {
+      quotas.closeQuotas(attempt.output);
+    }
     attempt.worker.machine.bufferedRecords -= attempt.getBufferedRecords();
     attempt.worker.machine.addReservedRecords(-attempt.prefetchRecords);
     List<WorkerState> unreachableSources =
@@ -330,7 +358,7 @@ final class TaskScheduler {
               status.failure(), new Reason(ErrorCode.TASK_FAILED, "The worker restarted")),
           status.replicaFailures());
     }
-    attempt.streams.values().forEach(stream -> stream.forEach(blocks::retireBlock));
+    quotas.discardOutput(attempt.output);
   }
 
   private void applyProgress(TaskAttempt attempt, AttemptStatus status) {
@@ -354,6 +382,15 @@ final class TaskScheduler {
     }
   }
 
+  private void registerStreams(TaskAttempt attempt, TaskOutput output) {
+    for (TaskOutput.Stream stream : output.streams()) {
+      for (BlockInfo info : stream.blocks()) {
+        quotas.registerBlock(attempt.output, new DriverMessage.WrittenBlock(stream.kind(), info));
+      }
+    }
+    quotas.closeQuotas(attempt.output);
+  }
+
   private void finishTask(TaskAttempt attempt, TaskOutput output, long runMillis) {
     Task task = attempt.task;
     if (task.output == null) {
@@ -368,14 +405,11 @@ final class TaskScheduler {
     }
     task.streams.clear();
     for (TaskOutput.Stream stream : output.streams()) {
-      List<Block> written = Objects.requireNonNull(attempt.streams.get(stream.kind()));
-      while (written.size() > stream.blocks().size()) {
-        blocks.retireBlock(written.removeLast());
-      }
-      for (int index = 0; index < written.size(); index++) {
-        blocks.completeBlock(written.get(index), stream.blocks().get(index));
-      }
-      task.streams.put(stream.kind(), List.copyOf(written));
+      task.streams.put(
+          stream.kind(),
+          stream.blocks().stream()
+              .map(info -> requireNonNull(attempt.output.blocksById.get(info.blockId())))
+              .toList());
     }
     withdrawTask(task);
     context.recordProgress();
@@ -388,15 +422,7 @@ final class TaskScheduler {
     context.logEvent(
         "%s failed on %s with %s"
             .formatted(task.getLabel(), attempt.worker.info.id(), reason.code()));
-    for (Block block : attempt.findFailedBlocks(replicaFailures)) {
-      for (Replica replica : block.replicas) {
-        if (reason.code() == ErrorCode.INSUFFICIENT_DISK) {
-          context.recordDiskFailure(replica.worker);
-        } else if (!replica.worker.equals(attempt.worker)) {
-          replica.worker.recordWriteFailure(now);
-        }
-      }
-    }
+    recordWriteFailures(attempt, reason.code(), replicaFailures);
     int weight = RetryPolicy.getFailureWeight(reason.code());
     if (reason.code() == ErrorCode.INPUT_THROTTLED) {
       task.firstThrottledMillis = Math.min(task.firstThrottledMillis, now);
@@ -428,6 +454,24 @@ final class TaskScheduler {
     }
   }
 
+  /**
+   * Marks the workers of the remote blocks that {@code attempt} failed to write, or else its own.
+   */
+  private void recordWriteFailures(
+      TaskAttempt attempt, ErrorCode code, List<ReplicaFailure> failures) {
+    List<WorkerState> targets =
+        failures.stream()
+            .map(failure -> attempt.output.findQuota(failure.blockId()))
+            .filter(Objects::nonNull)
+            .map(quota -> quota.target.worker)
+            .toList();
+    if (code == ErrorCode.INSUFFICIENT_DISK) {
+      (targets.isEmpty() ? List.of(attempt.worker) : targets).forEach(context::recordDiskFailure);
+    } else {
+      targets.forEach(target -> target.recordWriteFailure(context.getTimeMillis()));
+    }
+  }
+
   /** Cancels the attempts and retires the output of the active stages after {@code stageIndex}. */
   void discardTasksAfter(int stageIndex) {
     for (Stage stage : activeTasks.stream().map(task -> task.stage).distinct().toList()) {
@@ -438,13 +482,25 @@ final class TaskScheduler {
     }
   }
 
-  /** Frees the capacity that the plan does not count: duplicate attempts and damaged outputs. */
+  /**
+   * Frees the capacity that the plan does not count: duplicate attempts, unused quotas and damaged
+   * outputs.
+   */
   void releaseUnplannedCapacity() {
     nextSpeculationMillis = context.getTimeMillis() + SPECULATION_BACKOFF_MILLIS;
     supersededBlocks.forEach(blocks::retireBlock);
     supersededBlocks.clear();
+    allocator.reportShortage();
     for (Task task : activeTasks) {
       TaskAttempt kept = findResponsiveAttempt(task);
+      if (kept != null
+          && kept.initialQuota != null
+          && kept.state == AttemptStatus.State.QUEUED
+          && kept.moveTarget == null) {
+        // It is dequeued and launched again without a quota.
+        kept.moveTarget = kept.worker;
+        kept.worker.updateRequired = true;
+      }
       for (TaskAttempt attempt : List.copyOf(task.attempts)) {
         if (kept != null && !attempt.equals(kept)) {
           cancelAttempt(attempt);

@@ -86,7 +86,7 @@ final class WorkerPartCollector {
 
   private void submitTask(WorkerState worker) {
     // A stage per worker, because a worker without parts fails its task and not the others.
-    Stage workerStage = new Stage(stage.name, false);
+    Stage workerStage = new Stage(stage.name, Stage.Output.NONE);
     Task task =
         new SourceTask(
             workerStage,

@@ -1,16 +1,15 @@
 package com.bilwater.winnow.server.driver;
 
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.storage.output.StoreLatency;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What one driver knows about one worker. */
 final class WorkerState {
   static final long DISK_FAILURE_BACKOFF_MILLIS = 2000;
-
-  /** The size at which a task ends a block. */
-  private static final long FULL_BLOCK_BYTES = 8 << 20;
 
   private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
   private static final long NETWORK_BYTES_PER_MILLI = 80_000;
@@ -35,9 +34,15 @@ final class WorkerState {
   /** The unanswered copy and fsync requests. */
   int pendingStoreCount;
 
+  /** The quotas whose copies it has yet to report. */
+  int copyingQuotaCount;
+
+  /** Until when it gets no copies, because it stored one much slower than its peers. */
+  private long slowStoreUntilMillis = Long.MIN_VALUE;
+
   long storedBytes;
 
-  /** The blocks that tasks are still writing, whose size {@link #storedBytes} does not include. */
+  /** The blocks that quotas still allow, whose size {@link #storedBytes} does not include. */
   int openBlockCount;
 
   /** The job's {@link #storedBytes} at which the disk is full, by the worker's last report. */
@@ -120,6 +125,15 @@ final class WorkerState {
     unwritableUntilMillis = nowMillis + DISK_FAILURE_BACKOFF_MILLIS;
   }
 
+  void recordSlowStore(long nowMillis) {
+    slowStoreUntilMillis = nowMillis + StoreLatency.SLOW_WORKER_BACKOFF_MILLIS;
+  }
+
+  /** Returns whether a copy or fsync on it should not be relied on. */
+  boolean isStoringSlowly(long nowMillis) {
+    return suspect || nowMillis < slowStoreUntilMillis;
+  }
+
   void recordWriteSuccess() {
     diskFailing = false;
   }
@@ -130,12 +144,12 @@ final class WorkerState {
 
   /** Returns the last reported free space, less what the job has stored or allocated since. */
   long estimateFreeDiskBytes() {
-    return diskLimitBytes - storedBytes - openBlockCount * FULL_BLOCK_BYTES;
+    return diskLimitBytes - storedBytes - openBlockCount * BlockQuota.BLOCK_BYTES;
   }
 
   /** Returns whether the disk is expected to have no space for a block of the largest size. */
   boolean isDiskFull() {
-    return estimateFreeDiskBytes() < FULL_BLOCK_BYTES;
+    return estimateFreeDiskBytes() < BlockQuota.BLOCK_BYTES;
   }
 
   void recordRunTime(long runMillis, double expectedMillis) {
@@ -155,6 +169,11 @@ final class WorkerState {
 
   boolean isDown() {
     return info.state() == WorkerInfo.State.DOWN;
+  }
+
+  /** Returns whether it is down or has failed its last call. */
+  boolean isLost() {
+    return isDown() || unreachable;
   }
 
   /** Returns whether its blocks can be read and its attempts can be expected to finish. */

@@ -1,11 +1,12 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
-import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.storage.output.AttemptQuotas;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -37,24 +38,24 @@ final class BlockSinks {
   }
 
   /**
-   * Connects concurrently to the workers of all but the first block, with a write of no pages. A
+   * Connects concurrently to the workers of all but the first quota, with a write of no pages. A
    * failure is left to the real write.
    */
-  void openConnections(List<BlockAllocation> allocations) {
-    for (BlockAllocation allocation : allocations) {
-      String address = allocation.address();
+  void openConnections(List<BlockQuota> quotas) {
+    for (BlockQuota quota : quotas) {
+      String address = quota.target().address();
       if (!address.equals(localAddress)
-          && !address.equals(allocations.getFirst().address())
+          && !address.equals(quotas.getFirst().target().address())
           && !rpcClient.hasIdleConnection(address)
           && !connectionsByAddress.containsKey(address)) {
-        WritePages request = new WritePages(lease, allocation.blockId(), 0, null);
+        WritePages request = new WritePages(lease, quota.firstBlockId(), 0, null);
         connectionsByAddress.put(
             address, rpcClient.callAsync(address, request, CONNECT_TIMEOUT).handle((_, _) -> true));
       }
     }
   }
 
-  BlockSink openSink(BlockAllocation allocation) {
+  BlockSink openSink(AttemptQuotas.Allocation allocation) {
     if (allocation.address().equals(localAddress)) {
       return store.createWriter(lease, allocation.blockId());
     }

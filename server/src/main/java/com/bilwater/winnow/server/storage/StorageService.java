@@ -2,11 +2,14 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.storage.output.AttemptQuotas;
+import com.bilwater.winnow.server.storage.output.OutputReplicator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,6 +19,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's storage: its blocks, the requests for them, and the readers and writers of its tasks.
@@ -37,6 +41,8 @@ public final class StorageService implements AutoCloseable {
   private final BlockVerifier verifier;
   private final BroadcastCache broadcastCache;
   private final BlockRequestHandler requestHandler;
+  private final RpcReplicationEnvironment replicationEnvironment;
+  private final OutputReplicator replicator;
   private final BufferPool uploadBuffers =
       new BufferPool(RawBlocks.PAGE_BYTES, UPLOAD_BUFFER_COUNT);
 
@@ -67,6 +73,8 @@ public final class StorageService implements AutoCloseable {
     syncer = new BlockSyncer(store, 2 * threadCount);
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
+    replicationEnvironment = new RpcReplicationEnvironment(rpcClient, peerHealth);
+    replicator = new OutputReplicator(replicationEnvironment);
     requestHandler =
         new BlockRequestHandler(
             environment, store, copier, syncer, verifier, broadcastCache, requestBuffers);
@@ -91,13 +99,18 @@ public final class StorageService implements AutoCloseable {
   /**
    * Starts the output of an attempt.
    *
-   * @param checkCancellation called for each batch and while the writer waits for an allocation
+   * @param checkCancellation called for each batch and while the writer waits for quota
    */
   public TaskOutputWriter openOutput(
-      JobLease lease, String driverAddress, long attemptId, Runnable checkCancellation) {
+      JobLease lease,
+      String driverAddress,
+      long attemptId,
+      @Nullable BlockQuota quota,
+      Runnable checkCancellation) {
 
     return new TaskOutputWriter(
-        new BlockAllocator(lease, driverAddress, attemptId, checkCancellation, rpcClient),
+        new AttemptQuotas(lease, driverAddress, attemptId, quota, getFreeBytes(), replicator),
+        new QuotaClient(driverAddress, checkCancellation, rpcClient),
         new BlockSinks(lease, store, environment.getAddress(), rpcClient, createReplicaClient()),
         taskBuffers,
         checkCancellation);
@@ -165,6 +178,7 @@ public final class StorageService implements AutoCloseable {
   public void close() {
     verifier.close();
     copier.close();
+    replicationEnvironment.close();
     syncer.close();
     store.getWriters().forEach(BlockWriter::close);
   }

@@ -6,9 +6,9 @@ import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
-import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
-import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocations;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.server.storage.output.AttemptQuotas;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,16 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class StreamWriter implements AutoCloseable {
   static final int BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
 
-  private static final long TARGET_BLOCK_BYTES = 8 << 20;
-
   private final TaskOutputWriter output;
   private final OutputKind kind;
   private final BufferPool.Buffer buffer;
   private final List<BlockInfo> blocks = new ArrayList<>();
   private final IntStream.Builder runPartitions = IntStream.builder();
   private final LongStream.Builder runRecordCounts = LongStream.builder();
-  private BlockAllocations allocations = new BlockAllocations(List.of(), 0);
-  private int usedAllocationCount;
+
   private @Nullable OpenBlock block;
   private long recordCount;
   private long runOffset;
@@ -48,7 +45,7 @@ final class StreamWriter implements AutoCloseable {
     int row = 0;
     while (row < batch.getRowCount()) {
       if (block == null) {
-        block = new OpenBlock(takeAllocation());
+        block = new OpenBlock(output.allocateBlock(kind));
       }
       row += block.writePage(batch, row, encoder);
       if (block.isFull()) {
@@ -84,28 +81,18 @@ final class StreamWriter implements AutoCloseable {
     buffer.close();
   }
 
-  private BlockAllocation takeAllocation() {
-    if (usedAllocationCount == allocations.blocks().size()) {
-      List<BlockInfo> previousBlocks =
-          List.copyOf(blocks.subList(blocks.size() - usedAllocationCount, blocks.size()));
-      allocations = output.getAllocator().allocateBlocks(kind, blocks.size(), previousBlocks);
-      usedAllocationCount = 0;
-      output.getSinks().openConnections(allocations.blocks());
-    }
-    return allocations.blocks().get(usedAllocationCount++);
-  }
-
   private void finishBlock() {
     if (block != null) {
       BlockKind blockKind = kind.isCapped() ? BlockKind.CAPPED : BlockKind.UNCAPPED;
       blocks.add(block.sink.finishBlock(block.flushedRecords, block.getBufferedPages(), blockKind));
       block = null;
+      output.getQuotas().finishBlock(kind, blocks.getLast());
     }
   }
 
   /** The block being written, whose last pages are still in the buffer. */
   private final class OpenBlock {
-    final BlockAllocation allocation;
+    final AttemptQuotas.Allocation allocation;
     final BlockKey key;
     final BlockSink sink;
     long writtenRecords;
@@ -114,7 +101,7 @@ final class StreamWriter implements AutoCloseable {
     long flushedRecords;
     long bufferedBytes;
 
-    OpenBlock(BlockAllocation allocation) {
+    OpenBlock(AttemptQuotas.Allocation allocation) {
       this.allocation = allocation;
       sink = output.getSinks().openSink(allocation);
       key = sink.getKey();
@@ -154,12 +141,12 @@ final class StreamWriter implements AutoCloseable {
     boolean exceedsRecordCap() {
       return kind.isCapped()
           && sink instanceof RemoteBlockSink
-          && writtenRecords - flushedRecords > allocations.writeBufferRecords();
+          && writtenRecords - flushedRecords > allocation.writeBufferRecords();
     }
 
     boolean isFull() {
       return writtenRecords >= allocation.maxRecords()
-          || writtenBytes >= TARGET_BLOCK_BYTES
+          || writtenBytes >= BlockQuota.BLOCK_BYTES
           || pageCount == BlockTrailer.MAX_PAGE_COUNT;
     }
 

@@ -1,13 +1,17 @@
 package com.bilwater.winnow.server.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.page.PageEncoder;
 import com.bilwater.winnow.core.page.RecordDigest;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.server.storage.output.AttemptQuotas;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -15,7 +19,8 @@ import java.util.Map;
 
 /** The output streams of one attempt. Not thread-safe, except for {@link #getReplicaFailures}. */
 public final class TaskOutputWriter implements AutoCloseable {
-  private final BlockAllocator allocator;
+  private final AttemptQuotas quotas;
+  private final QuotaClient quotaClient;
   private final BlockSinks sinks;
   private final BufferPool buffers;
   private final Runnable cancellationCheck;
@@ -24,9 +29,14 @@ public final class TaskOutputWriter implements AutoCloseable {
   private long recordDigest;
 
   TaskOutputWriter(
-      BlockAllocator allocator, BlockSinks sinks, BufferPool buffers, Runnable cancellationCheck) {
+      AttemptQuotas quotas,
+      QuotaClient quotaClient,
+      BlockSinks sinks,
+      BufferPool buffers,
+      Runnable cancellationCheck) {
 
-    this.allocator = allocator;
+    this.quotas = quotas;
+    this.quotaClient = quotaClient;
     this.sinks = sinks;
     this.buffers = buffers;
     this.cancellationCheck = cancellationCheck;
@@ -58,6 +68,7 @@ public final class TaskOutputWriter implements AutoCloseable {
         streams.add(stream);
       }
     }
+    quotas.finishOutput();
     return new TaskOutput(streams, summary, digest);
   }
 
@@ -74,10 +85,22 @@ public final class TaskOutputWriter implements AutoCloseable {
       run.stream.close();
     }
     currentRuns.clear();
+    quotas.abortOutput();
   }
 
-  BlockAllocator getAllocator() {
-    return allocator;
+  AttemptQuotas getQuotas() {
+    return quotas;
+  }
+
+  AttemptQuotas.Allocation allocateBlock(OutputKind kind) {
+    AttemptQuotas.Allocation allocation = quotas.openBlock(kind);
+    if (allocation != null) {
+      return allocation;
+    }
+    DriverMessage.QuotaGrant grant = quotaClient.requestQuota(quotas.createRequest(kind));
+    quotas.addGrant(kind, grant);
+    sinks.openConnections(grant.quotas());
+    return requireNonNull(quotas.openBlock(kind));
   }
 
   BlockSinks getSinks() {

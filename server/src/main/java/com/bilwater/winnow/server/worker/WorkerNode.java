@@ -230,6 +230,14 @@ public final class WorkerNode implements AutoCloseable {
     try {
       return switch (request) {
         case BlockMessage message -> storage.handleRequest(message, body);
+        case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
+          if (incarnation != workerInfo.incarnation()) {
+            throw new WinnowException(
+                ErrorCode.CANCELLED,
+                workerInfo.id() + " has restarted since its quota was granted");
+          }
+          yield storage.handleRequest(store, body);
+        }
         case TaskMessage.UpdateAttempts update ->
             Reply.of(
                 new TaskMessage.AttemptStatuses(

@@ -14,17 +14,17 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import java.util.ArrayDeque;
+import com.bilwater.winnow.server.storage.output.AttemptQuotas;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The model of an attempt. It reads its inputs before and after it writes its blocks, as a
- * streaming task needs them throughout, and holds its whole record buffer while it runs.
+ * The model of an attempt, with the real {@link AttemptQuotas}. It reads its inputs before and
+ * after it writes its blocks, as a streaming task needs them throughout, and holds its whole record
+ * buffer while it runs.
  */
 final class SimulatedAttempt {
   static final int STORED_RECORD_BYTES = 8;
@@ -42,14 +42,14 @@ final class SimulatedAttempt {
   private final WorkEvaluator evaluator;
   private final List<TaskOutput.Stream> finishedStreams = new ArrayList<>();
   private final List<BlockInfo> streamBlocks = new ArrayList<>();
-  private final Deque<DriverMessage.BlockAllocation> allocations = new ArrayDeque<>();
+
   private AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
   private Attempt attempt;
   private TaskResult result;
   private AttemptStatus finalStatus;
   private long startMillis;
   private long progress;
-  private int reportedBlockCount;
+  private AttemptQuotas quotas;
   private long writeBufferRecords;
 
   SimulatedAttempt(SimulatedWorker worker, JobLease lease, String driverAddress, long id) {
@@ -96,6 +96,14 @@ final class SimulatedAttempt {
   void runAttempt() {
     state = AttemptStatus.State.RUNNING;
     startMillis = worker.loop.getTimeMillis();
+    quotas =
+        new AttemptQuotas(
+            lease,
+            driverAddress,
+            id,
+            attempt.quota(),
+            worker.disk.getFreeBytes(),
+            worker.replicator);
 
     job.maxPrefetchRecords = Math.max(job.maxPrefetchRecords, attempt.prefetchRecords());
     worker.cluster.checker.addHeldRecords(
@@ -150,10 +158,11 @@ final class SimulatedAttempt {
     long remainingCount = stream.records().recordCount() - writtenCount;
     if (remainingCount > 0) {
       RecordRange remaining = stream.records().sliceRange(writtenCount, remainingCount);
-      if (allocations.isEmpty()) {
-        allocateBlock(stream.kind(), remaining, worker.loop.getTimeMillis(), 1);
+      AttemptQuotas.Allocation allocation = quotas.openBlock(stream.kind());
+      if (allocation == null) {
+        requestQuota(stream.kind(), worker.loop.getTimeMillis(), 1);
       } else {
-        writeBlock(stream.kind(), remaining, allocations.remove());
+        writeBlock(stream.kind(), remaining, allocation);
       }
       return;
     }
@@ -165,25 +174,20 @@ final class SimulatedAttempt {
             IntStream.range(0, runRecordCounts.length).toArray(),
             runRecordCounts));
     streamBlocks.clear();
-    allocations.clear();
-    reportedBlockCount = 0;
+
     writeNextBlock();
   }
 
-  private void allocateBlock(
-      OutputKind kind, RecordRange remaining, long lastReplyMillis, long retryMillis) {
-    List<BlockInfo> previous =
-        List.copyOf(streamBlocks.subList(reportedBlockCount, streamBlocks.size()));
-    job.allocationRequestCount++;
+  private void requestQuota(OutputKind kind, long lastReplyMillis, long retryMillis) {
+    job.quotaRequestCount++;
     worker.callNode(
         driverAddress,
-        new DriverMessage.AllocateBlock(lease, id, kind, streamBlocks.size(), previous),
+        quotas.createRequest(kind),
         1000,
         createReplyStep(
             reply -> {
-              if (reply instanceof DriverMessage.BlockAllocations granted) {
-                reportedBlockCount = streamBlocks.size();
-                allocations.addAll(granted.blocks());
+              if (reply instanceof DriverMessage.QuotaGrant granted) {
+                quotas.addGrant(kind, granted);
                 setWriteBufferRecords(granted.writeBufferRecords());
                 writeNextBlock();
                 return;
@@ -197,8 +201,7 @@ final class SimulatedAttempt {
               long nextRetryMillis = Math.min(2 * retryMillis, MAX_ALLOCATION_RETRY_MILLIS);
               worker.scheduleAction(
                   retryMillis,
-                  () ->
-                      runStep(() -> allocateBlock(kind, remaining, replyMillis, nextRetryMillis)));
+                  () -> runStep(() -> requestQuota(kind, replyMillis, nextRetryMillis)));
             }));
   }
 
@@ -209,7 +212,7 @@ final class SimulatedAttempt {
   }
 
   private void writeBlock(
-      OutputKind kind, RecordRange remaining, DriverMessage.BlockAllocation allocation) {
+      OutputKind kind, RecordRange remaining, AttemptQuotas.Allocation allocation) {
     long recordCount =
         Math.min(
             remaining.recordCount(), Math.clamp(allocation.maxRecords(), 1, MAX_BLOCK_RECORDS));
@@ -221,12 +224,11 @@ final class SimulatedAttempt {
         createReplyStep(
             reply -> {
               if (reply instanceof Message.Unreachable) {
-                evaluator.failures.add(
-                    new ReplicaFailure(info.blockId(), allocation.address(), false));
                 throw new WinnowException(
                     ErrorCode.BLOCK_UNAVAILABLE, allocation.address() + " is unreachable");
               }
               streamBlocks.add(info);
+              quotas.finishBlock(kind, info);
               writeNextBlock();
             });
     if (allocation.address().equals(worker.address)) {
@@ -236,7 +238,13 @@ final class SimulatedAttempt {
           allocation.address(),
           new BlockMessage.WritePages(lease, info.blockId(), 0, null),
           SimulatedStorage.READ_TIMEOUT_MILLIS,
-          onReply);
+          reply -> {
+            if (!(reply instanceof Message.Ack)) {
+              evaluator.failures.add(
+                  new ReplicaFailure(info.blockId(), allocation.address(), false));
+            }
+            onReply.accept(reply);
+          });
     }
   }
 
@@ -263,6 +271,11 @@ final class SimulatedAttempt {
             id, state, runMillis, progress, output, failure, List.copyOf(evaluator.failures));
     if (wasRunning) {
       job.executedAttemptCount++;
+      if (failure == null) {
+        quotas.finishOutput();
+      } else {
+        quotas.abortOutput();
+      }
       worker.cluster.checker.addHeldRecords(
           job, worker.disk.machineId, -attempt.bufferedRecords() - attempt.prefetchRecords());
       setWriteBufferRecords(0);

@@ -33,7 +33,7 @@ final class SimulatedJob {
 
   long id;
   long executedAttemptCount;
-  long allocationRequestCount;
+  long quotaRequestCount;
   long maxPrefetchRecords;
 
   SimulatedJob(String name, JobShape shape, SimulatedInput input, double fraction) {

@@ -36,7 +36,7 @@ abstract class SimulatedProcess {
     pausedUntilMillis = Math.max(pausedUntilMillis, loop.getTimeMillis() + durationMillis);
   }
 
-  final void scheduleAction(long delayMillis, Runnable action) {
+  public final void scheduleAction(long delayMillis, Runnable action) {
     loop.scheduleAction(delayMillis, () -> runAction(action));
   }
 
@@ -49,7 +49,7 @@ abstract class SimulatedProcess {
     }
   }
 
-  final void callNode(
+  public final void callNode(
       String targetAddress, Message request, long timeoutMillis, Consumer<Message> onReply) {
     cluster.network.sendRequest(this, targetAddress, request, timeoutMillis, onReply);
   }

@@ -10,6 +10,8 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.ListingBudget;
+import com.bilwater.winnow.server.storage.output.OutputReplicator;
+import com.bilwater.winnow.server.storage.output.ReplicationEnvironment;
 import com.bilwater.winnow.server.worker.EpochFences;
 import com.bilwater.winnow.server.worker.membership.HeldJobSelector;
 import com.bilwater.winnow.server.worker.membership.VersionedView;
@@ -20,7 +22,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The model of a worker process: membership, garbage collection, and the real epoch fences. */
-final class SimulatedWorker extends SimulatedProcess {
+final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvironment {
   private static final long COORDINATOR_TIMEOUT_MILLIS = 1000;
   private static final long RETRY_MILLIS = 50;
 
@@ -29,6 +31,7 @@ final class SimulatedWorker extends SimulatedProcess {
   final EpochFences fences = new EpochFences();
   final SimulatedStorage storage;
   final SimulatedExecutor executor;
+  final OutputReplicator replicator = new OutputReplicator(this);
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
   final ListingBudget listingBudget = new ListingBudget(1 << 20);
   VersionedView view = VersionedView.EMPTY;
@@ -36,6 +39,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Map<Long, Integer> acceptedEpochs = new HashMap<>();
   private final HeldJobSelector heldJobs;
   private long heartbeatSequence;
+  private List<String> suspectAddresses = List.of();
   private boolean awaitingHeartbeat;
 
   SimulatedWorker(SimulatedCluster cluster, WorkerInfo info, SimulatedDisk disk) {
@@ -87,6 +91,16 @@ final class SimulatedWorker extends SimulatedProcess {
         maxEpoch);
   }
 
+  @Override
+  public long getTimeMillis() {
+    return loop.getTimeMillis();
+  }
+
+  @Override
+  public boolean isSuspect(String peerAddress) {
+    return suspectAddresses.contains(peerAddress);
+  }
+
   void callCoordinator(Message request, Consumer<Message> onReply) {
     callNode(SimulatedLeader.ADDRESS, request, COORDINATOR_TIMEOUT_MILLIS, onReply);
   }
@@ -95,6 +109,12 @@ final class SimulatedWorker extends SimulatedProcess {
   void handleRequest(Message request, Consumer<Message> onReply) {
     switch (request) {
       case BlockMessage message -> storage.handleRequest(message, onReply);
+      case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
+        if (incarnation != info.incarnation()) {
+          throw new WinnowException(ErrorCode.CANCELLED, address + " has restarted");
+        }
+        storage.handleRequest(store, onReply);
+      }
       case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
       case DriverMessage.StartDriver start -> onReply.accept(startDriver(start));
       case DriverMessage.Request message -> {
@@ -176,6 +196,7 @@ final class SimulatedWorker extends SimulatedProcess {
             if (reply.view() != null) {
               view = view.applyUpdate(reply.view());
             }
+            suspectAddresses = reply.suspectAddresses();
             damagedJobIds.forEach(storage.damagedJobIds::remove);
             reply
                 .revokedLeases()

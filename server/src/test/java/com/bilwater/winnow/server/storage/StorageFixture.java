@@ -16,10 +16,9 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.BlockSlice;
-import com.bilwater.winnow.protocol.message.DriverMessage.AllocateBlock;
-import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocation;
-import com.bilwater.winnow.protocol.message.DriverMessage.BlockAllocations;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
@@ -47,7 +46,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Storage nodes on loopback, a driver that only allocates blocks, and verifiable records. */
+/** Storage nodes on loopback, a driver that only grants quotas, and verifiable records. */
 abstract class StorageFixture {
   static final JobLease LEASE = new JobLease(7, 1);
   static final List<ColumnType> TYPES = List.of(ColumnType.INT64, ColumnType.INT64);
@@ -56,7 +55,7 @@ abstract class StorageFixture {
 
   @TempDir Path directory;
 
-  final List<AllocateBlock> allocationRequests = new CopyOnWriteArrayList<>();
+  final List<DriverMessage.RequestQuota> quotaRequests = new CopyOnWriteArrayList<>();
 
   /** Sent in place of the next allocations. */
   final LinkedBlockingQueue<Message> driverReplies = new LinkedBlockingQueue<>();
@@ -77,19 +76,26 @@ abstract class StorageFixture {
     driver = bindServer();
     driver.start(
         (request, _) -> {
-          allocationRequests.add((AllocateBlock) request);
+          quotaRequests.add((DriverMessage.RequestQuota) request);
           Message reply = driverReplies.poll();
-          return Reply.of(reply != null ? reply : allocateBlocks());
+          return Reply.of(reply != null ? reply : grantQuotas());
         });
   }
 
-  private BlockAllocations allocateBlocks() {
-    return new BlockAllocations(
+  private Message grantQuotas() {
+    return new DriverMessage.QuotaGrant(
         targetAddresses.stream()
             .map(
                 address ->
-                    new BlockAllocation(
-                        lastBlockId.incrementAndGet(), address, maxBlockRecords, maxPageRecords))
+                    new BlockQuota(
+                        lastBlockId.incrementAndGet(),
+                        1,
+                        new BlockQuota.Holder(address, 1),
+                        maxBlockRecords,
+                        maxBlockRecords,
+                        maxPageRecords,
+                        List.of(),
+                        false))
             .toList(),
         writeBufferRecords);
   }
@@ -113,13 +119,23 @@ abstract class StorageFixture {
   /** Each reply of the driver allocates one block on each of {@code targets}. */
   TaskOutputWriter openOutput(TestNode writer, TestNode... targets) {
     targetAddresses = getAddresses(targets);
-    return writer.getStorage().openOutput(LEASE, "127.0.0.1:" + driver.getPort(), 1, () -> {});
+    return writer
+        .getStorage()
+        .openOutput(LEASE, "127.0.0.1:" + driver.getPort(), 1, null, () -> {});
   }
 
   /** Writes records 0 to {@code recordCount} on {@code node}. */
   List<BlockInfo> writeBlocks(TestNode node, int recordCount) {
     try (TaskOutputWriter output = openOutput(node, node)) {
-      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, recordCount, 4096);
+      writeRecords(
+          output.startRun(
+              maxBlockRecords == Long.MAX_VALUE && maxPageRecords == Integer.MAX_VALUE
+                  ? OutputKind.ROUND_STATE
+                  : OutputKind.ROUND_RECORDS,
+              0),
+          0,
+          recordCount,
+          4096);
       return output.finishOutput(new byte[0]).streams().getFirst().blocks();
     }
   }

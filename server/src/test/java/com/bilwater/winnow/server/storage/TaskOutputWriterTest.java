@@ -10,7 +10,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.ListBlocks;
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
-import com.bilwater.winnow.protocol.message.DriverMessage.AllocationDeferred;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
@@ -46,7 +46,8 @@ class TaskOutputWriterTest extends StorageFixture {
     assertThat(stream.runRecordCounts()).containsExactly(130, 70);
     assertThat(stream.blocks()).isEqualTo(node.listBlocks()).allMatch(BlockInfo::capped);
     assertThat(stream.blocks()).extracting(BlockInfo::recordCount).containsExactly(100L, 100L);
-    assertThat(allocationRequests.getLast().previousBlocks())
+    assertThat(quotaRequests.getLast().writtenBlocks())
+        .extracting(DriverMessage.WrittenBlock::info)
         .containsExactly(stream.blocks().getFirst());
     assertThat(BlockDirectory.listBlockFiles(node.directory))
         .extracting(BlockDirectory.BlockFile::info)
@@ -80,7 +81,7 @@ class TaskOutputWriterTest extends StorageFixture {
         };
     maxBlockRecords = 150_000;
     try (TaskOutputWriter output = openOutput(writer, target)) {
-      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), 0, 200_000, 4096);
+      writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 200_000, 4096);
       List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
 
       assertThat(target.listBlocks()).hasSize(2).isEqualTo(blocks);
@@ -98,8 +99,10 @@ class TaskOutputWriterTest extends StorageFixture {
       writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 350, 64);
       List<BlockInfo> blocks = output.finishOutput(new byte[0]).streams().getFirst().blocks();
 
-      assertThat(allocationRequests).hasSize(2);
-      assertThat(allocationRequests.getLast().previousBlocks()).isEqualTo(blocks.subList(0, 3));
+      assertThat(quotaRequests).hasSize(2);
+      assertThat(quotaRequests.getLast().writtenBlocks())
+          .extracting(DriverMessage.WrittenBlock::info)
+          .isEqualTo(blocks.subList(0, 3));
       assertThat(first.listBlocks()).containsExactly(blocks.get(0), blocks.get(3));
       assertThat(second.listBlocks()).isEqualTo(blocks.subList(1, 3));
       assertThat(second.listFiles()).hasSize(2);
@@ -170,7 +173,7 @@ class TaskOutputWriterTest extends StorageFixture {
   @Test
   void waitsForADeferredAllocationAndStopsAtARejection() throws IOException {
     TestNode node = startNode();
-    driverReplies.addAll(Collections.nCopies(3, new AllocationDeferred()));
+    driverReplies.addAll(Collections.nCopies(3, new DriverMessage.QuotaDeferred()));
     assertThat(writeBlocks(node, 10)).hasSize(1);
 
     driverReplies.add(new Failure(new Reason(ErrorCode.STALE_EPOCH, "Injected")));
@@ -219,9 +222,10 @@ class TaskOutputWriterTest extends StorageFixture {
   private long computeDigest(
       TestNode node, long offset, int firstRunRecords, int partition, int batchSize) {
     try (TaskOutputWriter output = openOutput(node, node)) {
-      writeRecords(output.startRun(OutputKind.ROUND_STATE, 0), offset, firstRunRecords, batchSize);
       writeRecords(
-          output.startRun(OutputKind.ROUND_STATE, partition),
+          output.startRun(OutputKind.ROUND_RECORDS, 0), offset, firstRunRecords, batchSize);
+      writeRecords(
+          output.startRun(OutputKind.ROUND_RECORDS, partition),
           offset + firstRunRecords,
           1000 - firstRunRecords,
           batchSize);

@@ -62,7 +62,11 @@ public final class WorkExecutor implements AttemptExecutor {
     session.extendPrefetch(attempt.prefetchRecords(), getInputs(attempt.work()));
     TaskOutputWriter output =
         storage.openOutput(
-            context.getLease(), context.getDriverAddress(), attempt.attemptId(), cancellationCheck);
+            context.getLease(),
+            context.getDriverAddress(),
+            attempt.attemptId(),
+            attempt.quota(),
+            cancellationCheck);
     try (session;
         output) {
       return output.finishOutput(executeWork(context, memory, session, output));

@@ -150,7 +150,8 @@ class TaskServiceTest {
 
   private AttemptStatus startAttempt(long attemptId, long memoryBytes) {
     TaskWork work = new TaskWork.ListInput("unused", 0);
-    Attempt attempt = new Attempt(attemptId, "test", 0, 0, memoryBytes, 1 << 30, 0, 0, 1, work);
+    Attempt attempt =
+        new Attempt(attemptId, "test", 0, 0, memoryBytes, 1 << 30, 0, 0, 1, null, work);
     return sendUpdate(List.of(attempt), List.of(), List.of());
   }
 

@@ -1,0 +1,59 @@
+package com.bilwater.winnow.server.storage;
+
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.node.CallFailures;
+import com.bilwater.winnow.server.storage.output.ReplicationEnvironment;
+import java.time.Duration;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Runs a worker's {@link OutputReplicator} on a thread of its own. */
+final class RpcReplicationEnvironment implements ReplicationEnvironment, AutoCloseable {
+  private final RpcClient<Message> client;
+  private final PeerHealth peerHealth;
+  private final ScheduledThreadPoolExecutor eventLoop =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("output-replication").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  RpcReplicationEnvironment(RpcClient<Message> client, PeerHealth peerHealth) {
+    this.client = client;
+    this.peerHealth = peerHealth;
+    // A thread that a task started would inherit its low CPU priority.
+    eventLoop.prestartCoreThread();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  @Override
+  public void scheduleAction(long delayMillis, Runnable action) {
+    var _ = eventLoop.schedule(action, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void callNode(
+      String address, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    var _ =
+        client
+            .callAsync(address, request, Duration.ofMillis(timeoutMillis))
+            .exceptionally(CallFailures::convertFailure)
+            .thenAcceptAsync(onReply, eventLoop);
+  }
+
+  @Override
+  public boolean isSuspect(String address) {
+    return peerHealth.isSuspect(address);
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownNow();
+  }
+}
