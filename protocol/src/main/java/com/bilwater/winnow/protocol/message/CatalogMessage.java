@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests about jobs to the leading coordinator. Each change is one log entry that checks the
@@ -28,6 +29,14 @@ public sealed interface CatalogMessage extends Message {
       JobPlan plan,
       long taskMemoryBytes,
       JobCounters counters)
+      implements DriverRequest {}
+
+  /**
+   * Discards the committed rounds of an accepted job, which starts again from its input with
+   * another version of its algorithm. A LOADING job has no {@code plan}, and only changes its
+   * version.
+   */
+  record ReplanJob(JobLease lease, int algorithmVersion, @Nullable JobPlan plan)
       implements DriverRequest {}
 
   /** Commits the round with the 0-based {@code roundIndex}. Rounds commit in order. */
@@ -65,4 +74,10 @@ public sealed interface CatalogMessage extends Message {
 
   /** The job must delete what it stores and ask again, because other jobs have the space. */
   record DiskQueued() implements CatalogMessage {}
+
+  /**
+   * The job must be refused, because all registered workers together have only {@code
+   * capacityBytes} for jobs.
+   */
+  record DiskExceeded(long capacityBytes) implements CatalogMessage {}
 }

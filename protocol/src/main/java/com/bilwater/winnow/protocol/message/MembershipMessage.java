@@ -59,13 +59,18 @@ public sealed interface MembershipMessage extends Message {
    */
   record HeldJob(long jobId, int collectedEpoch, int blockCount) {}
 
-  /** What a worker currently uses. */
+  /**
+   * What a worker currently uses.
+   *
+   * @param fileSystemId equal for the workers that share their free disk space, or 0
+   */
   record WorkerUsage(
       int runningTaskCount,
       int queuedTaskCount,
       long peakResidentBytes,
       long storedBytes,
-      long freeDiskBytes) {}
+      long freeDiskBytes,
+      long fileSystemId) {}
 
   /**
    * The leader's reply. Without a view, its size does not grow with the fleet.

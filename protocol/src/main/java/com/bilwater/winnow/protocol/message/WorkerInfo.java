@@ -31,7 +31,12 @@ public record WorkerInfo(
 
   /** Returns the space that jobs can reserve. The rest is for small jobs and for reruns. */
   public long getReservableDiskBytes() {
-    return diskBytes - diskBytes / 10;
+    return getReservableBytes(diskBytes);
+  }
+
+  /** Returns the part of {@code byteCount} bytes of disk space that jobs can reserve. */
+  public static long getReservableBytes(long byteCount) {
+    return byteCount - byteCount / 10;
   }
 
   /** Returns this worker in another state. */

@@ -40,18 +40,25 @@ final class DiskReservation {
     long capacityBytes =
         workers.stream().mapToLong(worker -> worker.info.getReservableDiskBytes()).sum();
     if (requiredBytes > capacityBytes) {
-      throw new WinnowException(
-          ErrorCode.INSUFFICIENT_DISK,
-          "Job stores up to %d bytes with replicas, but %d workers have %d bytes for jobs; add workers or disk space"
-              .formatted(requiredBytes, workers.size(), capacityBytes));
+      throw createRefusal(requiredBytes, capacityBytes);
     }
     return capacityBytes;
+  }
+
+  private static WinnowException createRefusal(long requiredBytes, long capacityBytes) {
+    return new WinnowException(
+        ErrorCode.INSUFFICIENT_DISK,
+        "Job stores up to %d bytes with replicas, but the workers have %d bytes for jobs; add workers or disk space"
+            .formatted(requiredBytes, capacityBytes));
   }
 
   /** Returns whether the space is reserved, and otherwise asks for it. */
   boolean ensureGranted() {
     if (lastReply instanceof Message.Ack) {
       return true;
+    }
+    if (lastReply instanceof CatalogMessage.DiskExceeded(long capacityBytes)) {
+      throw createRefusal(request.requiredBytes(), capacityBytes);
     }
     String subject = request.diskBytes() + " bytes of disk space";
     if (lastReply instanceof CatalogMessage.DiskQueued) {

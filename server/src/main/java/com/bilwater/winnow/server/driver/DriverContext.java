@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -11,6 +12,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,8 @@ final class DriverContext {
   private long lastSequence;
   private boolean advanceScheduled;
   private boolean ending;
+  private int algorithmVersion;
+  private boolean replanRequested;
   private @Nullable Reason waitReason;
   private long waitReportedMillis;
   private long waitStartMillis;
@@ -62,6 +66,7 @@ final class DriverContext {
     this.settings = settings;
     this.advanceAction = advanceAction;
     lease = assignment.lease();
+    algorithmVersion = assignment.algorithmVersion();
     originMillis = environment.getTimeMillis();
     random = new SplittableRandom(Hashing.deriveKey(lease.jobId(), lease.epoch()));
     taskCount = assignment.counters().taskCount();
@@ -158,6 +163,29 @@ final class DriverContext {
           onCommit.run();
           environment.stopDriver();
         });
+  }
+
+  /**
+   * Returns whether the log pins the job to {@code version} of its algorithm, and otherwise
+   * requests that.
+   *
+   * @param planner returns the job's new plan, or null before acceptance
+   */
+  boolean ensureVersionPinned(int version, Supplier<@Nullable JobPlan> planner) {
+    if (algorithmVersion != version && !replanRequested) {
+      replanRequested = true;
+      commitEntry(
+          new CatalogMessage.ReplanJob(lease, version, planner.get()),
+          () -> {
+            algorithmVersion = version;
+            requestAdvance();
+          });
+    }
+    return algorithmVersion == version;
+  }
+
+  int getAlgorithmVersion() {
+    return algorithmVersion;
   }
 
   /** Appends {@code entry} to the log, retrying until its outcome is known. */

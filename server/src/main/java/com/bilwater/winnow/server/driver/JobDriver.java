@@ -120,15 +120,19 @@ public final class JobDriver {
     }
 
     Algorithm algorithm = algorithms.getAlgorithm(job.spec().type());
-    if (algorithm.getVersion() != job.algorithmVersion()) {
+    if (algorithm.getVersion() < job.algorithmVersion()) {
       throw new WinnowException(
           ErrorCode.INCOMPATIBLE_VERSION,
-          "The job is pinned to version %d of %s, but worker %s has version %d; submit it again after the upgrade"
+          "The job is pinned to version %d of %s, but worker %s has version %d; upgrade that worker"
               .formatted(
                   job.algorithmVersion(),
                   algorithm.getType(),
                   context.environment.getHost().id(),
                   algorithm.getVersion()));
+    }
+    if (job.manifests().isEmpty()
+        && !engine.context.ensureVersionPinned(algorithm.getVersion(), () -> null)) {
+      return null;
     }
     return job.manifests().isEmpty()
         ? new LoadPhase(engine, algorithm, offer, 0)

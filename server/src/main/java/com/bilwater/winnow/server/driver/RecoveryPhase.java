@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
@@ -35,7 +36,12 @@ final class RecoveryPhase implements Phase {
 
   @Override
   public Phase advancePhase() {
-    List<ManifestPointer> pointers = engine.context.assignment.manifests();
+    JobAssignment job = engine.context.assignment;
+    // The rounds of an earlier algorithm version cannot be replayed, so only the input is kept.
+    List<ManifestPointer> pointers =
+        job.algorithmVersion() == algorithm.getVersion()
+            ? job.manifests()
+            : job.manifests().subList(0, 1);
     while (manifests.size() < pointers.size()) {
       switch (pointers.get(manifests.size())) {
         case ManifestPointer.Inline inline -> manifests.add(inline.bytes());
@@ -50,7 +56,19 @@ final class RecoveryPhase implements Phase {
         }
       }
     }
-    return engine.inventory.isComplete() ? replayManifests() : this;
+    return engine.context.ensureVersionPinned(algorithm.getVersion(), this::planJob)
+            && engine.inventory.isComplete()
+        ? replayManifests()
+        : this;
+  }
+
+  private Manifest.Input decodeInput() {
+    return (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
+  }
+
+  private JobPlan planJob() {
+    Manifest.Input input = decodeInput();
+    return algorithm.planJob(engine.context.assignment.spec(), input.statistics(), input.limits());
   }
 
   private void readManifestPart(long blockId) {
@@ -90,17 +108,17 @@ final class RecoveryPhase implements Phase {
     referencedBlocks.stream()
         .sorted(Comparator.comparingLong(Block::getId))
         .forEach(block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
-    Manifest.Input input = (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
+    Manifest.Input input = decodeInput();
     Stage loadStage = new Stage("loading", Stage.Output.DURABLE);
     for (int index = 0; index < input.tasks().size(); index++) {
       loadStage.tasks.add(SourceTask.createAccepted(loadStage, engine.placement));
     }
     loadStage.restoreOutputs(input.tasks(), engine.blocks);
     engine.reloader.enableReloads(input.sources());
-    JobPlan plan =
-        algorithm.planJob(engine.context.assignment.spec(), input.statistics(), input.limits());
+
     ComputePhase compute =
-        new ComputePhase(engine, algorithm, loadStage, input.statistics(), input.limits(), plan);
+        new ComputePhase(
+            engine, algorithm, loadStage, input.statistics(), input.limits(), planJob());
     Set<Block> roundBlocks = Set.of();
     for (byte[] manifest : manifests.subList(1, manifests.size())) {
       roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));

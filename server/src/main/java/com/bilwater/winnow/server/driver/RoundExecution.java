@@ -105,7 +105,7 @@ final class RoundExecution implements CommitQueue.Commit {
     JobAssignment job = engine.context.assignment;
     return new TaskWork.Compute(
         job.spec().type(),
-        job.algorithmVersion(),
+        engine.context.getAlgorithmVersion(),
         arguments,
         inputs,
         engine.lineage.locateRuns(broadcast),

@@ -31,6 +31,11 @@ import org.slf4j.LoggerFactory;
 public final class BlockDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(BlockDirectory.class);
   private static final long MIN_EVICTED_BYTES = 1 << 20;
+
+  /** Blocks leave a part of the file system to logs and to a coordinator that shares it. */
+  private static final long MAX_HEADROOM_BYTES = 64 << 20;
+
+  private static final int HEADROOM_DIVISOR = 20;
   private static final String SUFFIX = ".block";
   private static final Pattern FILE_NAME =
       Pattern.compile("job(-?\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})\\.block");
@@ -46,6 +51,8 @@ public final class BlockDirectory {
   private final Path path;
   private final FileStore fileStore;
   private final long maxBytes;
+  private final long headroomBytes;
+  private final long sharedDeviceId;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong lastFileNumber = new AtomicLong();
 
@@ -58,6 +65,8 @@ public final class BlockDirectory {
     Files.createDirectories(path);
     DurableFiles.syncPath(requireNonNull(this.path.getParent()));
     fileStore = Files.getFileStore(path);
+    headroomBytes = Math.min(MAX_HEADROOM_BYTES, fileStore.getTotalSpace() / HEADROOM_DIVISOR);
+    sharedDeviceId = maxBytes == Long.MAX_VALUE ? (long) Files.getAttribute(path, "unix:dev") : 0;
   }
 
   /** Lists the complete block files in {@code directory}, which a worker may be using. */
@@ -124,6 +133,9 @@ public final class BlockDirectory {
 
   /** Accounts for {@code byteCount} bytes before they are written. */
   void reserveBytes(long byteCount) throws IOException {
+    if (fileStore.getUsableSpace() - byteCount < headroomBytes) {
+      throw new IOException("No space left on device");
+    }
     if (usedBytes.addAndGet(byteCount) > maxBytes) {
       throw new IOException(
           "%d more bytes exceed the limit of %d, of which %d are used"
@@ -156,13 +168,19 @@ public final class BlockDirectory {
     DurableFiles.syncPath(path);
   }
 
+  /** Returns the device of the file system, or 0 if the directory has a size limit of its own. */
+  long getSharedDeviceId() {
+    return sharedDeviceId;
+  }
+
   long getUsedBytes() {
     return usedBytes.get();
   }
 
   long getFreeBytes() {
     try {
-      return Math.clamp(maxBytes - usedBytes.get(), 0, fileStore.getUsableSpace());
+      return Math.clamp(
+          maxBytes - usedBytes.get(), 0, Math.max(0, fileStore.getUsableSpace() - headroomBytes));
     } catch (IOException e) {
       LOG.debug("Cannot read the free space of {}", path, e);
       return 0;

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.data.RecordReader;
-import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockMessage.PageRange;
 import com.bilwater.winnow.protocol.message.BlockMessage.ReadPages;
 import com.bilwater.winnow.protocol.message.BlockMessage.RelayBlock;
@@ -21,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -110,31 +108,6 @@ public final class ReadSession implements AutoCloseable {
     }
     awaitTransfers(transfers, 0);
     return openRuns(runs, buffer, Long.MAX_VALUE);
-  }
-
-  /**
-   * Passes the stored pages of {@code runs} to {@code consumer}, several at a time.
-   *
-   * @param runs start and end at page boundaries
-   * @param buffer holds the largest page
-   * @param maxBufferedRecords as for {@link #openRuns}
-   */
-  public void copyPages(
-      List<LocatedRun> runs,
-      MemorySegment buffer,
-      long maxBufferedRecords,
-      Consumer<MemorySegment> consumer) {
-    try (PagePrefetcher prefetcher = new PagePrefetcher(this, runs, buffer, maxBufferedRecords)) {
-      for (var chunk = prefetcher.takeChunk(); chunk != null; chunk = prefetcher.takeChunk()) {
-        checkCancellation();
-        long byteCount = 0;
-        for (long recordCount = 0; recordCount < chunk.recordCount(); ) {
-          recordCount += PageFormat.getRowCount(chunk.pages(), byteCount);
-          byteCount += PageFormat.getByteCount(chunk.pages(), byteCount);
-        }
-        consumer.accept(chunk.pages().asSlice(0, byteCount));
-      }
-    }
   }
 
   /** Fills {@code target} with the bytes from {@code offset} on of a raw block. */

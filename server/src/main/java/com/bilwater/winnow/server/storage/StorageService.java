@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
@@ -162,6 +163,17 @@ public final class StorageService implements AutoCloseable {
 
   public long getFreeBytes() {
     return store.getDirectory().getFreeBytes();
+  }
+
+  /**
+   * Returns a value that is equal for the workers of this host that share their free space, or 0.
+   */
+  public long getFileSystemId() {
+    long deviceId = store.getDirectory().getSharedDeviceId();
+    String address = environment.getAddress();
+    return deviceId == 0
+        ? 0
+        : Hashing.deriveKey(deviceId, address.substring(0, address.lastIndexOf(':')).hashCode());
   }
 
   /** Returns the jobs that lost a block to corruption, until {@link #clearDamagedJobIds}. */

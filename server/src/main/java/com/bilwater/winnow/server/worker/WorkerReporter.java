@@ -47,7 +47,8 @@ final class WorkerReporter implements MembershipAgent.Participant, AutoCloseable
             load.queuedCount(),
             ProcessMemory.readPeakResidentBytes(),
             storage.getStoredBytes(),
-            storage.getFreeBytes()),
+            storage.getFreeBytes(),
+            storage.getFileSystemId()),
         drivers.getProgress(),
         storage.getDamagedJobIds(),
         collector.selectHeldJobs());

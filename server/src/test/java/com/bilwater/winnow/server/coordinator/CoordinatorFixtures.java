@@ -93,7 +93,7 @@ public final class CoordinatorFixtures {
         membershipVersion,
         true,
         false,
-        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20),
+        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20, 0),
         drivers,
         List.of(),
         heldJobs);

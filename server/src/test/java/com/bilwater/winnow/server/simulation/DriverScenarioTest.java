@@ -106,7 +106,11 @@ class DriverScenarioTest {
         .forEach(new FaultInjector(cluster)::destroyWorker);
     assertTrue(loop.runUntil(() -> cluster.catalog.getJob(1).isFinished(), 600_000));
     assertTrue(block.lost);
-    assertEquals(driverLost, cluster.catalog.getJob(1).getLease().epoch() > 1);
+    assertEquals(
+        driverLost ? 2 : 1,
+        cluster.catalog.getJob(1).events().stream()
+            .filter(event -> event.type().equals("DRIVER_ASSIGNED"))
+            .count());
     assertEquals(expectedState, cluster.catalog.getJob(1).getState());
   }
 

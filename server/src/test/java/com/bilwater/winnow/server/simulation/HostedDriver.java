@@ -48,7 +48,7 @@ final class HostedDriver implements DriverEnvironment {
 
   void startDriver() {
     if (driver == null && !stopped) {
-      driver = new JobDriver(assignment, SyntheticAlgorithm.REGISTRY, this, SETTINGS);
+      driver = new JobDriver(assignment, host.cluster.algorithms, this, SETTINGS);
       host.cluster.driverExecutor.accept(driver::start);
     }
   }

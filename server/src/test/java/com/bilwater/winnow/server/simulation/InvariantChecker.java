@@ -120,6 +120,15 @@ final class InvariantChecker {
       SimulatedJob job, JobEntry before, CatalogMessage.DriverRequest request) {
     switch (request) {
       case CatalogMessage.ReserveDisk _, CatalogMessage.RecordListing _ -> {}
+      case CatalogMessage.ReplanJob _ -> {
+        // The manifests of the discarded rounds are no longer needed.
+        before.execution().manifests().stream()
+            .skip(1)
+            .filter(ManifestPointer.Stored.class::isInstance)
+            .flatMap(pointer -> ((ManifestPointer.Stored) pointer).blockIds().stream())
+            .map(job.blocks::get)
+            .forEach(job.essentialBlocks::remove);
+      }
       case CatalogMessage.CommitBatch batch ->
           batch.requests().forEach(element -> checkTransition(job, before, element));
       // A batch may repeat requests that were checked when an earlier entry applied them.

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -27,6 +28,9 @@ final class SimulatedCluster {
   final List<String> addresses = new ArrayList<>();
   final Map<String, SimulatedJob> jobsByName = new LinkedHashMap<>();
   SimulatedLeader coordinator;
+
+  /** The algorithms of the drivers that start from now on. */
+  AlgorithmRegistry algorithms = SyntheticAlgorithm.REGISTRY;
 
   /** Sees each attempt when a driver sends its start request. */
   BiConsumer<JobLease, Attempt> launchListener = (_, _) -> {};

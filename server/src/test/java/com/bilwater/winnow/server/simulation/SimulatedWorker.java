@@ -187,7 +187,8 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
             reportedDrivers.isEmpty() ? null : view.membershipVersion(),
             executor.hasFreeSlot(),
             slowdownFactor >= 10,
-            new MembershipMessage.WorkerUsage(0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes()),
+            new MembershipMessage.WorkerUsage(
+                0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes(), 0),
             reportedDrivers.stream().map(HostedDriver::getProgress).toList(),
             damagedJobIds,
             heldJobs.selectJobs()),

@@ -18,7 +18,13 @@ import java.util.List;
 final class SyntheticAlgorithm implements Algorithm {
   static final String TYPE = "synthetic";
   static final AlgorithmRegistry REGISTRY =
-      new AlgorithmRegistry(List.of(new SyntheticAlgorithm()));
+      new AlgorithmRegistry(List.of(new SyntheticAlgorithm(1)));
+
+  private final int version;
+
+  SyntheticAlgorithm(int version) {
+    this.version = version;
+  }
 
   @Override
   public String getType() {
@@ -27,7 +33,7 @@ final class SyntheticAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 1;
+    return version;
   }
 
   @Override

@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -64,34 +63,6 @@ class ReadSessionTest extends StorageFixture {
         throw new AssertionError("Failed with seed " + seed, e);
       }
     }
-  }
-
-  @Test
-  void copiesWholePagesWithinTheRecordLimit() throws IOException {
-    TestNode holder = startNode();
-    maxPageRecords = 100;
-    maxBlockRecords = 1500;
-    List<LocatedRun> runs = List.of(locateRun(writeBlocks(holder, 4000), 0, 4000, holder));
-    List<Integer> rowCounts = new ArrayList<>();
-
-    try (ReadSession session = openSession(startNode())) {
-      session.copyPages(
-          runs,
-          allocateBuffer(1 << 20),
-          500,
-          pages -> {
-            int rowCount = 0;
-            for (long offset = 0;
-                offset < pages.byteSize();
-                offset += PageFormat.getByteCount(pages, offset)) {
-              rowCount += PageFormat.getRowCount(pages, offset);
-            }
-            rowCounts.add(rowCount);
-          });
-    }
-
-    assertThat(rowCounts).allMatch(rowCount -> rowCount <= 500);
-    assertThat(rowCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(4000);
   }
 
   @Test

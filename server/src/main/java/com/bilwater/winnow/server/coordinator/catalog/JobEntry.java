@@ -114,6 +114,17 @@ public record JobEntry(
         execution.listingsByLocation());
   }
 
+  JobEntry withAlgorithmVersion(int version) {
+    Submission pinned =
+        new Submission(
+            submission.requestId(),
+            submission.spec(),
+            version,
+            submission.maxInputFraction(),
+            submission.time());
+    return new JobEntry(id, pinned, execution, driver, outcome, events);
+  }
+
   JobEntry withExecution(Execution newExecution) {
     return new JobEntry(id, submission, newExecution, driver, outcome, events);
   }

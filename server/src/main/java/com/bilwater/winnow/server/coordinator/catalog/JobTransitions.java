@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RoundReport;
@@ -86,6 +87,7 @@ final class JobTransitions {
             job.getState() == JobState.LOADING ? job.withDiskBytes(reserve.diskBytes()) : job;
         case CatalogMessage.RecordListing listing -> recordListing(job, listing, time);
         case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
+        case CatalogMessage.ReplanJob replan -> replanJob(job, replan, time);
         case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
         case CatalogMessage.FailJob fail -> failJob(job, fail, time);
@@ -170,6 +172,48 @@ final class JobTransitions {
             accept.input().recordCount()
                 + " records stored; planned rounds: "
                 + acceptance.plannedRounds());
+  }
+
+  private static JobEntry replanJob(JobEntry job, CatalogMessage.ReplanJob replan, LogTime time) {
+    JobEntry.Submission submission = job.submission();
+    if (submission.algorithmVersion() == replan.algorithmVersion()) {
+      return job;
+    }
+    Execution execution = job.execution();
+    JobEntry.Acceptance accepted = execution.acceptance();
+    JobEntry pinned = resetAttempts(job).withAlgorithmVersion(replan.algorithmVersion());
+    requireInOrder(
+        job,
+        !job.isFinished() && (accepted == null) == (replan.plan() == null),
+        "be planned again");
+    JobPlan plan = replan.plan();
+    if (accepted == null || plan == null) {
+      return pinned;
+    }
+    return pinned
+        .withDiskBytes(plan.diskBytes())
+        .withExecution(
+            new Execution(
+                null,
+                new JobEntry.Acceptance(
+                    accepted.input(),
+                    plan.rounds().size(),
+                    accepted.taskMemoryBytes(),
+                    accepted.time()),
+                execution.running(),
+                List.of(execution.manifests().getFirst()),
+                List.of(),
+                execution.counters(),
+                Map.of()))
+        .withEvent(
+            time,
+            "REPLANNED",
+            "Algorithm version "
+                + submission.algorithmVersion()
+                + " became "
+                + replan.algorithmVersion()
+                + "; planned rounds: "
+                + plan.rounds().size());
   }
 
   static JobEntry markRunning(JobEntry job) {

@@ -33,10 +33,12 @@ final class DiskQueue {
 
   private final Catalog catalog;
   private final RecordAppender appender;
+  private final FailureDetector detector;
   private final Map<Long, Waiter> waitersByJobId = new HashMap<>();
   private final List<CatalogMessage.ReserveDisk> uncommittedGrants = new ArrayList<>();
 
-  DiskQueue(Catalog catalog, RecordAppender appender) {
+  DiskQueue(Catalog catalog, RecordAppender appender, FailureDetector detector) {
+    this.detector = detector;
     this.catalog = catalog;
     this.appender = appender;
   }
@@ -51,9 +53,19 @@ final class DiskQueue {
     waitersByJobId
         .values()
         .removeIf(waiter -> nowMillis - waiter.requestMillis() > WAITER_TIMEOUT_MILLIS);
-    long capacityBytes = getCapacityBytes();
+    ReservableSpace space = new ReservableSpace(catalog.getWorkers().getEntries(), detector);
+    long totalBytes =
+        catalog.getWorkers().getEntries().stream()
+            .mapToLong(worker -> space.getBytes(worker.getInfo()))
+            .sum();
+
+    long capacityBytes = getCapacityBytes(space);
     if (request.requiredBytes() > capacityBytes) {
       releaseReservation(job);
+      if (request.requiredBytes() > totalBytes) {
+        onReply.accept(new CatalogMessage.DiskExceeded(totalBytes));
+        return;
+      }
       throw new WinnowException(
           ErrorCode.INSUFFICIENT_DISK,
           "the workers that are up have %d bytes for replicas on distinct machines beside retained results; delete finished jobs or add workers"
@@ -91,7 +103,7 @@ final class DiskQueue {
   }
 
   /** Returns the space beside retained results in which every block can be on two machines. */
-  private long getCapacityBytes() {
+  private long getCapacityBytes(ReservableSpace space) {
     Map<String, Long> bytesByMachineId = new HashMap<>();
     Map<String, String> machineIdsByWorkerId = new HashMap<>();
     long capacityBytes = 0;
@@ -99,8 +111,8 @@ final class DiskQueue {
       WorkerInfo info = worker.getInfo();
       if (info.state() == WorkerInfo.State.UP) {
         machineIdsByWorkerId.put(info.id(), info.machineId());
-        bytesByMachineId.merge(info.machineId(), info.getReservableDiskBytes(), Long::sum);
-        capacityBytes += info.getReservableDiskBytes();
+        bytesByMachineId.merge(info.machineId(), space.getBytes(info), Long::sum);
+        capacityBytes += space.getBytes(info);
       }
     }
     List<StoredResult> results =

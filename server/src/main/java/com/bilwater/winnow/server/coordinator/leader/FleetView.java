@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 /** The workers as an operator sees them: the catalog's entries with their liveness and usage. */
 public final class FleetView {
   private static final MembershipMessage.WorkerUsage UNKNOWN_USAGE =
-      new MembershipMessage.WorkerUsage(0, 0, 0, 0, 0);
+      new MembershipMessage.WorkerUsage(0, 0, 0, 0, 0, 0);
 
   /** Orders "worker-2" before "worker-10". */
   private static final Comparator<WorkerEntry> ID_ORDER =

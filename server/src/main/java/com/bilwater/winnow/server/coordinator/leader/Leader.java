@@ -57,7 +57,7 @@ public final class Leader {
             appender,
             () -> catalog.getSettings().workerTimeoutMillis());
     placement = new DriverPlacement(catalog, detector);
-    DiskQueue diskQueue = new DiskQueue(catalog, appender);
+    DiskQueue diskQueue = new DiskQueue(catalog, appender, detector);
     supervisor =
         new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
     repairs =

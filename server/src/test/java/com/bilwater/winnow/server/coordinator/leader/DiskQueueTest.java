@@ -1,11 +1,13 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -50,10 +52,36 @@ class DiskQueueTest {
     JobLease first = harness.getLease(harness.submitJob(""));
     JobLease second = harness.getLease(harness.submitJob(""));
     harness.sendAcknowledged(new CatalogMessage.ReserveDisk(first, 0, 1L << 40));
-    assertEquals(
-        ErrorCode.INSUFFICIENT_DISK,
-        harness.sendRejected(new CatalogMessage.ReserveDisk(first, 1L << 40, 1L << 40)));
+    assertInstanceOf(
+        CatalogMessage.DiskExceeded.class,
+        harness.sendRequest(new CatalogMessage.ReserveDisk(first, 1L << 40, 1L << 40)));
     harness.sendAcknowledged(new CatalogMessage.ReserveDisk(second, 0, 1L << 30));
+  }
+
+  @Test
+  void countsAFileSystemThatWorkersShareOnce() {
+    JobLease lease = harness.getLease(harness.submitJob(""));
+    harness
+        .workers
+        .values()
+        .forEach(
+            worker ->
+                harness.sendRequest(
+                    new MembershipMessage.Heartbeat(
+                        worker.info.id(),
+                        worker.info.incarnation(),
+                        null,
+                        true,
+                        false,
+                        new MembershipMessage.WorkerUsage(0, 0, 1, 1000, 27_000, 5),
+                        List.of(),
+                        List.of(),
+                        List.of())));
+
+    assertEquals(
+        new CatalogMessage.DiskExceeded(27_000),
+        harness.sendRequest(new CatalogMessage.ReserveDisk(lease, 27_001, 27_001)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 27_000, 27_000));
   }
 
   private void publishResult(long byteCount) {

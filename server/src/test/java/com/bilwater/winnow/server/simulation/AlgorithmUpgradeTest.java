@@ -1,0 +1,51 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All nodes restart with a later version of a job's algorithm. */
+class AlgorithmUpgradeTest extends ScriptedScenario {
+  @BeforeEach
+  void startJob() {
+    startCluster(6, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 300);
+    submitJob(new JobShape(3, 6, 2, 50, false, 20_000), 1_000_000, 1);
+  }
+
+  @Test
+  void repeatsAllRoundsFromTheStoredInput() {
+    waitForAcceptance();
+    waitUntil("two rounds are committed", () -> getEntry().execution().rounds().size() == 2);
+    upgradeCluster();
+
+    assertJobSucceeds();
+    assertThat(getEntry().events())
+        .extracting(JobEvent::type)
+        .containsOnlyOnce("ACCEPTED", "REPLANNED");
+    assertThat(getEntry().execution().rounds()).hasSize(3);
+    assertThat(getStartedAttempts(task -> task.roundIndex() == 0)).isNotEmpty();
+    assertThat(getStartedAttempts(_ -> true))
+        .allMatch(attempt -> ((TaskWork.Compute) attempt.work()).algorithmVersion() == 2);
+  }
+
+  @Test
+  void loadsAJobThatWasNotAcceptedWithTheNewVersion() {
+    waitUntil("the job is logged", () -> cluster.catalog.getLastJobId() == 1);
+    upgradeCluster();
+
+    assertJobSucceeds();
+    assertThat(getEntry().submission().algorithmVersion()).isEqualTo(2);
+  }
+
+  private void upgradeCluster() {
+    faults.injectFault(FaultInjector.Fault.CLUSTER_POWER_LOSS, getDriverHost(), 1000);
+    cluster.algorithms = new AlgorithmRegistry(List.of(new SyntheticAlgorithm(2)));
+    sentMessages.clear();
+  }
+}
