@@ -9,10 +9,10 @@ import java.util.Map;
  */
 public sealed interface TaskMessage extends Message {
   /**
-   * Starts, cancels and queries attempts. A driver sends it when it has a change, and about every
-   * 100 ms while it has attempts on the worker. The worker remembers a finished or cancelled
-   * attempt for some minutes and never starts one twice. It cancels attempts that no request has
-   * named for a minute.
+   * Starts, cancels and queries attempts. A driver sends it when it has a change, and every 1 to 10
+   * s as a keepalive while it has attempts on the worker. The worker remembers a finished or
+   * cancelled attempt for some minutes and never starts one twice. It cancels attempts that no
+   * request has named for a minute.
    *
    * @param dequeuedIds the attempts to cancel only if they are still queued
    */

@@ -16,8 +16,9 @@ import java.util.List;
 final class AttemptDispatcher {
   private static final long UPDATE_TIMEOUT_MILLIS = 10_000;
   private static final long MIN_POLL_MILLIS = 100;
-  private static final long BUSY_CLUSTER_POLL_MILLIS = 700;
+  private static final long MIN_KEEPALIVE_MILLIS = 1000;
   private static final long POLL_MILLIS_PER_WORKER = 5;
+  private static final long KEEPALIVE_MILLIS_PER_WORKER = 20;
   private static final long MAX_POLL_MILLIS = 10_000;
 
   /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
@@ -89,17 +90,30 @@ final class AttemptDispatcher {
   }
 
   /**
-   * Returns an interval that keeps a driver at about 200 polls per second. A healthy worker's
-   * attempts are moved or duplicated only to idle workers, so without any the interval is longer.
+   * Returns the time between two updates without a change. Workers report the end of an attempt
+   * themselves, so only a worker in doubt, or one with a queued attempt that an idle worker could
+   * take, is polled. The others get a keepalive.
    */
   private long getPollMillis(WorkerState worker, int activeWorkerCount) {
-    boolean urgent =
+    boolean polled =
         worker.suspect
             || !worker.isResponsive()
-            || !context.environment.getClusterView().idleWorkerIds().isEmpty();
-    return Math.max(
-        urgent ? MIN_POLL_MILLIS : BUSY_CLUSTER_POLL_MILLIS,
-        Math.min(MAX_POLL_MILLIS, POLL_MILLIS_PER_WORKER * activeWorkerCount));
+            || context.hasRecentDiskFailure()
+            || (!context.environment.getClusterView().idleWorkerIds().isEmpty()
+                && hasQueuedAttempt(worker));
+    return polled
+        ? Math.clamp(POLL_MILLIS_PER_WORKER * activeWorkerCount, MIN_POLL_MILLIS, MAX_POLL_MILLIS)
+        : Math.clamp(
+            KEEPALIVE_MILLIS_PER_WORKER * activeWorkerCount, MIN_KEEPALIVE_MILLIS, MAX_POLL_MILLIS);
+  }
+
+  private static boolean hasQueuedAttempt(WorkerState worker) {
+    for (TaskAttempt attempt : worker.attempts) {
+      if (attempt.state == AttemptStatus.State.QUEUED) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int sendUpdate(WorkerState worker, long now) {
@@ -156,8 +170,7 @@ final class AttemptDispatcher {
 
   private Attempt createAttempt(TaskAttempt attempt) {
     Task task = attempt.task;
-    boolean narrow =
-        task.stage.tasks.size() <= Math.max(1, workers.getRing().size() / 4) || task.output != null;
+    boolean narrow = workers.isNarrowStage(task.stage.tasks.size()) || task.output != null;
     return new Attempt(
         attempt.id,
         task.getLabel(),

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class JobDriver {
   static final long TICK_MILLIS = 50;
 
-  /** A pass scans the workers, blocks and active tasks, so larger jobs make fewer passes. */
+  /**
+   * A pass scans the workers, the started tasks and the blocks of a commit, so larger jobs make
+   * fewer passes.
+   */
   private static final long SCANNED_ENTRIES_PER_MILLI = 400;
 
   private static final long MAX_ADVANCE_DELAY_MILLIS = 100;
@@ -90,8 +93,11 @@ public final class JobDriver {
         Math.min(
             MAX_ADVANCE_DELAY_MILLIS,
             (engine.workers.getRing().size()
-                    + engine.blocks.getBlocks().size()
-                    + engine.scheduler.getActiveTasks().size())
+                    + (engine.commits.isEmpty()
+                            ? engine.blocks.getChangedBlocks()
+                            : engine.blocks.getBlocks())
+                        .size()
+                    + engine.scheduler.countScannedTasks())
                 / SCANNED_ENTRIES_PER_MILLI);
     Phase next = phase == null ? createFirstPhase() : phase;
     if (next == null) {

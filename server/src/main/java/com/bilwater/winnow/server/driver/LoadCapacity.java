@@ -3,8 +3,7 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RecordCap;
-import com.bilwater.winnow.core.round.OutputKind;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a load within the input-fraction cap, and refuses one that cannot fit the cap or the disks.
@@ -23,22 +22,23 @@ final class LoadCapacity {
   }
 
   /**
-   * Sets the cap from the records that {@code loadTasks} have stored, which is never above the
-   * final cap.
+   * Sets the cap from the records that {@code loadStage} has stored, which is never above the final
+   * cap.
    */
-  void updateCap(List<Task> loadTasks) {
-    long loadedCount = 0;
-    loadedBytes = 0;
-    for (Task task : loadTasks) {
-      List<Block> blocks = task.getBlocks(OutputKind.ROUND_RECORDS);
-      long recordCount = Block.countRecords(blocks);
-      long byteCount = Block.countBytes(blocks);
-      for (TaskAttempt attempt : task.attempts) {
-        recordCount = Math.max(recordCount, attempt.output.roundRecordCount);
-        byteCount = Math.max(byteCount, attempt.output.roundByteCount);
+  void updateCap(@Nullable Stage loadStage) {
+    long loadedCount = loadStage == null ? 0 : loadStage.roundRecordCount;
+    loadedBytes = loadStage == null ? 0 : loadStage.roundByteCount;
+    for (Task task : engine.scheduler.getStartedTasks()) {
+      if (task.stage.equals(loadStage) && task.output == null) {
+        long recordCount = 0;
+        long byteCount = 0;
+        for (TaskAttempt attempt : task.attempts) {
+          recordCount = Math.max(recordCount, attempt.output.roundRecordCount);
+          byteCount = Math.max(byteCount, attempt.output.roundByteCount);
+        }
+        loadedCount += recordCount;
+        loadedBytes += byteCount;
       }
-      loadedCount += recordCount;
-      loadedBytes += byteCount;
     }
     provenRecordCount =
         Math.max(provenRecordCount, Math.max(loadedCount, loader.getCountedRecords()));

@@ -84,7 +84,7 @@ final class LoadPhase implements Phase {
     getActiveUploads().forEach(Upload::refreshChunks);
     if (acceptance == null) {
       Stage loaded = advanceLoad();
-      capacity.updateCap(loadStage == null ? List.of() : loadStage.tasks);
+      capacity.updateCap(loadStage);
       if (loaded == null) {
         capacity.checkCap();
         capacity.checkDiskSpace();

@@ -19,6 +19,9 @@ final class PublishPhase implements Phase {
   /** A larger result waits for the rounds' commits, because it may need a whole log entry. */
   private static final int MAX_BATCHED_RUNS_AND_BLOCKS = 2048;
 
+  /** Lets a digest task format several row ranges at once. */
+  private static final long MAX_DIGEST_BUFFER_RECORDS = 1 << 22;
+
   private final Engine engine;
   private final Step.Finish finish;
   private final Stage digestStage = new Stage("publishing", Stage.Output.NONE);
@@ -36,7 +39,9 @@ final class PublishPhase implements Phase {
               engine.lineage,
               table.runs(),
               List.of(),
-              Task.Resources.createStreaming(engine.placement.getCap()),
+              Task.Resources.createStreaming(
+                  engine.placement.getCap(),
+                  Math.clamp(Runs.countRecords(table.runs()), 1, MAX_DIGEST_BUFFER_RECORDS)),
               (_, runs) -> new TaskWork.DigestTable(table.columns(), runs)));
     }
     engine.scheduler.submitStage(digestStage);

@@ -7,7 +7,7 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,7 +73,7 @@ final class RunTask extends Task {
 
   @Override
   Map<WorkerState, Long> getLocalBytes() {
-    Map<WorkerState, Long> localBytes = new HashMap<>();
+    Map<WorkerState, Long> localBytes = new LinkedHashMap<>();
     for (Run run : inputs.unpackRuns()) {
       for (BlockRange range : lineage.getRanges(run)) {
         for (WorkerState holder : range.block().getHolders()) {

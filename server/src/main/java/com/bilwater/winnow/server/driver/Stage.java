@@ -34,6 +34,14 @@ final class Stage {
   /** The stage's position in the lineage, once it has finished. */
   int index = UNFINISHED_INDEX;
 
+  /** The totals of the {@code ROUND_RECORDS} that its finished tasks have written. */
+  long roundRecordCount;
+
+  long roundByteCount;
+
+  /** The number of leading tasks that are known to have an output. */
+  private int finishedPrefixLength;
+
   Stage(String name, Output output) {
     this.name = name;
     writesBlocks = output != Output.NONE;
@@ -47,7 +55,13 @@ final class Stage {
    *     finished, so that a malformed input is always refused for its first error
    */
   boolean checkFinished() {
-    for (Task task : tasks) {
+    // A listing replaces the tasks of its stage.
+    if (finishedPrefixLength > tasks.size()
+        || (finishedPrefixLength > 0 && tasks.getFirst().output == null)) {
+      finishedPrefixLength = 0;
+    }
+    for (; finishedPrefixLength < tasks.size(); finishedPrefixLength++) {
+      Task task = tasks.get(finishedPrefixLength);
       if (task.failure != null) {
         throw new WinnowException(task.failure);
       }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver;
 
+import com.bilwater.winnow.protocol.message.AttemptStatus;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -73,10 +74,11 @@ final class StageTimes {
       return false;
     }
     double expectedMillis = getExpectedMillis(attempt.task.getWorkBytes());
+    long runMillis = attempt.estimateRunMillis(nowMillis);
     return isInTail()
-        ? attempt.estimateRunMillis(nowMillis)
-            > MIN_TAIL_STRAGGLER_MILLIS + TAIL_STRAGGLER_FACTOR * expectedMillis
-        : attempt.runMillis > MIN_STRAGGLER_MILLIS + STRAGGLER_FACTOR * expectedMillis;
+        ? runMillis > MIN_TAIL_STRAGGLER_MILLIS + TAIL_STRAGGLER_FACTOR * expectedMillis
+        : attempt.state == AttemptStatus.State.RUNNING
+            && runMillis > MIN_STRAGGLER_MILLIS + STRAGGLER_FACTOR * expectedMillis;
   }
 
   private double getExpectedMillis(long workBytes) {

@@ -22,7 +22,11 @@ abstract class Task {
 
     /** Returns the resources of a task that only passes records through its buffers. */
     static Resources createStreaming(RecordCap cap) {
-      return new Resources(0, Math.min(MAX_STREAMING_RECORDS, cap.bufferedRecords() / 2), 1);
+      return createStreaming(cap, MAX_STREAMING_RECORDS);
+    }
+
+    static Resources createStreaming(RecordCap cap, long maxRecords) {
+      return new Resources(0, Math.min(maxRecords, cap.bufferedRecords() / 2), 1);
     }
   }
 
@@ -54,6 +58,10 @@ abstract class Task {
 
   boolean rerunnable = true;
   boolean launched;
+
+  /** Whether its stage will wait for it alone, so that it gets a duplicate from its start. */
+  boolean critical;
+
   int failureWeight;
   int moveCount;
   long nextLaunchMillis;

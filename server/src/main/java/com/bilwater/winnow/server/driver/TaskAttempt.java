@@ -15,6 +15,10 @@ final class TaskAttempt {
   final WorkerState worker;
   final Task.Resources resources;
   final long launchMillis;
+
+  /** The cores of its worker that it uses. */
+  final int slotCount;
+
   final AttemptOutput output;
 
   /** The records of each stream that may wait for a remote write, charged to the machine. */
@@ -45,6 +49,7 @@ final class TaskAttempt {
     this.worker = worker;
     this.launchMillis = launchMillis;
     resources = task.getResources();
+    slotCount = Math.clamp(resources.maxThreadCount(), 1, worker.info.slotCount());
     progressMillis = launchMillis;
     output = new AttemptOutput(worker, task.stage.durable);
   }

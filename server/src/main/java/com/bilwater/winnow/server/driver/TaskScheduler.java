@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,12 @@ final class TaskScheduler {
   private static final long SPECULATION_BACKOFF_MILLIS = 5000;
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
 
+  /** The rerun of a task that reads this much would delay its job by several seconds. */
+  private static final long MIN_CRITICAL_TASK_BYTES = 256 << 20;
+
+  private static final int MAX_CRITICAL_TASKS = 2;
+  private static final double CRITICAL_TASK_FACTOR = 1.5;
+
   /** Exceeds the minute after which a worker cancels an attempt that its driver does not poll. */
   private static final long ATTEMPT_EXPIRY_MILLIS = 70_000;
 
@@ -44,10 +51,18 @@ final class TaskScheduler {
   private final QuotaAllocator allocator;
   private final WorkerSelector selector;
   private final Set<Task> activeTasks = new LinkedHashSet<>();
+  private final WaitingTasks waitingTasks = new WaitingTasks();
+
+  /** The active tasks that have left {@link #waitingTasks}, or are reruns. */
+  private final Set<Task> startedTasks = new LinkedHashSet<>();
+
   private final Map<Long, TaskAttempt> attempts = new HashMap<>();
 
   /** Outputs that a rerun has replaced, which running attempts may still be reading. */
   private final List<Block> supersededBlocks = new ArrayList<>();
+
+  /** In this pass no worker is free for a task that buffers as many records. */
+  private long blockedRecords;
 
   private long nextSpeculationMillis;
   private long nextExpiryCheckMillis;
@@ -70,12 +85,32 @@ final class TaskScheduler {
   void submitStage(Stage stage) {
     activeTasks.addAll(stage.tasks);
     context.taskCount += stage.tasks.size();
+    List<Task> tasks = new ArrayList<>(stage.tasks);
+    if (stage.writesBlocks && !stage.durable) {
+      tasks.sort(Comparator.comparingLong(Task::getWorkBytes).reversed());
+      markCriticalTasks(tasks);
+      // A task that has lost its local worker must not take another task's.
+      tasks.sort(Comparator.comparing(selector::isDisplaced));
+    }
+    tasks.forEach(waitingTasks::addTask);
+  }
+
+  /** Marks the first of {@code tasksBySize} if most workers will wait for them. */
+  private void markCriticalTasks(List<Task> tasksBySize) {
+    double meanBytes = tasksBySize.stream().mapToLong(Task::getWorkBytes).average().orElse(0);
+    boolean narrow = workers.isNarrowStage(tasksBySize.size());
+    for (Task task : tasksBySize.subList(0, Math.min(MAX_CRITICAL_TASKS, tasksBySize.size()))) {
+      task.critical =
+          task.getWorkBytes()
+              >= Math.max(MIN_CRITICAL_TASK_BYTES, narrow ? 0 : CRITICAL_TASK_FACTOR * meanBytes);
+    }
   }
 
   /** Runs a new task that repeats the work of another, and so counts as a rerun. */
   void submitRepetition(Task task) {
     task.launched = true;
     activeTasks.add(task);
+    startedTasks.add(task);
     context.requestAdvance();
   }
 
@@ -88,6 +123,7 @@ final class TaskScheduler {
       task.missingBlocks.add(missingBlock);
     }
     if (activeTasks.add(task)) {
+      startedTasks.add(task);
       context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
       context.requestAdvance();
     }
@@ -96,6 +132,7 @@ final class TaskScheduler {
   /** Stops running {@code task}; an earlier output stays. */
   void withdrawTask(Task task) {
     activeTasks.remove(task);
+    startedTasks.remove(task);
     task.missingBlocks.clear();
     List.copyOf(task.attempts).forEach(this::cancelAttempt);
   }
@@ -118,40 +155,65 @@ final class TaskScheduler {
     return activeTasks;
   }
 
+  Set<Task> getStartedTasks() {
+    return startedTasks;
+  }
+
+  /**
+   * Returns the number of entries that {@link #launchAttempts} scans without launching anything.
+   */
+  int countScannedTasks() {
+    return startedTasks.size() + waitingTasks.countQueues();
+  }
+
   /** Starts what can run in the stages up to {@code maxStageIndex}. */
   void launchAttempts(int maxStageIndex) {
     long now = context.getTimeMillis();
     expireAttempts(now);
-    // Once no worker is free for one task, none is for later tasks that buffer as many records.
-    long blockedRecords = Long.MAX_VALUE;
-    for (Task task : List.copyOf(activeTasks)) {
-      if (!task.missingBlocks.isEmpty()
-          && task.missingBlocks.stream().allMatch(Block::isAvailable)) {
-        withdrawTask(task);
-        continue;
-      }
-      TaskAttempt current = findResponsiveAttempt(task);
-      if (now < task.nextLaunchMillis) {
-        continue;
-      }
-      if (task.stage.index > maxStageIndex) {
-        // Requests the lost inputs, so that earlier stages are recomputed only once.
-        task.prepareInputs();
-        task.nextLaunchMillis = now + JobDriver.TICK_MILLIS;
-        continue;
-      }
-      boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
-      if (current != null) {
-        improveAttempt(current, now);
-      } else if (!unrestricted || task.getResources().bufferedRecords() < blockedRecords) {
-        List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);
-        if (freeWorkers.isEmpty()) {
-          blockedRecords = unrestricted ? task.getResources().bufferedRecords() : blockedRecords;
-          reportMissingWorkers(task);
-        } else if (launchAttempt(task, freeWorkers)) {
-          context.rerunTaskCount += task.launched ? 1 : 0;
-          task.launched = true;
-        }
+    selector.startPass();
+    blockedRecords = Long.MAX_VALUE;
+    for (Task task : List.copyOf(startedTasks)) {
+      advanceTask(task, maxStageIndex, now);
+    }
+    waitingTasks.offerTasks(
+        task -> {
+          if (activeTasks.contains(task) && !startedTasks.contains(task)) {
+            advanceTask(task, maxStageIndex, now);
+            if (task.attempts.isEmpty() && task.nextLaunchMillis <= now) {
+              return false;
+            }
+            startedTasks.add(task);
+          }
+          return true;
+        });
+  }
+
+  private void advanceTask(Task task, int maxStageIndex, long now) {
+    if (!task.missingBlocks.isEmpty() && task.missingBlocks.stream().allMatch(Block::isAvailable)) {
+      withdrawTask(task);
+      return;
+    }
+    TaskAttempt current = findResponsiveAttempt(task);
+    if (now < task.nextLaunchMillis) {
+      return;
+    }
+    if (task.stage.index > maxStageIndex) {
+      // Requests the lost inputs, so that earlier stages are recomputed only once.
+      task.prepareInputs();
+      task.nextLaunchMillis = now + JobDriver.TICK_MILLIS;
+      return;
+    }
+    boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
+    if (current != null) {
+      moveOrDuplicateAttempt(current, now);
+    } else if (!unrestricted || task.getResources().bufferedRecords() < blockedRecords) {
+      List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);
+      if (freeWorkers.isEmpty()) {
+        blockedRecords = unrestricted ? task.getResources().bufferedRecords() : blockedRecords;
+        reportMissingWorkers(task);
+      } else if (launchAttempt(task, freeWorkers)) {
+        context.rerunTaskCount += task.launched ? 1 : 0;
+        task.launched = true;
       }
     }
   }
@@ -203,19 +265,20 @@ final class TaskScheduler {
     return responsive;
   }
 
-  private void improveAttempt(TaskAttempt attempt, long now) {
+  private void moveOrDuplicateAttempt(TaskAttempt attempt, long now) {
     Task task = attempt.task;
-    boolean suspect = attempt.worker.suspect;
+    boolean suspect = selector.isSuspect(attempt.worker, task.getWorkBytes());
     if (attempt.state == AttemptStatus.State.QUEUED) {
       moveAttempt(attempt, now);
     } else if (now >= nextSpeculationMillis
         && task.attempts.size() < (suspect ? MAX_CONCURRENT_ATTEMPTS : 2)
-        && (suspect || task.stage.times.isStraggler(attempt, now))
+        && (suspect || task.critical || task.stage.times.isStraggler(attempt, now))
         && launchAttempt(
             task,
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {
       context.rerunTaskCount++;
       context.speculativeTaskCount++;
+      task.critical = false;
     }
   }
 
@@ -229,7 +292,7 @@ final class TaskScheduler {
       return;
     }
     long queuedMillis = attempt.statusMillis - attempt.launchMillis - MIN_QUEUE_MILLIS;
-    if (attempt.worker.suspect) {
+    if (selector.isSuspect(attempt.worker, task.getWorkBytes())) {
       if (launchAttempt(task, selector.findFreeWorkers(task, false))) {
         task.moveCount++;
         cancelAttempt(attempt);
@@ -249,6 +312,7 @@ final class TaskScheduler {
   /** Launches a dequeued task on {@code target}, or else leaves it to the next pass. */
   private void finishMove(Task task, WorkerState target) {
     task.moveCount++;
+    selector.startPass();
     if (!selector.canLaunch(task, task.getResources().bufferedRecords(), target)
         || !launchAttempt(task, List.of(target))) {
       // The next launch repeats no work, so it is not a rerun.
@@ -284,6 +348,7 @@ final class TaskScheduler {
     attempts.put(attempt.id, attempt);
     task.attempts.add(attempt);
     worker.attempts.add(attempt);
+    worker.usedSlotCount += attempt.slotCount;
     worker.lastLaunchMillis = now;
     worker.idle = false;
     worker.updateRequired = true;
@@ -334,6 +399,7 @@ final class TaskScheduler {
     attempts.remove(attempt.id);
     attempt.task.attempts.remove(attempt);
     attempt.worker.attempts.remove(attempt);
+    attempt.worker.usedSlotCount -= attempt.slotCount;
     if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
       // The peak of held records includes these blocks beside the attempt's buffers.
       registerStreams(attempt, requireNonNull(status.output()));
@@ -366,9 +432,11 @@ final class TaskScheduler {
     if (attempt.state != AttemptStatus.State.RUNNING || status.progress() != attempt.progress) {
       attempt.progressMillis = now;
     }
-    // The reply to a start precedes the worker's scheduling decision, however late it arrives.
+    // A late reply to a start does not show that the attempt has been queued for long.
     attempt.statusMillis =
-        attempt.state == AttemptStatus.State.UNKNOWN ? attempt.launchMillis : now;
+        attempt.state == AttemptStatus.State.UNKNOWN && status.state() == AttemptStatus.State.QUEUED
+            ? attempt.launchMillis
+            : now;
     attempt.state = status.state();
     attempt.runMillis = status.runMillis();
     attempt.progress = status.progress();
@@ -395,6 +463,8 @@ final class TaskScheduler {
     Task task = attempt.task;
     if (task.output == null) {
       task.localityGroup = attempt.worker.index;
+      task.stage.roundRecordCount += attempt.output.roundRecordCount;
+      task.stage.roundByteCount += attempt.output.roundByteCount;
       task.stage.times.recordSuccess(attempt, runMillis, context.getTimeMillis());
     }
     context.logAttempt(attempt, runMillis);

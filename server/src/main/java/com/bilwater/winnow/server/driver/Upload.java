@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -258,7 +259,7 @@ final class Upload {
   }
 
   Map<WorkerState, Long> getLocalBytes(List<SourceSet.FileRange> splits) {
-    Map<WorkerState, Long> localBytes = new HashMap<>();
+    Map<WorkerState, Long> localBytes = new LinkedHashMap<>();
     for (SourceSet.FileRange split : splits) {
       for (Chunk chunk : getChunks(split.part().file())) {
         if (chunk.block != null && chunk.offset >= split.start() && chunk.offset < split.end()) {

@@ -1,19 +1,35 @@
 package com.bilwater.winnow.server.driver;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the worker for an attempt, by load, locality and health. */
+/**
+ * Chooses the worker for an attempt, by load, locality and health.
+ *
+ * <p>A task compares only the holders of its input and the least loaded workers, which a heap
+ * provides. So a pass over T tasks and W workers takes O(W + T log W).
+ */
 final class WorkerSelector {
   /** A second attempt per core waits in the worker's queue, so no core waits for the driver. */
   private static final int MAX_ATTEMPTS_PER_SLOT = 2;
 
   /** In a cluster of this size, the driver's messages alone keep a core busy. */
-  private static final int MIN_DEDICATED_HOST_WORKERS = 200;
+  private static final double DEDICATED_HOST_WORKERS = 200;
+
+  private static final int COMPARED_WORKER_COUNT = 4;
+
+  /**
+   * A late heartbeat counts against a worker once it has lasted this share of the time to move a
+   * task's input.
+   */
+  private static final int SUSPECT_GRACE_DIVISOR = 16;
 
   private static final double MAX_SLOWDOWN = 3;
   private static final long SLOW_WORKER_RETRY_MILLIS = 30_000;
@@ -44,10 +60,64 @@ final class WorkerSelector {
   /** By task index, the last worker that read from many peers, and so has connections to them. */
   private final Map<Integer, WorkerState> fanInWorkers = new HashMap<>();
 
+  /** A free worker, and its load when it entered the heap. */
+  private record Candidate(WorkerState worker, int usedSlotCount, double cost, int tieBreaker)
+      implements Comparable<Candidate> {
+    @Override
+    public int compareTo(Candidate other) {
+      return cost == other.cost
+          ? Integer.compare(tieBreaker, other.tieBreaker)
+          : Double.compare(cost, other.cost);
+    }
+  }
+
+  // Computed on demand, and valid for one pass.
+  private @Nullable Queue<Candidate> freeCandidates;
+  private @Nullable List<WorkerState> idleCandidates;
+  private @Nullable Task locatedTask;
+  private Map<WorkerState, Long> locatedBytes = Map.of();
+
   WorkerSelector(DriverContext context, WorkerTable workers, Placement placement) {
     this.context = context;
     this.workers = workers;
     this.placement = placement;
+  }
+
+  /** Discards what was derived from the earlier state of workers and blocks. */
+  void startPass() {
+    freeCandidates = null;
+    idleCandidates = null;
+    locatedTask = null;
+  }
+
+  private Map<WorkerState, Long> getLocalBytes(Task task) {
+    if (!task.equals(locatedTask)) {
+      locatedTask = task;
+      locatedBytes = task.getLocalBytes();
+    }
+    return locatedBytes;
+  }
+
+  private boolean isWideStage(Task task) {
+    return 2 * task.stage.tasks.size() > workers.getRing().size();
+  }
+
+  /**
+   * Returns whether {@code task} is part of a wide stage and the writer of its input cannot run it.
+   */
+  boolean isDisplaced(Task task) {
+    WorkerState writer = workers.findByIndex(task.inputLocalityGroup);
+    return isWideStage(task)
+        && (writer == null || !writer.isUsable() || isAvoided(writer, task.getWorkBytes()));
+  }
+
+  /**
+   * Returns whether a task with {@code localBytes} of input on {@code worker} should run elsewhere.
+   */
+  boolean isSuspect(WorkerState worker, long localBytes) {
+    return worker.suspect
+        && context.getTimeMillis() - worker.suspectSinceMillis
+            >= worker.estimateTransferMillis(localBytes) / SUSPECT_GRACE_DIVISOR;
   }
 
   private List<WorkerState> getCandidates(Task task) {
@@ -66,8 +136,12 @@ final class WorkerSelector {
     return getCandidates(task).stream().anyMatch(worker -> isEligible(task, worker));
   }
 
+  private static boolean hasFreeSlot(WorkerState worker) {
+    return worker.usedSlotCount < MAX_ATTEMPTS_PER_SLOT * worker.info.slotCount();
+  }
+
   boolean canLaunch(Task task, long bufferedRecords, WorkerState worker) {
-    if (worker.attempts.size() >= MAX_ATTEMPTS_PER_SLOT * worker.info.slotCount()
+    if (!hasFreeSlot(worker)
         || !isEligible(task, worker)
         || !placement.canBuffer(worker, bufferedRecords)) {
       return false;
@@ -81,43 +155,105 @@ final class WorkerSelector {
   }
 
   /**
-   * Returns the workers that can start {@code task} now. Suspect and very slow workers are included
-   * only if {@code allowSuspect} is set and they are the majority, as in an overloaded cluster.
+   * Returns the best workers that can start {@code task} now. Suspect and very slow workers are
+   * included only if {@code allowSuspect} is set and they are the majority, as in an overloaded
+   * cluster.
    */
   List<WorkerState> findFreeWorkers(Task task, boolean allowSuspect) {
+    if (task.getRequiredWorkers().isEmpty() && !placement.canExtendPrefetch(task)) {
+      List<WorkerState> freeWorkers = findLeastLoadedWorkers(task);
+      if (!freeWorkers.isEmpty()) {
+        addPreferredWorkers(task, freeWorkers);
+      }
+      if (!freeWorkers.isEmpty() || !allowSuspect) {
+        return freeWorkers;
+      }
+    }
+    return scanWorkers(task, allowSuspect);
+  }
+
+  private List<WorkerState> findLeastLoadedWorkers(Task task) {
+    if (freeCandidates == null) {
+      freeCandidates =
+          new PriorityQueue<>(
+              workers.getRing().stream()
+                  .filter(
+                      worker -> worker.isUsable() && hasFreeSlot(worker) && !isAvoided(worker, 0))
+                  .map(this::createCandidate)
+                  .toList());
+    }
+    List<WorkerState> freeWorkers = new ArrayList<>();
+    List<Candidate> removedCandidates = new ArrayList<>();
+    while (freeWorkers.size() < COMPARED_WORKER_COUNT && !freeCandidates.isEmpty()) {
+      Candidate candidate = freeCandidates.remove();
+      WorkerState worker = candidate.worker();
+      if (candidate.usedSlotCount() == worker.usedSlotCount) {
+        removedCandidates.add(candidate);
+        if (canLaunch(task, task.getResources().bufferedRecords(), worker)) {
+          freeWorkers.add(worker);
+        }
+      } else if (hasFreeSlot(worker)) {
+        freeCandidates.add(createCandidate(worker));
+      }
+    }
+    freeCandidates.addAll(removedCandidates);
+    return freeWorkers;
+  }
+
+  private Candidate createCandidate(WorkerState worker) {
+    return new Candidate(
+        worker, worker.usedSlotCount, getLoadCost(worker, false), context.random.nextInt());
+  }
+
+  /** Adds the free workers that hold input of {@code task}, or have connections to its holders. */
+  private void addPreferredWorkers(Task task, List<WorkerState> freeWorkers) {
+    long bufferedRecords = task.getResources().bufferedRecords();
+    Map<WorkerState, Long> localBytes = getLocalBytes(task);
+    Stream.concat(localBytes.keySet().stream(), Stream.ofNullable(fanInWorkers.get(task.index)))
+        .filter(
+            worker ->
+                canLaunch(task, bufferedRecords, worker)
+                    && !isAvoided(worker, localBytes.getOrDefault(worker, 0L)))
+        .forEach(freeWorkers::add);
+  }
+
+  private List<WorkerState> scanWorkers(Task task, boolean allowSuspect) {
     List<WorkerState> freeWorkers = new ArrayList<>();
     long bufferedRecords = task.getResources().bufferedRecords();
     int healthySurplus = 0;
     for (WorkerState worker : getCandidates(task)) {
       if (isEligible(task, worker)) {
-        healthySurplus += isAvoided(worker) ? -1 : 1;
+        healthySurplus += isAvoided(worker, 0) ? -1 : 1;
       }
       if (canLaunch(task, bufferedRecords, worker)) {
         freeWorkers.add(worker);
       }
     }
     if (!allowSuspect || healthySurplus >= 0) {
-      freeWorkers.removeIf(this::isAvoided);
+      freeWorkers.removeIf(worker -> isAvoided(worker, 0));
     }
     return freeWorkers;
   }
 
-  private boolean isAvoided(WorkerState worker) {
-    return worker.suspect
-        || (worker.driverHost && workers.getRing().size() >= MIN_DEDICATED_HOST_WORKERS)
+  private boolean isAvoided(WorkerState worker, long localBytes) {
+    return isSuspect(worker, localBytes)
         || (worker.getSlowdown() > MAX_SLOWDOWN
             && context.getTimeMillis() - worker.lastLaunchMillis < SLOW_WORKER_RETRY_MILLIS);
   }
 
   /** Returns the healthy workers that can start {@code task} and have no work of any job. */
   List<WorkerState> findIdleWorkers(Task task) {
+    if (idleCandidates == null) {
+      idleCandidates = workers.getRing().stream().filter(worker -> worker.idle).toList();
+    }
     List<WorkerState> idleWorkers = new ArrayList<>();
     long now = context.getTimeMillis();
-    for (WorkerState worker : getCandidates(task)) {
+    for (WorkerState worker :
+        task.getRequiredWorkers().isEmpty() ? idleCandidates : task.getRequiredWorkers()) {
       if (worker.idle
           && now >= worker.reservedUntilMillis
           && !worker.suspect
-          && worker.attempts.size() < worker.info.slotCount()
+          && worker.usedSlotCount < worker.info.slotCount()
           && canLaunch(task, task.getResources().bufferedRecords(), worker)) {
         idleWorkers.add(worker);
       }
@@ -127,12 +263,10 @@ final class WorkerSelector {
 
   /** Returns the best of {@code candidates}, which is not empty. Ties are broken at random. */
   WorkerState chooseWorker(Task task, List<WorkerState> candidates) {
-    Map<WorkerState, Long> localBytes = task.getLocalBytes();
+    Map<WorkerState, Long> localBytes = getLocalBytes(task);
     double workBytes = (double) Math.max(MIN_LOCALITY_BYTES, task.getWorkBytes());
-    // A bit set keeps hashing out of a loop that runs for every task and worker.
-    BitSet holders = new BitSet();
-    localBytes.keySet().forEach(worker -> holders.set(worker.index));
-    boolean wideStage = 2 * task.stage.tasks.size() > workers.getRing().size();
+
+    boolean wideStage = isWideStage(task);
     double localityBonus =
         1
             + Math.min(
@@ -148,13 +282,11 @@ final class WorkerSelector {
     for (int step = 0; step < candidates.size(); step++) {
       WorkerState worker = candidates.get((start + step) % candidates.size());
       double cost =
-          BUSY_COST * worker.attempts.size() / worker.info.slotCount()
-              + getSlowdownCost(worker, wideStage)
+          getLoadCost(worker, wideStage)
               - prefetchBonus * placement.getPrefetchShare(worker)
-              - (worker.idle ? IDLE_BONUS : 0)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST * Collections.frequency(task.failedWorkers, worker);
-      if (holders.get(worker.index)) {
+      if (localBytes.containsKey(worker)) {
         cost -= localityBonus * localBytes.getOrDefault(worker, 0L) / workBytes;
         cost -= wideStage && worker.index == task.inputLocalityGroup ? WRITER_BONUS : 0;
       }
@@ -167,6 +299,18 @@ final class WorkerSelector {
       fanInWorkers.put(task.index, best);
     }
     return best;
+  }
+
+  private double getLoadCost(WorkerState worker, boolean wideStage) {
+    // At the dedicated size the driver weighs as much as two attempts, so a one-core host gets
+    // none.
+    double driverLoad =
+        worker.driverHost
+            ? MAX_ATTEMPTS_PER_SLOT * Math.min(1, workers.getRing().size() / DEDICATED_HOST_WORKERS)
+            : 0;
+    return BUSY_COST * (worker.usedSlotCount + driverLoad) / worker.info.slotCount()
+        + getSlowdownCost(worker, wideStage)
+        - (worker.idle ? IDLE_BONUS : 0);
   }
 
   long getPrefetchRecords(Task task, WorkerState worker) {

@@ -29,6 +29,10 @@ final class WorkerState {
   boolean driverHost;
   int ringIndex;
   int replicaCount;
+
+  /** The cores that its attempts use. */
+  int usedSlotCount;
+
   int pendingCopyCount;
 
   /** The unanswered copy and fsync requests. */
@@ -83,6 +87,8 @@ final class WorkerState {
 
   /** Whether the cluster considers it slow; refreshed on each pass. */
   boolean suspect;
+
+  long suspectSinceMillis;
 
   /** Whether it recently had a core without work of any job; refreshed on each pass. */
   boolean idle;

@@ -34,6 +34,7 @@ final class WorkerTable {
   private final Map<String, WorkerState> workersById = new HashMap<>();
   private final Map<String, MachineLedger> machines = new HashMap<>();
   private final List<WorkerState> ring = new ArrayList<>();
+  private final List<WorkerState> workersByIndex = new ArrayList<>();
   private final SpareWorkerCounter spareWorkers = new SpareWorkerCounter(ring);
   private Map<String, WorkerInfo> membership = Map.of();
   private int upMachineCount;
@@ -62,6 +63,7 @@ final class WorkerTable {
       worker.idle =
           worker.idleReportMillis > worker.lastLaunchMillis
               && now - worker.idleReportMillis < idleReportMillis;
+      worker.suspectSinceMillis = worker.suspect ? worker.suspectSinceMillis : now;
       worker.suspect = view.suspectWorkerIds().contains(worker.info.id());
       long limitMillis = worker.suspect ? overdueMillis / 2 : 2 * overdueMillis;
       worker.overdue =
@@ -91,6 +93,7 @@ final class WorkerTable {
           machine.unaccountedWorkers.add(worker);
         }
         ring.add(worker);
+        workersByIndex.add(worker);
       } else if (worker.info.incarnation() != info.incarnation() || worker.isDown()) {
         worker.inventoried = false;
       }
@@ -146,6 +149,16 @@ final class WorkerTable {
   /** Returns the number of usable workers on machines charged at most {@code maxChargedRecords}. */
   int countSpareWorkers(long maxChargedRecords) {
     return spareWorkers.countWorkers(maxChargedRecords);
+  }
+
+  /** Returns whether a stage of {@code taskCount} tasks leaves most workers without one. */
+  boolean isNarrowStage(int taskCount) {
+    return taskCount <= Math.max(1, ring.size() / 4);
+  }
+
+  /** Returns the worker whose index is the locality group {@code index}, if there is one. */
+  @Nullable WorkerState findByIndex(int index) {
+    return index >= 0 && index < workersByIndex.size() ? workersByIndex.get(index) : null;
   }
 
   int getUpMachineCount() {

@@ -94,7 +94,7 @@ class ControlPlaneBenchmark {
     cluster.submitJob(
         shape,
         new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, workerCount),
-        0.02 * workersPerMachine,
+        Integer.getInteger("simulation.fractionPercent", 2 * workersPerMachine) / 100.0,
         0);
     cluster.checker.checkTermination();
 

@@ -54,7 +54,7 @@ final class SimulatedExecutor {
       if (attempt.acceptWork(started)) {
         acceptedAttemptCount++;
         queue.add(attempt);
-        worker.scheduleAction(0, this::startAttempts);
+        startAttempts();
       }
     }
     request

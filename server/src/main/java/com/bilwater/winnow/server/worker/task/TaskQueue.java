@@ -78,6 +78,10 @@ final class TaskQueue<T> {
     return entry != null;
   }
 
+  boolean containsTask(T task) {
+    return entriesByAge.containsKey(task);
+  }
+
   int getSize() {
     return entriesByAge.size();
   }

@@ -67,6 +67,10 @@ final class TaskScheduler implements AutoCloseable {
     queue.addTask(task, demand);
   }
 
+  synchronized boolean isQueued(Task task) {
+    return queue.containsTask(task);
+  }
+
   /** Returns whether {@code task} was still queued, and so will never run. */
   synchronized boolean dequeueTask(Task task) {
     return queue.removeTask(task);

@@ -80,7 +80,7 @@ public final class TaskService implements AutoCloseable {
 
   /** Applies {@code request} and returns the status of each attempt that it names. */
   public List<AttemptStatus> updateAttempts(TaskMessage.UpdateAttempts request) {
-    Map<Long, AttemptStatus> statuses = new LinkedHashMap<>();
+    Map<Long, TrackedAttempt> named = new LinkedHashMap<>();
     synchronized (this) {
       // Checked under the lock, so a fence that is raised later also finds these attempts.
       leaseChecker.accept(request.lease());
@@ -90,26 +90,25 @@ public final class TaskService implements AutoCloseable {
         // An unknown attempt is recorded too, because its start request may arrive later.
         TrackedAttempt tracked = attempts.computeIfAbsent(attemptId, TrackedAttempt::new);
         tracked.cancelAttempt();
-        statuses.put(attemptId, tracked.reportStatus());
+        named.put(attemptId, tracked);
       }
       for (long attemptId : request.dequeuedIds()) {
         TrackedAttempt tracked = attempts.getOrDefault(attemptId, new TrackedAttempt(attemptId));
         tracked.dequeueAttempt();
-        statuses.put(attemptId, tracked.reportStatus());
+        named.put(attemptId, tracked);
       }
       for (Attempt attempt : request.started()) {
         TrackedAttempt tracked = attempts.computeIfAbsent(attempt.attemptId(), TrackedAttempt::new);
         tracked.enqueueOnce(new AttemptContext(request.lease(), request.driverAddress(), attempt));
-        statuses.put(attempt.attemptId(), tracked.reportStatus());
+        named.put(attempt.attemptId(), tracked);
       }
       for (long attemptId : request.queriedIds()) {
         TrackedAttempt tracked = attempts.get(attemptId);
-        statuses.put(
-            attemptId, (tracked == null ? new TrackedAttempt(attemptId) : tracked).reportStatus());
+        named.put(attemptId, tracked == null ? new TrackedAttempt(attemptId) : tracked);
       }
     }
     scheduler.startTasks();
-    return List.copyOf(statuses.values());
+    return named.values().stream().map(TrackedAttempt::reportStatus).toList();
   }
 
   /** Cancels and forgets the job's attempts with an epoch below {@code minEpoch}. */
@@ -173,6 +172,7 @@ public final class TaskService implements AutoCloseable {
 
     TrackedAttempt(long attemptId) {
       this.attemptId = attemptId;
+      lastRequestNanos = System.nanoTime();
     }
 
     synchronized void enqueueOnce(AttemptContext newContext) {
@@ -213,7 +213,10 @@ public final class TaskService implements AutoCloseable {
 
     synchronized AttemptStatus reportStatus() {
       lastRequestNanos = System.nanoTime();
-      return finalStatus != null ? finalStatus : createStatus(state, null, null);
+      boolean admitted = state == AttemptStatus.State.QUEUED && !scheduler.isQueued(this);
+      return finalStatus != null
+          ? finalStatus
+          : createStatus(admitted ? AttemptStatus.State.RUNNING : state, null, null);
     }
 
     /** Returns whether the attempt can be forgotten. */
