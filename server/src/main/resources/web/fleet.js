@@ -27,6 +27,7 @@ export async function renderFleet(api, matchesFilter) {
   return [
     createFigures({
       "Workers up": `${countByState(workers, "UP")} of ${formatCount(workers.length)}`,
+      "Degraded": countByState(workers, "DEGRADED"),
       "Down": countByState(workers, "DOWN"),
       "Draining or drained": countByState(workers, "DRAINING", "DRAINED"),
       "Under-replicated blocks": formatCount(cluster.under_replicated_block_count),

@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -103,7 +104,8 @@ final class SimulatedFleet implements AutoCloseable {
           usage,
           drivers,
           List.of(),
-          heldJobs.selectJobs());
+          heldJobs.selectJobs(),
+          HealthReport.EMPTY);
     }
 
     @Override

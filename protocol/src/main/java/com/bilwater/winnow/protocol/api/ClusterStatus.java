@@ -11,7 +11,7 @@ public record ClusterStatus(
    *
    * @param role {@code coordinator} or {@code worker}
    * @param state UP, CATCHING_UP, DEGRADED, DRAINING, DRAINED or DOWN
-   * @param reason why the node is DEGRADED
+   * @param reason why the node is DEGRADED, or a fault of a worker that stays in use
    */
   public record Node(
       String id,

@@ -48,7 +48,8 @@ public sealed interface MembershipMessage extends Message {
       WorkerUsage usage,
       List<DriverProgress> drivers,
       List<Long> damagedJobIds,
-      List<HeldJob> heldJobs)
+      List<HeldJob> heldJobs,
+      HealthReport health)
       implements MembershipMessage {}
 
   /**
@@ -77,6 +78,8 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param view null if the heartbeat has no {@code membershipVersion}
    * @param suspectAddresses at most 256 addresses of workers that are suspect or down
+   * @param unreachableAddresses at most 256 workers that a broken path separates from this one
+   * @param degradedAddresses the workers that get no new work, and are read from last
    * @param revokedLeases drivers in the heartbeat that must stop
    * @param retiredJobs the {@code heldJobs} that a committed entry has ended or deleted after their
    *     {@code collectedEpoch}, and that no repair is using
@@ -85,9 +88,12 @@ public sealed interface MembershipMessage extends Message {
   record HeartbeatReply(
       @Nullable ViewUpdate view,
       List<String> suspectAddresses,
+      List<String> unreachableAddresses,
+      List<String> degradedAddresses,
       List<JobLease> revokedLeases,
       List<RetiredJob> retiredJobs,
-      int intervalMillis)
+      int intervalMillis,
+      ProbePlan probePlan)
       implements MembershipMessage {}
 
   /**
@@ -101,6 +107,8 @@ public sealed interface MembershipMessage extends Message {
       long membershipVersion,
       List<WorkerInfo> changedWorkers,
       List<String> suspectWorkerIds,
+      List<String> degradedWorkerIds,
+      List<BrokenPath> brokenPaths,
       List<String> idleWorkerIds,
       int activeJobCount) {}
 

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.Reason;
 public sealed interface Message
     permits Message.Ack,
         Message.Failure,
+        Message.Probe,
         Message.Unreachable,
         MembershipMessage,
         CatalogMessage,
@@ -14,6 +15,11 @@ public sealed interface Message
         DriverMessage {
   /** The reply to a request that returns nothing. */
   record Ack() implements Message {}
+
+  /**
+   * Asks a worker for an {@link Ack} with a body of {@code byteCount} bytes, in units of 64 KiB.
+   */
+  record Probe(int byteCount) implements Message {}
 
   /** The receiver rejected the request. A stale lease gives {@code STALE_EPOCH}. */
   record Failure(Reason reason) implements Message {}

@@ -39,6 +39,12 @@ public record WorkerInfo(
     return byteCount - byteCount / 10;
   }
 
+  /** Returns the host of {@link #address}, which the workers of one computer share. */
+  public String getHostName() {
+    return address.substring(
+        0, address.contains(":") ? address.lastIndexOf(':') : address.length());
+  }
+
   /** Returns this worker in another state. */
   public WorkerInfo withState(State newState) {
     return new WorkerInfo(

@@ -38,7 +38,8 @@ final class PeerHealth {
   /** Returns 0 for a healthy peer, and more for one that is less likely to answer. */
   int getPenalty(String address) {
     Long failureNanos = failureNanosByAddress.get(address);
-    return (failureNanos == null || isExpired(failureNanos) ? 0 : 2) + (isSuspect(address) ? 1 : 0);
+    return (failureNanos == null || isExpired(failureNanos) ? 0 : 2)
+        + (isSuspect(address) || environment.isDegraded(address) ? 1 : 0);
   }
 
   /** Returns {@code addresses} in ascending order of penalty, and otherwise in the given order. */

@@ -10,6 +10,11 @@ public interface StorageEnvironment {
   /** Fences epochs below that of {@code lease}; throws {@code STALE_EPOCH} if it is fenced. */
   void checkLease(JobLease lease);
 
-  /** Returns whether the worker at {@code address} is suspect or down. */
+  /** Returns whether the worker at {@code address} is suspect, down or unreachable from here. */
   boolean isSuspect(String address);
+
+  /** Returns whether the worker at {@code address} answers, but has a faulty disk or link. */
+  default boolean isDegraded(String address) {
+    return false;
+  }
 }

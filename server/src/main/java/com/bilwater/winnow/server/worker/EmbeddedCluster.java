@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ProbePlan;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -161,9 +162,18 @@ public final class EmbeddedCluster implements AutoCloseable {
       case MembershipMessage.Heartbeat heartbeat -> {
         List<WorkerInfo> changed =
             Objects.equals(heartbeat.membershipVersion(), 0L) ? getWorkers() : List.of();
-        var view = new MembershipMessage.ViewUpdate(1, changed, List.of(), List.of(), 0);
+        var view =
+            new MembershipMessage.ViewUpdate(
+                1, changed, List.of(), List.of(), List.of(), List.of(), 0);
         return new MembershipMessage.HeartbeatReply(
-            view, List.of(), List.of(), List.of(), HEARTBEAT_INTERVAL_MILLIS);
+            view,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            HEARTBEAT_INTERVAL_MILLIS,
+            ProbePlan.WITHOUT_PEERS);
       }
       case CatalogMessage.GetResult(long jobId) -> {
         CompletableFuture<ResultManifest> result = getResult(jobId);

@@ -29,6 +29,7 @@ import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.storage.BlockDirectory;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.health.HealthAgent;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
@@ -58,6 +59,7 @@ public final class WorkerNode implements AutoCloseable {
   private final RpcServer<Message> server;
   private final HttpEndpoint endpoint;
   private final MembershipAgent membership;
+  private final HealthAgent health;
   private final StorageService storage;
   private final TaskService tasks;
   private final DriverHost drivers;
@@ -79,7 +81,7 @@ public final class WorkerNode implements AutoCloseable {
     String nodeAddress = Addresses.formatAddress(configuration.bindHost(), configuration.port());
     String httpAddress =
         Addresses.formatAddress(configuration.bindHost(), configuration.httpPort());
-    RpcClient<Message> client =
+    RpcClient<Message> transport =
         resources.add(RpcClient.create(Message.class, credentials, options));
     server = resources.add(RpcServer.bind(nodeAddress, Message.class, credentials, options));
     endpoint = resources.add(HttpEndpoint.bind(httpAddress, credentials, options.tlsEnabled()));
@@ -91,13 +93,15 @@ public final class WorkerNode implements AutoCloseable {
                 () -> RpcClient.create(Message.class, credentials, options),
                 configuration.coordinatorAddresses()));
     membership = resources.add(new MembershipAgent(coordinators));
+    health = resources.add(new HealthAgent(transport, membership::requestHeartbeat));
+    RpcClient<Message> client = health.createObservingClient();
     storage =
         resources.add(
             new StorageService(
                 directory.resolve(BLOCK_DIRECTORY_NAME),
                 configuration.maxDiskBytes(),
                 coreCount,
-                new WorkerStorageEnvironment(address, fences, membership),
+                new WorkerStorageEnvironment(address, fences, membership, health),
                 client));
     workerInfo =
         new WorkerInfo(
@@ -132,7 +136,7 @@ public final class WorkerNode implements AutoCloseable {
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
     JobCollector collector = resources.add(new JobCollector(fences, storage));
-    reporter = resources.add(new WorkerReporter(workerInfo, storage, tasks, drivers, collector));
+    reporter = new WorkerReporter(workerInfo, storage, tasks, drivers, collector, health);
 
     endpoint.addRoute(
         "PUT",
@@ -199,6 +203,8 @@ public final class WorkerNode implements AutoCloseable {
                 .sendTo(call));
     endpoint.start();
     server.start(this::handleRequest);
+    health.start(
+        configuration.dataDirectory(), configuration.memoryBytes(), storage::discardMissingBlocks);
     LOG.info(
         "Worker {} listens on {} and {}, with {} MiB of task memory for {} cores",
         workerInfo.id(),
@@ -245,6 +251,7 @@ public final class WorkerNode implements AutoCloseable {
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.CollectPartLists group -> Reply.of(partLister.collectPartLists(group));
         case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));
+        case Message.Probe probe -> HealthAgent.answerProbe(probe);
         case DriverMessage.StartDriver start -> Reply.of(drivers.startDriver(start));
         default ->
             throw new WinnowException(
@@ -258,7 +265,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private record WorkerStorageEnvironment(
-      String address, EpochFences fences, MembershipAgent membership)
+      String address, EpochFences fences, MembershipAgent membership, HealthAgent health)
       implements StorageEnvironment {
     @Override
     public String getAddress() {
@@ -272,7 +279,12 @@ public final class WorkerNode implements AutoCloseable {
 
     @Override
     public boolean isSuspect(String peerAddress) {
-      return membership.isSuspect(peerAddress);
+      return membership.isSuspect(peerAddress) || health.isUnreachable(peerAddress);
+    }
+
+    @Override
+    public boolean isDegraded(String peerAddress) {
+      return health.isDegraded(peerAddress);
     }
   }
 }

@@ -6,26 +6,29 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.health.HealthAgent;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.task.TaskLoad;
 import com.bilwater.winnow.server.worker.task.TaskService;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the worker's state in heartbeats and metrics, and acts on the heartbeats' replies. */
-final class WorkerReporter implements MembershipAgent.Participant, AutoCloseable {
+final class WorkerReporter implements MembershipAgent.Participant {
   private final WorkerInfo worker;
   private final StorageService storage;
   private final TaskService tasks;
   private final DriverHost drivers;
   private final JobCollector collector;
-  private final StallDetector stallDetector = new StallDetector();
+  private final HealthAgent health;
 
   WorkerReporter(
       WorkerInfo worker,
       StorageService storage,
       TaskService tasks,
       DriverHost drivers,
-      JobCollector collector) {
+      JobCollector collector,
+      HealthAgent health) {
+    this.health = health;
     this.worker = worker;
     this.storage = storage;
     this.tasks = tasks;
@@ -41,7 +44,7 @@ final class WorkerReporter implements MembershipAgent.Participant, AutoCloseable
         worker.incarnation(),
         membershipVersion,
         load.isIdle(worker.slotCount()),
-        stallDetector.isSlow(),
+        health.isStalled(),
         new MembershipMessage.WorkerUsage(
             load.runningCount(),
             load.queuedCount(),
@@ -51,12 +54,14 @@ final class WorkerReporter implements MembershipAgent.Participant, AutoCloseable
             storage.getFileSystemId()),
         drivers.getProgress(),
         storage.getDamagedJobIds(),
-        collector.selectHeldJobs());
+        collector.selectHeldJobs(),
+        health.createReport(load.runningCount() > 0));
   }
 
   @Override
   public void applyReply(
       MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply) {
+    health.applyReply(reply);
     storage.clearDamagedJobIds(heartbeat.damagedJobIds());
     for (JobLease lease : reply.revokedLeases()) {
       drivers.stopStaleDrivers(lease.jobId(), lease.epoch() + 1);
@@ -78,7 +83,16 @@ final class WorkerReporter implements MembershipAgent.Participant, AutoCloseable
     addGauge(page, "stored_bytes", "Size of the stored blocks.", storage.getStoredBytes());
     addGauge(page, "free_disk_bytes", "Space left for blocks.", storage.getFreeBytes());
     addGauge(page, "connections", "Open connections to the node port.", connectionCount);
-    addGauge(page, "slow", "1 if the process stalled recently.", stallDetector.isSlow() ? 1 : 0);
+    addGauge(page, "slow", "1 if the process stalled recently.", health.isStalled() ? 1 : 0);
+    addGauge(
+        page,
+        "degraded",
+        "1 if the leader has excluded this worker.",
+        health.isDegraded(worker.address()) ? 1 : 0);
+    page.addGauge(
+        "winnow_worker_disk_probe_seconds",
+        "Duration of the latest disk probe.",
+        (double) health.getDiskReport().probeMillis() / 1e3);
     tasks
         .getOutcomeCounts()
         .forEach(
@@ -90,11 +104,6 @@ final class WorkerReporter implements MembershipAgent.Participant, AutoCloseable
                     "outcome",
                     outcome));
     return page;
-  }
-
-  @Override
-  public void close() {
-    stallDetector.close();
   }
 
   private static void addGauge(MetricsPage page, String name, String help, long value) {

@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
@@ -96,7 +97,8 @@ public final class CoordinatorFixtures {
         new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20, 0),
         drivers,
         List.of(),
-        heldJobs);
+        heldJobs,
+        HealthReport.EMPTY);
   }
 
   public static CatalogMessage.AcceptJob createAcceptance(JobLease lease) {

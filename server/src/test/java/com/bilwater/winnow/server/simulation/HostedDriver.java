@@ -103,7 +103,17 @@ final class HostedDriver implements DriverEnvironment {
           .started()
           .forEach(attempt -> host.cluster.launchListener.accept(update.lease(), attempt));
     }
-    host.callNode(worker.address(), request, timeoutMillis, registerCallback(onReply));
+    host.callNode(
+        worker.address(),
+        request,
+        timeoutMillis,
+        registerCallback(onReply)
+            .andThen(
+                reply -> {
+                  if (reply instanceof Message.Unreachable) {
+                    host.health.prober.recordFailedCall(worker.address());
+                  }
+                }));
   }
 
   @Override

@@ -31,6 +31,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   final EpochFences fences = new EpochFences();
   final SimulatedStorage storage;
   final SimulatedExecutor executor;
+  final SimulatedHealth health = new SimulatedHealth(this, this::requestHeartbeat);
   final OutputReplicator replicator = new OutputReplicator(this);
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
   final ListingBudget listingBudget = new ListingBudget(1 << 20);
@@ -136,9 +137,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
     checkLease(lease);
     if (fences.claimDriverEpoch(lease)) {
       drivers.put(lease, new HostedDriver(this, request.assignment()));
-      if (awaitingHeartbeat) {
-        scheduleHeartbeat(0);
-      }
+      requestHeartbeat();
     }
     return new Message.Ack();
   }
@@ -162,6 +161,12 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
             scheduleAction(RETRY_MILLIS, this::registerWorker);
           }
         });
+  }
+
+  private void requestHeartbeat() {
+    if (awaitingHeartbeat) {
+      scheduleHeartbeat(0);
+    }
   }
 
   private void scheduleHeartbeat(long delayMillis) {
@@ -191,13 +196,15 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
                 0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes(), 0),
             reportedDrivers.stream().map(HostedDriver::getProgress).toList(),
             damagedJobIds,
-            heldJobs.selectJobs()),
+            heldJobs.selectJobs(),
+            health.createReport()),
         message -> {
           if (message instanceof MembershipMessage.HeartbeatReply reply) {
             if (reply.view() != null) {
               view = view.applyUpdate(reply.view());
             }
             suspectAddresses = reply.suspectAddresses();
+            health.prober.applyPlan(reply.probePlan(), reply.suspectAddresses());
             damagedJobIds.forEach(storage.damagedJobIds::remove);
             reply
                 .revokedLeases()

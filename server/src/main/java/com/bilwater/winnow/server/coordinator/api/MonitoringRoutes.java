@@ -93,7 +93,7 @@ final class MonitoringRoutes {
         "Rerun tasks of the retained jobs.",
         (double) jobs.stream().mapToLong(JobStatus::rerunTaskCount).sum());
     List<ClusterStatus.Node> workers = leader.getFleet().listWorkers();
-    for (String state : List.of("UP", "DRAINING", "DRAINED", "DOWN")) {
+    for (String state : List.of("UP", "DEGRADED", "DRAINING", "DRAINED", "DOWN")) {
       page.addGauge(
           "winnow_workers",
           "Workers by state.",
@@ -101,6 +101,20 @@ final class MonitoringRoutes {
           "state",
           state);
     }
+    workers.stream()
+        .filter(worker -> worker.state().equals("DEGRADED"))
+        .forEach(
+            worker ->
+                page.addGauge(
+                    "winnow_degraded_worker",
+                    "1 for each worker that is DEGRADED.",
+                    1,
+                    "worker",
+                    worker.id()));
+    page.addGauge(
+        "winnow_broken_paths",
+        "Pairs of racks or of workers that cannot reach each other.",
+        leader.getFleet().getBrokenPaths().size());
     page.addGauge(
         "winnow_max_heartbeat_age_seconds",
         "The longest silence of a worker that is not down.",

@@ -106,6 +106,9 @@ public final class Catalog {
           updateJob(lease.jobId(), job -> JobTransitions.startRepair(job, lease));
       case CatalogRecord.FinishRepair finish ->
           updateJob(finish.lease().jobId(), job -> JobTransitions.finishRepair(job, finish, time));
+      case CatalogRecord.AnnounceHealthChange(String message) ->
+          jobs.replaceAll(
+              (_, job) -> job.isFinished() ? job : job.withEvent(time, "HEALTH_CHANGED", message));
       case CatalogRecord.DeleteJobs(List<Long> jobIds) -> jobIds.forEach(this::deleteJob);
     }
   }

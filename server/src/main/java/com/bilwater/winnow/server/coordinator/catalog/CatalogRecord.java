@@ -96,6 +96,9 @@ public sealed interface CatalogRecord {
       JobLease lease, @Nullable List<ResultManifest.Replicas> blocks, @Nullable Reason loss)
       implements CatalogRecord {}
 
+  /** Adds an event to every unfinished job. */
+  record AnnounceHealthChange(String message) implements CatalogRecord {}
+
   /** Deletes finished jobs and their results. */
   record DeleteJobs(List<Long> jobIds) implements CatalogRecord {}
 }

@@ -91,7 +91,7 @@ final class DriverPlacement {
       driverCounts.merge(slot.host().workerId(), 1, Integer::sum);
       WorkerEntry worker = catalog.getWorkers().findLiveWorker(slot.host());
       if (worker != null) {
-        driverCountsByHostName.merge(getHostName(worker), 1, Integer::sum);
+        driverCountsByHostName.merge(worker.getInfo().getHostName(), 1, Integer::sum);
       }
       heldOfferBytes.merge(slot.host(), slot.offerBytes(), Long::sum);
     }
@@ -105,6 +105,7 @@ final class DriverPlacement {
       if (worker.getState() != WorkerInfo.State.UP
           || detector.isLate(worker)
           || detector.isUnreachable(worker)
+          || detector.getHealth().findHostingProblem(worker.getInfo()) != null
           || driverCount >= MAX_DRIVERS_PER_WORKER + (accepted ? 1 : 0)
           || (offerBytes > 0
               && otherOfferBytes > 0
@@ -116,7 +117,7 @@ final class DriverPlacement {
       long workerCost = driverCount + (avoided ? MAX_DRIVERS_PER_WORKER / 4L : 0);
       long cost =
           (workerCost << Integer.SIZE)
-              + driverCountsByHostName.getOrDefault(getHostName(worker), 0);
+              + driverCountsByHostName.getOrDefault(worker.getInfo().getHostName(), 0);
       if (cost < minCost) {
         minCost = cost;
         candidates.clear();
@@ -132,11 +133,6 @@ final class DriverPlacement {
         candidates.get(Math.floorMod(Hashing.mixBits(rotation++), candidates.size()));
     reservedSlots.add(new Slot(host.getProcess(), offerBytes));
     return reservedSlots.getLast();
-  }
-
-  private static String getHostName(WorkerEntry worker) {
-    String address = worker.getInfo().address();
-    return address.substring(0, Math.max(0, address.lastIndexOf(':')));
   }
 
   void releaseSlot(@Nullable Slot slot) {

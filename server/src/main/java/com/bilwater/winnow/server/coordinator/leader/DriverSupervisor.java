@@ -114,10 +114,23 @@ final class DriverSupervisor {
       if (slotsFull || (!deferred && !assignDriver(job, offerBytes, entry.getValue()))) {
         slotsFull |= offerBytes == 0;
         offersBlocked = true;
-        // The drivers that occupy the slots may be waiting for this space.
-        diskQueue.releaseReservation(job);
+        if (!isDriverRunning(job)) {
+          // The drivers that occupy the slots may be waiting for this space.
+          diskQueue.releaseReservation(job);
+        }
       }
     }
+  }
+
+  /** Returns whether the driver reports progress, as one does that is about to be moved. */
+  private boolean isDriverRunning(JobEntry job) {
+    WorkerProcess host = job.driver().host();
+    WorkerEntry worker = host == null ? null : catalog.getWorkers().findLiveWorker(host);
+    return worker != null
+        && !detector.isLate(worker)
+        && !detector.getHealth().isDegraded(worker.getInfo())
+        && findProgress(job) != null
+        && getState(worker.getProcess(), job.getLease()).failure == null;
   }
 
   /** Returns why {@code job} needs a new driver now, or null. */
@@ -139,6 +152,10 @@ final class DriverSupervisor {
     if (detector.isUnresponsive(worker)
         && detector.getSilenceMillis(worker) > attemptCount * SILENCE_PER_ATTEMPT_MILLIS) {
       return host.workerId() + " is unresponsive";
+    }
+    String problem = detector.getHealth().findHostingProblem(worker.getInfo());
+    if (problem != null) {
+      return problem;
     }
     DriverState state = getState(host, job.getLease());
     return environment.getTimeMillis() - state.observedMillis

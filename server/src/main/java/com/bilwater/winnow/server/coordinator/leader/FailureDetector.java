@@ -7,6 +7,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import com.bilwater.winnow.server.coordinator.health.FleetHealth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ final class FailureDetector {
   private static final int MAX_CONCURRENT_PROBES = 32;
   private static final int MAX_REPORTED_SUSPECTS = 256;
   private static final int MAX_IDLE_IDS = 32;
+  private static final int MAX_CHANGES_PER_EVENT = 3;
 
   /** What this leader has observed of one worker process. */
   private static final class Liveness {
@@ -62,6 +64,7 @@ final class FailureDetector {
   }
 
   private final WorkerTable workers;
+  private final FleetHealth health;
   private final LeaderEnvironment environment;
   private final RecordAppender appender;
   private final LongSupplier workerTimeoutMillis;
@@ -84,6 +87,7 @@ final class FailureDetector {
       RecordAppender appender,
       LongSupplier workerTimeoutMillis) {
     this.workers = workers;
+    health = new FleetHealth(workers);
     this.environment = environment;
     this.appender = appender;
     this.workerTimeoutMillis = workerTimeoutMillis;
@@ -99,7 +103,32 @@ final class FailureDetector {
       lastJoinMillis = liveness.heartbeatMillis;
     }
     liveness.heartbeat = heartbeat;
+    health.recordReport(worker.getInfo(), heartbeat.health(), liveness.heartbeatMillis);
     liveness.unresponsive = false;
+  }
+
+  FleetHealth getHealth() {
+    return health;
+  }
+
+  /** Updates the view of health, and records its changes in the events of the unfinished jobs. */
+  void checkHealth(boolean jobsActive) {
+    List<String> changes = health.assessWorkers(environment.getTimeMillis(), this::isStalled);
+    if (jobsActive && !changes.isEmpty()) {
+      String message =
+          String.join("; ", changes.subList(0, Math.min(MAX_CHANGES_PER_EVENT, changes.size())));
+      int omittedCount = changes.size() - MAX_CHANGES_PER_EVENT;
+      appender.proposeRecord(
+          new CatalogRecord.AnnounceHealthChange(
+              omittedCount > 0 ? message + "; and " + omittedCount + " more changes" : message));
+    }
+  }
+
+  private boolean isStalled(WorkerEntry worker) {
+    Liveness liveness = getLiveness(worker);
+    return liveness.heartbeat == null
+        || liveness.heartbeat.slow()
+        || getSilenceMillis(worker) > getIntervalMillis(liveness.heartbeat) + PROBE_TIMEOUT_MILLIS;
   }
 
   /** Probes late workers, hosts of drivers without limit, and declares silent ones down. */
@@ -148,6 +177,7 @@ final class FailureDetector {
         newSuspectAddresses.add(worker.getInfo().address());
       } else if (liveness.heartbeat != null
           && liveness.heartbeat.idle()
+          && !health.isDegraded(worker.getInfo())
           && worker.getState() == WorkerInfo.State.UP) {
         newIdleIds.add(worker.getId());
       }
@@ -297,6 +327,10 @@ final class FailureDetector {
   /** Returns the addresses of suspect workers, followed by those of workers that are down. */
   List<String> getSuspectAddresses() {
     return suspectAddresses;
+  }
+
+  List<String> listUnreachableAddresses(WorkerInfo worker) {
+    return health.listUnreachableAddresses(worker).limit(MAX_REPORTED_SUSPECTS).toList();
   }
 
   /** Returns some idle workers; consecutive calls return different ones in a large fleet. */

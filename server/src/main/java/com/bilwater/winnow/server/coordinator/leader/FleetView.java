@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -47,6 +49,10 @@ public final class FleetView {
     this.supervisor = supervisor;
   }
 
+  public Set<BrokenPath> getBrokenPaths() {
+    return detector.getHealth().getBrokenPaths();
+  }
+
   /** Returns every worker that has not been removed. */
   public List<ClusterStatus.Node> listWorkers() {
     return catalog.getWorkers().getEntries().stream()
@@ -63,10 +69,11 @@ public final class FleetView {
     WorkerInfo info = worker.getInfo();
     boolean drained =
         info.state() == WorkerInfo.State.DRAINING && heartbeat != null && isUnused(worker, usage);
+    boolean degraded = info.state() == WorkerInfo.State.UP && detector.getHealth().isDegraded(info);
     return new ClusterStatus.Node(
         info.id(),
         "worker",
-        drained ? "DRAINED" : info.state().name(),
+        drained ? "DRAINED" : degraded ? "DEGRADED" : info.state().name(),
         false,
         registration.pid(),
         registration.dataDirectory(),
@@ -79,7 +86,7 @@ public final class FleetView {
         usage.storedBytes(),
         usage.freeDiskBytes(),
         worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3,
-        null);
+        worker.down() ? null : detector.getHealth().findReason(info));
   }
 
   /**
@@ -118,7 +125,10 @@ public final class FleetView {
             .collect(
                 Collectors.groupingBy(
                     worker ->
-                        (detector.isSuspect(worker) ? 2 : 0)
+                        (detector.isSuspect(worker)
+                                    || detector.getHealth().isDegraded(worker.getInfo())
+                                ? 2
+                                : 0)
                             + (result.isHeldBy(worker.getId()) ? 0 : 1),
                     TreeMap::new,
                     Collectors.toList()));

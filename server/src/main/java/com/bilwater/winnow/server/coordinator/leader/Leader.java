@@ -62,7 +62,10 @@ public final class Leader {
         new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
     repairs =
         new RepairSupervisor(
-            catalog, environment, appender, new ReplicaTargets(catalog.getWorkers(), detector));
+            catalog,
+            environment,
+            appender,
+            new ReplicaTargets(catalog.getWorkers(), detector, environment));
     expiry = new JobExpiry(catalog, appender);
     requestHandler =
         new WorkerRequestHandler(
@@ -82,6 +85,7 @@ public final class Leader {
   public void runChecks() {
     initializeCluster();
     detector.checkWorkers(supervisor::isDriverHost);
+    detector.checkHealth(supervisor.getActiveJobCount() > 0);
     supervisor.checkDrivers();
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
     if (catalog.isInitialized()) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts a {@link ResultRepair} for each result that needs one, and commits its outcome.
@@ -28,6 +30,7 @@ final class RepairSupervisor {
   /** How long the holders of a block may be silent, as during a restart, before it is lost. */
   static final long LOSS_TIMEOUT_MILLIS = 30_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(RepairSupervisor.class);
   private static final long MIN_RETRY_DELAY_MILLIS = 1_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
   private static final long SCAN_INTERVAL_MILLIS = 1_000;
@@ -39,6 +42,7 @@ final class RepairSupervisor {
 
     boolean running;
     boolean retryRequired;
+    long requestMillis;
     long endMillis = Long.MIN_VALUE;
     long nextRetryMillis = Long.MIN_VALUE;
     long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
@@ -172,7 +176,8 @@ final class RepairSupervisor {
     RepairState state = getState(job.id());
     JobLease lease = new JobLease(job.id(), job.driver().epoch() + 1);
     state.running = true;
-    if (job.driver().repairRequested()) {
+    if (job.driver().repairRequested() || state.endMillis == Long.MIN_VALUE) {
+      state.requestMillis = environment.getTimeMillis();
       state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
     }
     runningCount++;
@@ -190,6 +195,7 @@ final class RepairSupervisor {
   }
 
   private void startRepair(JobLease lease, StoredResult result, RepairState state) {
+    LOG.info("job={} epoch={} The leader repairs its result", lease.jobId(), lease.epoch());
     Set<String> workerIds = new LinkedHashSet<>(result.holderIds());
     workerIds.addAll(state.otherHolderIds);
     state.retryRequired = false;
@@ -199,6 +205,7 @@ final class RepairSupervisor {
             lease,
             manifest,
             audited,
+            environment.getTimeMillis() - state.requestMillis >= LOSS_TIMEOUT_MILLIS,
             environment,
             targets,
             outcome -> commitOutcome(lease, manifest, outcome, state, audited))

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
@@ -17,13 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers that can keep replicas of results, and the order in which repairs try them. */
 final class ReplicaTargets {
+  /** After this time, the replicas of a degraded worker are moved to others. */
+  static final long DEGRADED_RETENTION_MILLIS = 60_000;
+
   private final WorkerTable workers;
+  private final LeaderEnvironment environment;
   private final FailureDetector detector;
   private final Map<String, List<WorkerInfo>> workersByMachineId = new HashMap<>();
   private List<WorkerInfo> ring = List.of();
   private long ringVersion = -1;
 
-  ReplicaTargets(WorkerTable workers, FailureDetector detector) {
+  ReplicaTargets(WorkerTable workers, FailureDetector detector, LeaderEnvironment environment) {
+    this.environment = environment;
     this.workers = workers;
     this.detector = detector;
   }
@@ -52,7 +58,13 @@ final class ReplicaTargets {
 
   /** Returns whether the worker's replicas count toward a block's replication. */
   boolean isRetaining(String workerId) {
-    return workers.isUp(workerId);
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null
+        && worker.getState() == WorkerInfo.State.UP
+        && !detector
+            .getHealth()
+            .isDegradedSince(
+                worker.getInfo(), environment.getTimeMillis() - DEGRADED_RETENTION_MILLIS);
   }
 
   /** Returns the replicas per block that the workers allow now. */
@@ -93,12 +105,15 @@ final class ReplicaTargets {
     for (int step = 0; step < members.size(); step++) {
       WorkerInfo info = members.get((startIndex + step) % members.size());
       WorkerEntry worker = Objects.requireNonNull(workers.findWorker(info.id()));
-      if (!isRetaining(info.id()) || detector.isUnresponsive(worker)) {
+      if (!isRetaining(info.id())
+          || detector.isUnresponsive(worker)
+          || detector.getHealth().isDegraded(info)) {
         continue;
       }
       MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
       boolean preferred =
           !detector.isSuspect(worker)
+              && BrokenPath.isReachable(detector.getHealth().getBrokenPaths(), origin, info)
               && (info.rack().isEmpty()
                   || holders.stream().anyMatch(holder -> !holder.rack().equals(info.rack())));
       if ((preferred || fallback == null)

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -69,6 +70,7 @@ final class ResultRepair {
   private final JobLease lease;
   private final ResultManifest manifest;
   private final boolean verifyingAll;
+  private final boolean trustingManifest;
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
   private final Consumer<Outcome> onOutcome;
@@ -82,16 +84,25 @@ final class ResultRepair {
   private long verifiedReplicaCount;
   private long damagedReplicaCount;
 
+  /**
+   * Prepares a repair.
+   *
+   * @param verifyingAll whether the replicas of unchanged blocks are read too
+   * @param trustingManifest whether a silent worker is taken to hold only what the manifest lists.
+   *     It may also have uncollected blocks that count against its machine's cap
+   */
   ResultRepair(
       JobLease lease,
       ResultManifest manifest,
       boolean verifyingAll,
+      boolean trustingManifest,
       LeaderEnvironment environment,
       ReplicaTargets targets,
       Consumer<Outcome> onOutcome) {
     this.lease = lease;
     this.manifest = manifest;
     this.verifyingAll = verifyingAll;
+    this.trustingManifest = trustingManifest;
     this.environment = environment;
     this.targets = targets;
     this.onOutcome = onOutcome;
@@ -168,11 +179,20 @@ final class ResultRepair {
 
   /** Returns whether the machine of {@code worker} can take {@code block} within the job's cap. */
   private boolean fitsCap(WorkerInfo worker, BlockInfo block) {
+    if (!block.capped() || manifest.maxStoredRecords() >= RecordCap.UNLIMITED.storedRecords()) {
+      return true;
+    }
     long recordCount = block.recordCount();
     for (WorkerInfo neighbor : targets.listWorkersOfMachine(worker)) {
       Holder holder = holdersById.get(neighbor.id());
+      boolean listed = holder != null && isAnswering(holder);
+      boolean silent =
+          !listed && (isListed(neighbor) || targets.findAnsweringWorker(neighbor.id()) == null);
+      if (silent && !trustingManifest) {
+        return false;
+      }
       Collection<BlockInfo> blocks =
-          holder != null && isAnswering(holder)
+          holder != null && listed
               ? holder.blocksById.values()
               : manifest.blocks().stream()
                   .filter(replicas -> replicas.workerIds().contains(neighbor.id()))
@@ -181,7 +201,7 @@ final class ResultRepair {
       recordCount +=
           blocks.stream().filter(BlockInfo::capped).mapToLong(BlockInfo::recordCount).sum();
     }
-    return !block.capped() || recordCount <= manifest.maxStoredRecords();
+    return recordCount <= manifest.maxStoredRecords();
   }
 
   /** The steps for one block, with one request at a time. */

@@ -16,6 +16,7 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -144,12 +145,15 @@ final class WorkerRequestHandler {
     return new MembershipMessage.HeartbeatReply(
         membershipVersion == null ? null : createViewUpdate(membershipVersion),
         detector.getSuspectAddresses(),
+        detector.listUnreachableAddresses(worker.getInfo()),
+        detector.getHealth().getDegradedWorkers().stream().map(WorkerInfo::address).toList(),
         heartbeat.drivers().stream().map(DriverProgress::lease).filter(catalog::isRevoked).toList(),
         heartbeat.heldJobs().stream()
             .map(catalog::findRetirement)
             .filter(Objects::nonNull)
             .toList(),
-        detector.getIntervalMillis(heartbeat));
+        detector.getIntervalMillis(heartbeat),
+        detector.getHealth().getProbePlan(worker.getInfo()));
   }
 
   private MembershipMessage.ViewUpdate createViewUpdate(long membershipVersion) {
@@ -158,6 +162,8 @@ final class WorkerRequestHandler {
         workers.getVersion(),
         workers.getChangesSince(membershipVersion).stream().map(WorkerEntry::getInfo).toList(),
         detector.getSuspectIds(),
+        detector.getHealth().getDegradedWorkers().stream().map(WorkerInfo::id).toList(),
+        List.copyOf(detector.getHealth().getBrokenPaths()),
         detector.sampleIdleIds(),
         supervisor.getActiveJobCount());
   }

@@ -15,7 +15,7 @@ import java.util.TreeMap;
  */
 public record VersionedView(long membershipVersion, ClusterView cluster) {
   public static final VersionedView EMPTY =
-      new VersionedView(0, new ClusterView(Map.of(), Set.of(), List.of(), 0));
+      new VersionedView(0, new ClusterView(Map.of(), Set.of(), Set.of(), Set.of(), List.of(), 0));
 
   /**
    * Returns the view after {@code update}, which must answer a heartbeat with this view's version.
@@ -33,6 +33,8 @@ public record VersionedView(long membershipVersion, ClusterView cluster) {
         new ClusterView(
             workers,
             Set.copyOf(update.suspectWorkerIds()),
+            Set.copyOf(update.degradedWorkerIds()),
+            Set.copyOf(update.brokenPaths()),
             update.idleWorkerIds(),
             update.activeJobCount()));
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
@@ -76,7 +77,8 @@ class DiskQueueTest {
                         new MembershipMessage.WorkerUsage(0, 0, 1, 1000, 27_000, 5),
                         List.of(),
                         List.of(),
-                        List.of())));
+                        List.of(),
+                        HealthReport.EMPTY)));
 
     assertEquals(
         new CatalogMessage.DiskExceeded(27_000),

@@ -21,6 +21,7 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -112,7 +113,8 @@ class JobLifeCycleTest {
             new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1, 0),
             List.of(),
             List.of(jobId),
-            List.of());
+            List.of(),
+            HealthReport.EMPTY);
 
     cluster.logUnavailable = true;
     assertEquals(new MembershipMessage.NotLeader(null), cluster.sendRequest(report));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ProbePlan;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -48,13 +49,16 @@ class MembershipAgentTest implements MembershipAgent.Participant {
     }
     var view =
         new MembershipMessage.ViewUpdate(
-            7, List.of(registration.worker()), List.of(), List.of(), 0);
+            7, List.of(registration.worker()), List.of(), List.of(), List.of(), List.of(), 0);
     return new MembershipMessage.HeartbeatReply(
         heartbeat.membershipVersion() == null ? null : view,
         List.of("other:1"),
         List.of(),
         List.of(),
-        INTERVAL_MILLIS);
+        List.of(),
+        List.of(),
+        INTERVAL_MILLIS,
+        ProbePlan.WITHOUT_PEERS);
   }
 
   @Override

@@ -1,5 +1,6 @@
-package com.bilwater.winnow.server.worker;
+package com.bilwater.winnow.server.worker.health;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** Measures the fraction of recent time in which this process could not run at all. */
@@ -11,9 +12,15 @@ final class StallDetector implements AutoCloseable {
 
   private static final double DECAY_NANOS = 700e6;
 
+  private volatile double stalledFraction;
+  private final AtomicLong runningNanos = new AtomicLong();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("stall-detector").start(this::measureStalls);
-  private volatile double stalledFraction;
+
+  /** Returns a coarse clock that stops during a stall, such as a pause or a long collection. */
+  long getRunningMillis() {
+    return runningNanos.get() / 1_000_000;
+  }
 
   /** Returns whether the process was stalled for most of the last second or so. */
   boolean isSlow() {
@@ -32,6 +39,7 @@ final class StallDetector implements AutoCloseable {
       LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
       long elapsedNanos = System.nanoTime() - previousNanos;
       previousNanos += elapsedNanos;
+      runningNanos.addAndGet(Math.min(elapsedNanos, SAMPLE_INTERVAL_NANOS + MIN_STALL_NANOS));
       double sample = elapsedNanos - SAMPLE_INTERVAL_NANOS > MIN_STALL_NANOS ? 1 : 0;
       fraction = sample + (fraction - sample) * Math.exp(-elapsedNanos / DECAY_NANOS);
       stalledFraction = fraction;

@@ -1,0 +1,40 @@
+package com.bilwater.winnow.protocol.message;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker has measured of itself and of its peers. Only the leader judges it.
+ *
+ * @param transfers the probe transfers from peers that have ended since the previous report
+ * @param unreachableAddresses peers that did not answer the last two probes
+ */
+public record HealthReport(
+    Disk disk, Load load, List<Transfer> transfers, List<String> unreachableAddresses) {
+  public static final HealthReport EMPTY =
+      new HealthReport(new Disk(0, 0, null), new Load(false, 0, 0, 0), List.of(), List.of());
+
+  /**
+   * The disk probe: a write, an fsync and a read.
+   *
+   * @param probeMillis the duration of the last probe, or of the current one if that is longer
+   * @param bytesPerSecond what the machine's busiest disk has transferred during that time
+   * @param error the failure of the last two probes
+   */
+  public record Disk(long probeMillis, long bytesPerSecond, @Nullable String error) {}
+
+  /**
+   * The load of the last few seconds, which can explain a slow transfer.
+   *
+   * @param cpuBusy whether the worker ran a task, or most of its machine's cores were in use
+   * @param retransmittedShare of the TCP segments that the machine sent, or 0 if they were few
+   */
+  public record Load(
+      boolean cpuBusy,
+      long sentBytesPerSecond,
+      long receivedBytesPerSecond,
+      double retransmittedShare) {}
+
+  /** The time in which the peer at {@code address} sent {@link ProbePlan#byteCount} bytes. */
+  public record Transfer(String address, long millis) {}
+}

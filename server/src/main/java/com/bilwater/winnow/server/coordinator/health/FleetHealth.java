@@ -1,0 +1,258 @@
+package com.bilwater.winnow.server.coordinator.health;
+
+import com.bilwater.winnow.protocol.message.BrokenPath;
+import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.ProbePlan;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one view of the health of the live workers, which the leader derives from their reports. It
+ * is soft state: a new leader finds the same faults again within seconds. See
+ * journal/degraded-workers.md.
+ */
+public final class FleetHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(FleetHealth.class);
+  private static final int WORKERS_PER_EXCLUSION = 5;
+  private static final int MIN_HEALTHY_MACHINES = 2;
+  private static final int ASSESSMENTS_PER_PROBE_INTERVAL = 4;
+  private static final long MIN_READMISSION_DELAY_MILLIS = 10_000;
+  private static final long MAX_READMISSION_DELAY_MILLIS = 60_000;
+
+  /** A fault that returns within this time doubles the delay, since it may show only under load. */
+  private static final long RELAPSE_MILLIS = 600_000;
+
+  private final WorkerTable table;
+  private final LinkAssessment links = new LinkAssessment();
+  private final PathAssessment pathAssessment = new PathAssessment();
+  private Map<String, ObservedWorker> workersById = Map.of();
+  private Map<String, ObservedWorker> workersByAddress = Map.of();
+  private List<ObservedWorker> ring = List.of();
+  private List<WorkerInfo> degradedWorkers = List.of();
+  private BrokenPathTable paths = BrokenPathTable.EMPTY;
+  private long tableVersion = -1;
+  private long nextAssessmentMillis = Long.MIN_VALUE;
+
+  public FleetHealth(WorkerTable table) {
+    this.table = table;
+  }
+
+  public void recordReport(WorkerInfo info, HealthReport report, long nowMillis) {
+    ObservedWorker worker = findWorker(info);
+    if (worker == null) {
+      return;
+    }
+    worker.report = report;
+    for (HealthReport.Transfer transfer : report.transfers()) {
+      ObservedWorker sender = workersByAddress.get(transfer.address());
+      if (sender != null) {
+        links.recordTransfer(sender, worker, transfer.millis(), nowMillis);
+      }
+    }
+  }
+
+  /**
+   * Updates the view if that is due, and returns a description of each change.
+   *
+   * @param isStalled whether a worker's process has stopped running, which fails its probes too
+   */
+  public List<String> assessWorkers(long nowMillis, Predicate<WorkerEntry> isStalled) {
+    if (nowMillis < nextAssessmentMillis) {
+      return List.of();
+    }
+    if (tableVersion != table.getVersion()) {
+      updateWorkers(nowMillis);
+    }
+    ProbePlan plan = ring.isEmpty() ? ProbePlan.WITHOUT_PEERS : ring.getFirst().plan;
+    nextAssessmentMillis = nowMillis + plan.intervalMillis() / ASSESSMENTS_PER_PROBE_INTERVAL;
+    Map<ObservedWorker, Finding> findings = new HashMap<>();
+    DiskAssessment disks = new DiskAssessment(ring);
+    for (ObservedWorker worker : ring) {
+      if (isStalled.test(Objects.requireNonNull(table.findWorker(worker.info.id())))) {
+        worker.excusedUntilMillis = nowMillis + plan.getTimeoutMillis() + plan.intervalMillis();
+      }
+      findings.computeIfAbsent(worker, _ -> disks.assessDisk(worker, nowMillis));
+    }
+    Set<BrokenPath> brokenPaths =
+        pathAssessment.assessPaths(ring, workersByAddress, findings, nowMillis);
+    links.assessLinks(ring, findings, nowMillis);
+
+    List<String> changes = new ArrayList<>();
+    ring.forEach(worker -> applyFinding(worker, findings.get(worker), nowMillis));
+    selectDegradedWorkers(nowMillis, changes);
+    applyPaths(brokenPaths, changes);
+    changes.forEach(change -> LOG.warn("{}", change));
+    return changes;
+  }
+
+  private void updateWorkers(long nowMillis) {
+    tableVersion = table.getVersion();
+    List<ObservedWorker> workers = new ArrayList<>();
+    for (WorkerEntry entry : table.getEntries()) {
+      if (!entry.down()) {
+        ObservedWorker worker = findWorker(entry.getInfo());
+        workers.add(
+            worker != null
+                ? worker
+                : new ObservedWorker(
+                    entry.getInfo(), entry.registration().memoryBytes(), nowMillis));
+      }
+    }
+    // Probes of a previous process at the same address may still be failing.
+    workers.stream()
+        .filter(worker -> worker.firstSeenMillis == nowMillis)
+        .forEach(
+            worker ->
+                worker.excusedUntilMillis = nowMillis + ProbePlan.WITHOUT_PEERS.getTimeoutMillis());
+    workers.sort(Comparator.comparing(worker -> worker.info, WorkerInfo.RING_ORDER));
+    ring = workers;
+    workersById =
+        ring.stream().collect(Collectors.toMap(worker -> worker.info.id(), worker -> worker));
+    workersByAddress =
+        ring.stream()
+            .collect(
+                Collectors.toMap(
+                    worker -> worker.info.address(), worker -> worker, (first, _) -> first));
+    ProbePlanner.assignPlans(ring);
+    paths = new BrokenPathTable(paths.getPaths(), ring);
+  }
+
+  private static void applyFinding(
+      ObservedWorker worker, @Nullable Finding finding, long nowMillis) {
+    long healthyMillis = nowMillis - worker.findingMillis;
+    if (finding != null) {
+      if (worker.finding == null) {
+        worker.readmissionDelayMillis =
+            healthyMillis < RELAPSE_MILLIS
+                ? Math.min(MAX_READMISSION_DELAY_MILLIS, 2 * worker.readmissionDelayMillis)
+                : MIN_READMISSION_DELAY_MILLIS;
+      }
+      worker.finding = finding;
+      worker.findingMillis = nowMillis;
+    } else if (healthyMillis >= worker.readmissionDelayMillis) {
+      worker.finding = null;
+    }
+  }
+
+  /** Excludes at most a fifth of the workers, and never so many that replicas cannot be placed. */
+  private void selectDegradedWorkers(long nowMillis, List<String> changes) {
+    List<ObservedWorker> candidates =
+        ring.stream()
+            .filter(worker -> worker.finding != null)
+            .sorted(
+                Comparator.comparing(
+                        (ObservedWorker worker) ->
+                            !Objects.requireNonNull(worker.finding).failing())
+                    .thenComparing(worker -> !worker.degraded))
+            .limit(Math.max(1, ring.size() / WORKERS_PER_EXCLUSION))
+            .toList();
+    Set<ObservedWorker> selected = new LinkedHashSet<>();
+    for (ObservedWorker candidate : candidates) {
+      selected.add(candidate);
+      if (ring.stream()
+              .filter(worker -> !selected.contains(worker) && table.isUp(worker.info.id()))
+              .map(worker -> worker.info.machineId())
+              .distinct()
+              .limit(MIN_HEALTHY_MACHINES)
+              .count()
+          < MIN_HEALTHY_MACHINES) {
+        selected.remove(candidate);
+      }
+    }
+    for (ObservedWorker worker : ring) {
+      if (worker.degraded != selected.contains(worker)) {
+        worker.degraded = !worker.degraded;
+        worker.degradedSinceMillis = nowMillis;
+        changes.add(
+            worker.info.id()
+                + (worker.degraded
+                    ? " is degraded: " + Objects.requireNonNull(worker.finding).reason()
+                    : " is readmitted"));
+      }
+    }
+    degradedWorkers = selected.stream().map(worker -> worker.info).toList();
+  }
+
+  private void applyPaths(Set<BrokenPath> brokenPaths, List<String> changes) {
+    if (!brokenPaths.equals(paths.getPaths())) {
+      brokenPaths.stream()
+          .filter(path -> !paths.getPaths().contains(path))
+          .forEach(path -> changes.add(path.toString()));
+      paths.getPaths().stream()
+          .filter(path -> !brokenPaths.contains(path))
+          .forEach(
+              path -> changes.add("the path between " + path.describeEnds() + " is back in use"));
+      paths = new BrokenPathTable(brokenPaths, ring);
+    }
+  }
+
+  private @Nullable ObservedWorker findWorker(WorkerInfo info) {
+    ObservedWorker worker = workersById.get(info.id());
+    return worker != null && worker.info.incarnation() == info.incarnation() ? worker : null;
+  }
+
+  public ProbePlan getProbePlan(WorkerInfo info) {
+    ObservedWorker worker = findWorker(info);
+    return worker == null ? ProbePlan.WITHOUT_PEERS : worker.plan;
+  }
+
+  public List<WorkerInfo> getDegradedWorkers() {
+    return degradedWorkers;
+  }
+
+  public boolean isDegraded(WorkerInfo info) {
+    return isDegradedSince(info, Long.MAX_VALUE);
+  }
+
+  /** Returns whether the worker has been degraded from {@code timeMillis} or earlier until now. */
+  public boolean isDegradedSince(WorkerInfo info, long timeMillis) {
+    ObservedWorker worker = degradedWorkers.isEmpty() ? null : findWorker(info);
+    return worker != null && worker.degraded && worker.degradedSinceMillis <= timeMillis;
+  }
+
+  public Set<BrokenPath> getBrokenPaths() {
+    return paths.getPaths();
+  }
+
+  /** Returns the addresses that a broken path separates from {@code worker}. */
+  public Stream<String> listUnreachableAddresses(WorkerInfo worker) {
+    return paths.listUnreachableAddresses(worker);
+  }
+
+  /** Returns why {@code worker} should host no driver, or null. */
+  public @Nullable String findHostingProblem(WorkerInfo worker) {
+    if (isDegraded(worker)) {
+      return worker.id() + " is degraded: " + findReason(worker);
+    }
+    BrokenPath path = paths.findPathToAvoid(worker);
+    return path == null ? null : worker.id() + " is on a broken path: " + path;
+  }
+
+  /** Returns the worker's fault, whether or not it is excluded, or else a broken path, or null. */
+  public @Nullable String findReason(WorkerInfo info) {
+    ObservedWorker worker = findWorker(info);
+    if (worker != null && worker.finding != null) {
+      return worker.finding.reason()
+          + (worker.degraded
+              ? ""
+              : "; it stays in use, because too few other workers would remain");
+    }
+    return worker == null ? null : Objects.toString(paths.findPath(info), null);
+  }
+}

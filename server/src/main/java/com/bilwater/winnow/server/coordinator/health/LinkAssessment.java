@@ -1,0 +1,161 @@
+package com.bilwater.winnow.server.coordinator.health;
+
+import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.ProbePlan;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Sample;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Finds workers with a slow or lossy link. A slow transfer has two ends, so a worker is slow only
+ * if its transfers with several otherwise healthy peers are.
+ */
+final class LinkAssessment {
+  private static final int MAX_SAMPLE_COUNT = 8;
+  private static final int WINDOW_SAMPLE_COUNT = 4;
+  private static final int MIN_SLOW_SAMPLE_COUNT = 3;
+  private static final int MAX_SAMPLE_AGE_INTERVALS = 12;
+
+  /** A link that carries this much is busy, and one that carries less while idle is slow. */
+  private static final long HEALTHY_BYTES_PER_SECOND = 20_000_000;
+
+  private static final double MIN_BUSY_SLOWDOWN = 8;
+  private static final double MIN_IDLE_SLOWDOWN = 4;
+
+  /** The time of a smaller transfer says little of the link's rate. */
+  private static final int MIN_RATE_PROBE_BYTES = 1 << 20;
+
+  /** The time until the JIT compiler has compiled a new process's transport. */
+  private static final long WARM_UP_MILLIS = 20_000;
+
+  private static final double MIN_LOSSY_SHARE = 0.05;
+  private static final double MIN_LOSS_RATIO = 5;
+  private static final long LOSS_PERSISTENCE_MILLIS = 3_000;
+
+  private double typicalMillis = Double.POSITIVE_INFINITY;
+  private double typicalRetransmittedShare;
+
+  void recordTransfer(ObservedWorker sender, ObservedWorker receiver, long millis, long nowMillis) {
+    receiver.lastTransferMillis = millis;
+    HealthReport.Load senderLoad = sender.report.load();
+    HealthReport.Load receiverLoad = receiver.report.load();
+    int byteCount = receiver.plan.byteCount();
+    boolean idle =
+        byteCount >= MIN_RATE_PROBE_BYTES
+            && !senderLoad.cpuBusy()
+            && !receiverLoad.cpuBusy()
+            && nowMillis - Math.max(sender.firstSeenMillis, receiver.firstSeenMillis)
+                >= WARM_UP_MILLIS;
+    double minSlowMillis =
+        idle || sender.finding != null || receiver.finding != null
+            ? Math.max(
+                byteCount >= MIN_RATE_PROBE_BYTES
+                    ? byteCount * 1e3 / HEALTHY_BYTES_PER_SECOND
+                    : ProbePlan.SLOW_PROBE_MILLIS,
+                MIN_IDLE_SLOWDOWN * typicalMillis)
+            : Math.max(ProbePlan.SLOW_PROBE_MILLIS, MIN_BUSY_SLOWDOWN * typicalMillis);
+    boolean slow = (double) millis >= minSlowMillis;
+    boolean explained =
+        sender.isExcused(nowMillis)
+            || receiver.isExcused(nowMillis)
+            || Math.max(senderLoad.sentBytesPerSecond(), receiverLoad.receivedBytesPerSecond())
+                >= HEALTHY_BYTES_PER_SECOND;
+    if (!(slow && explained)) {
+      addSample(sender.sentSamples, new Sample(receiver, nowMillis, millis, slow));
+      addSample(receiver.receivedSamples, new Sample(sender, nowMillis, millis, slow));
+    }
+  }
+
+  private static void addSample(Deque<Sample> samples, Sample sample) {
+    samples.addFirst(sample);
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.removeLast();
+    }
+  }
+
+  /** Adds to {@code findings}, whose workers are no evidence against their peers. */
+  void assessLinks(
+      List<ObservedWorker> workers, Map<ObservedWorker, Finding> findings, long nowMillis) {
+    typicalMillis =
+        Baseline.computeBaseline(
+            workers.stream()
+                .mapToDouble(worker -> (double) worker.lastTransferMillis)
+                .filter(millis -> millis >= 0));
+    typicalRetransmittedShare =
+        Baseline.computeBaseline(
+            workers.stream().mapToDouble(worker -> worker.report.load().retransmittedShare()));
+    List<ObservedWorker> candidates =
+        workers.stream()
+            .filter(worker -> countSlowSamples(worker) >= MIN_SLOW_SAMPLE_COUNT)
+            .sorted(Comparator.comparingLong(LinkAssessment::countSlowSamples).reversed())
+            .toList();
+    for (ObservedWorker worker : candidates) {
+      Predicate<Sample> evidence =
+          sample ->
+              !findings.containsKey(sample.peer())
+                  && sample.peer().finding == null
+                  && nowMillis - sample.timeMillis()
+                      <= (long) MAX_SAMPLE_AGE_INTERVALS * worker.plan.intervalMillis();
+      long millis =
+          Math.max(
+              measureSlowness(worker.sentSamples, evidence),
+              measureSlowness(worker.receivedSamples, evidence));
+      if (millis > 0) {
+        findings.putIfAbsent(
+            worker,
+            new Finding(
+                "its link is slow: %d KiB take %d ms or more, against %.0f ms between other workers"
+                    .formatted(worker.plan.byteCount() >> 10, millis, typicalMillis),
+                false));
+      }
+    }
+    for (ObservedWorker worker : workers) {
+      assessLoss(worker, findings, nowMillis);
+    }
+  }
+
+  private static long countSlowSamples(ObservedWorker worker) {
+    long slowCount = 0;
+    for (Deque<Sample> samples : List.of(worker.sentSamples, worker.receivedSamples)) {
+      for (Sample sample : samples) {
+        slowCount += sample.slow() ? 1 : 0;
+      }
+    }
+    return slowCount;
+  }
+
+  /** Returns the shortest of the latest transfers that are slow, or 0 if those are too few. */
+  private static long measureSlowness(Deque<Sample> samples, Predicate<Sample> evidence) {
+    List<Sample> slowSamples =
+        samples.stream().filter(evidence).limit(WINDOW_SAMPLE_COUNT).filter(Sample::slow).toList();
+    return slowSamples.size() >= MIN_SLOW_SAMPLE_COUNT
+            && slowSamples.stream().map(Sample::peer).distinct().count() > 1
+        ? slowSamples.stream().mapToLong(Sample::millis).min().orElseThrow()
+        : 0;
+  }
+
+  /** What a worker sends to an unreachable peer is retransmitted too. */
+  private void assessLoss(
+      ObservedWorker worker, Map<ObservedWorker, Finding> findings, long nowMillis) {
+    double share = worker.report.load().retransmittedShare();
+    boolean lossy =
+        share >= Math.max(MIN_LOSSY_SHARE, MIN_LOSS_RATIO * typicalRetransmittedShare)
+            && worker.report.unreachableAddresses().isEmpty()
+            && worker.report.load().sentBytesPerSecond() < 5 * HEALTHY_BYTES_PER_SECOND;
+    worker.lossySinceMillis = lossy ? Math.min(worker.lossySinceMillis, nowMillis) : Long.MAX_VALUE;
+    if (lossy
+        && (worker.finding != null
+            || nowMillis - worker.lossySinceMillis >= LOSS_PERSISTENCE_MILLIS)) {
+      findings.putIfAbsent(
+          worker,
+          new Finding(
+              "its link loses packets: it retransmits %.0f%% of its segments, against %.1f%% on other workers"
+                  .formatted(100 * share, 100 * typicalRetransmittedShare),
+              false));
+    }
+  }
+}

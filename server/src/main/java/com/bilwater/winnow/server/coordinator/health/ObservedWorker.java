@@ -1,0 +1,58 @@
+package com.bilwater.winnow.server.coordinator.health;
+
+import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.ProbePlan;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader has been told of one worker process, by that worker and by its peers. */
+final class ObservedWorker {
+  /** A probe transfer between this worker and {@code peer}. */
+  record Sample(ObservedWorker peer, long timeMillis, long millis, boolean slow) {}
+
+  /**
+   * Why a worker should be excluded.
+   *
+   * @param failing whether it cannot work at all, and so is excluded before those that are slow
+   */
+  record Finding(String reason, boolean failing) {}
+
+  final WorkerInfo info;
+  final long memoryBytes;
+  final long firstSeenMillis;
+  final Deque<Sample> sentSamples = new ArrayDeque<>();
+  final Deque<Sample> receivedSamples = new ArrayDeque<>();
+  List<ObservedWorker> plannedPeers = List.of();
+  ProbePlan plan = ProbePlan.WITHOUT_PEERS;
+  HealthReport report = HealthReport.EMPTY;
+  long lastTransferMillis = -1;
+
+  /** Until when failed and slow probes are explained by a stall of the process. */
+  long excusedUntilMillis = Long.MIN_VALUE;
+
+  /** Since when the disk has been slow, and the network lossy, without interruption. */
+  long slowDiskSinceMillis = Long.MAX_VALUE;
+
+  long lossySinceMillis = Long.MAX_VALUE;
+
+  /** Kept until the worker has been healthy for {@link #readmissionDelayMillis}. */
+  @Nullable Finding finding;
+
+  long findingMillis = Long.MIN_VALUE / 2;
+  long readmissionDelayMillis;
+  boolean degraded;
+  long degradedSinceMillis;
+
+  ObservedWorker(WorkerInfo info, long memoryBytes, long nowMillis) {
+    this.info = info;
+    this.memoryBytes = memoryBytes;
+    firstSeenMillis = nowMillis;
+  }
+
+  boolean isExcused(long nowMillis) {
+    return nowMillis < excusedUntilMillis;
+  }
+}

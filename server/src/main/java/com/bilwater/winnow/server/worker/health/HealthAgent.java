@@ -1,0 +1,175 @@
+package com.bilwater.winnow.server.worker.health;
+
+import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ProbePlan;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.ElasticExecutor;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.Response;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's measurements of its process, disk and peers. No method waits for one of those. */
+public final class HealthAgent implements AutoCloseable {
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int MAX_PROBE_THREADS = 8;
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(CHUNK_BYTES);
+  private static final ByteBuffer DISCARDED_BYTES = ByteBuffer.allocateDirect(CHUNK_BYTES);
+
+  private final RpcClient<Message> client;
+  private final Runnable heartbeatRequest;
+  private final StallDetector stallDetector = new StallDetector();
+  private final LoadMeter loadMeter = new LoadMeter();
+  private final PeerProber peerProber = new PeerProber(new ProbeEnvironment());
+  private final ElasticExecutor probeThreads = new ElasticExecutor("peer-probe");
+  private final ScheduledExecutorService timer =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("probe-timer").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private volatile @Nullable DiskProber diskProber;
+  private volatile Set<String> degradedAddresses = Set.of();
+  private volatile Set<String> unreachableAddresses = Set.of();
+
+  /** Creates an agent that calls {@code heartbeatRequest} when it has measured a fault. */
+  public HealthAgent(RpcClient<Message> client, Runnable heartbeatRequest) {
+    this.client = client;
+    this.heartbeatRequest = heartbeatRequest;
+  }
+
+  /** Starts the probes. {@code fileScan} runs now and then on the thread that probes the disk. */
+  public void start(Path dataDirectory, long memoryBytes, Runnable fileScan) {
+    diskProber =
+        new DiskProber(
+            dataDirectory.toAbsolutePath(),
+            memoryBytes,
+            stallDetector::getRunningMillis,
+            fileScan,
+            heartbeatRequest);
+    peerProber.start();
+  }
+
+  /**
+   * Returns a client whose failed calls have their peer probed, and so reported if it stays silent.
+   */
+  public RpcClient<Message> createObservingClient() {
+    return new FailureObservingClient(client, peerProber::recordFailedCall);
+  }
+
+  /** Returns the reply to a peer's probe. */
+  public static Reply<Message> answerProbe(Message.Probe probe) {
+    int chunkCount = Math.clamp(probe.byteCount(), 0, ProbePlan.MAX_BYTE_COUNT) / CHUNK_BYTES;
+    return new Reply<>(
+        new Message.Ack(),
+        Body.of(Collections.nCopies(chunkCount, ZEROS).toArray(ByteBuffer[]::new)));
+  }
+
+  /** Returns the report for the next heartbeat. Only the heartbeat thread calls it. */
+  public HealthReport createReport(boolean runningTasks) {
+    return new HealthReport(
+        getDiskReport(),
+        loadMeter.measureLoad(System.nanoTime() / 1_000_000, runningTasks),
+        peerProber.takeTransfers(),
+        List.copyOf(peerProber.getUnreachableAddresses()));
+  }
+
+  public void applyReply(MembershipMessage.HeartbeatReply reply) {
+    degradedAddresses = Set.copyOf(reply.degradedAddresses());
+    unreachableAddresses = Set.copyOf(reply.unreachableAddresses());
+    peerProber.applyPlan(reply.probePlan(), reply.suspectAddresses());
+    DiskProber prober = diskProber;
+    if (prober != null) {
+      prober.setIntervalMillis(reply.probePlan().intervalMillis());
+    }
+  }
+
+  public HealthReport.Disk getDiskReport() {
+    DiskProber prober = diskProber;
+    return prober == null ? HealthReport.EMPTY.disk() : prober.getReport();
+  }
+
+  /** Returns whether this process was stalled for most of the last second or so. */
+  public boolean isStalled() {
+    return stallDetector.isSlow();
+  }
+
+  /** Returns whether the leader has declared the worker at {@code address} degraded. */
+  public boolean isDegraded(String address) {
+    return degradedAddresses.contains(address);
+  }
+
+  /**
+   * Returns whether the worker at {@code address} is on a broken path from here, or answers no
+   * probe.
+   */
+  public boolean isUnreachable(String address) {
+    return unreachableAddresses.contains(address)
+        || peerProber.getUnreachableAddresses().contains(address);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    stallDetector.close();
+    DiskProber prober = diskProber;
+    if (prober != null) {
+      prober.close();
+    }
+  }
+
+  private final class ProbeEnvironment implements PeerProber.Environment {
+    @Override
+    public long getTimeMillis() {
+      return System.nanoTime() / 1_000_000;
+    }
+
+    @Override
+    public void scheduleAction(long delayMillis, Runnable action) {
+      var _ = timer.schedule(action, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void fetchBytes(
+        String address, int byteCount, long timeoutMillis, Consumer<Boolean> onOutcome) {
+      probeThreads.executeAction(
+          () -> onOutcome.accept(receiveBytes(address, byteCount, timeoutMillis)),
+          MAX_PROBE_THREADS);
+    }
+
+    @Override
+    public void requestHeartbeat() {
+      heartbeatRequest.run();
+    }
+
+    private boolean receiveBytes(String address, int byteCount, long timeoutMillis) {
+      long deadlineMillis = getTimeMillis() + timeoutMillis;
+      try (Response<Message> response =
+          client.exchange(
+              address,
+              new Message.Probe(byteCount),
+              Body.EMPTY,
+              Duration.ofMillis(timeoutMillis))) {
+        while (response.getRemainingBytes() > 0 && getTimeMillis() < deadlineMillis) {
+          response.readFully(DISCARDED_BYTES.duplicate());
+        }
+        return response.getRemainingBytes() == 0;
+      } catch (IOException e) {
+        return false;
+      }
+    }
+  }
+}

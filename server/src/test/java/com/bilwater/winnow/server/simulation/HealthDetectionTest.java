@@ -1,0 +1,246 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.message.BrokenPath;
+import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.leader.FleetView;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What the leader concludes from the probes of simulated workers. */
+class HealthDetectionTest {
+  private static final long DETECTION_TIMEOUT_MILLIS = 15_000;
+  private static final JobShape LONG_JOB = new JobShape(6, 16, 4, 100, false, 8);
+
+  /** A fault, and a part of the reason that it should get. */
+  enum Fault {
+    DISK_ERRORS("its disk fails", health -> health.diskFailing = true),
+    HUNG_DISK("its disk is slow or hangs", health -> health.delayDisk(Long.MAX_VALUE)),
+    SLOW_DISK("its disk is slow or hangs", health -> health.delayDisk(1_500)),
+    SLOW_LINK("its link is slow", health -> health.linkBytesPerMilli = 100),
+    TRICKLING_LINK("its link is slow", health -> health.linkBytesPerMilli = 10),
+    LOSSY_LINK(
+        "its link loses packets", health -> health.load = new HealthReport.Load(false, 0, 0, 0.1));
+
+    final String reason;
+    final Consumer<SimulatedHealth> injection;
+
+    Fault(String reason, Consumer<SimulatedHealth> injection) {
+      this.reason = reason;
+      this.injection = injection;
+    }
+  }
+
+  private final EventLoop loop = new EventLoop(1);
+  private SimulatedCluster cluster;
+
+  @ParameterizedTest
+  @EnumSource
+  void excludesOnlyTheFaultyWorkerAndReadmitsIt(Fault fault) {
+    startCluster(8, 0);
+    fault.injection.accept(getHealth(3));
+    expectDegradedWorkers(Set.of("worker-3"));
+    assertThat(getNode(3).reason()).contains(fault.reason);
+
+    getHealth(3).removeFaults();
+    assertThat(loop.runUntil(() -> getDegradedIds().isEmpty(), 30_000)).isTrue();
+    assertThat(getNode(3).reason()).isNull();
+  }
+
+  @Test
+  void findsOnePercentOfALargeFleet() {
+    startCluster(2_000, 50);
+    Set<String> expectedIds = new HashSet<>();
+    for (int index = 0; index < 20; index++) {
+      Fault.values()[index % Fault.values().length].injection.accept(getHealth(97 * index));
+      expectedIds.add("worker-" + 97 * index);
+    }
+    expectDegradedWorkers(expectedIds);
+  }
+
+  @Test
+  void excusesBusyDisksAndLinks() {
+    startCluster(8, 0);
+    getHealth(1).delayDisk(4_000);
+    getHealth(1).diskBytesPerSecond = 200 << 20;
+    getHealth(2).linkBytesPerMilli = 100;
+    getHealth(2).load = new HealthReport.Load(true, 100 << 20, 100 << 20, 0);
+    expectDegradedWorkers(Set.of());
+  }
+
+  @Test
+  void excludesNoWorkerOfAFleetThatIsEvenlySlow() {
+    startCluster(8, 0);
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      Stream.of(Fault.SLOW_DISK, Fault.SLOW_LINK, Fault.LOSSY_LINK)
+          .forEach(fault -> fault.injection.accept(worker.health));
+    }
+    expectDegradedWorkers(Set.of());
+  }
+
+  @Test
+  void excludesNoWorkerForAPause() {
+    startCluster(8, 0);
+    cluster.getWorker("worker-3").pauseProcess(8_000);
+    expectDegradedWorkers(Set.of());
+  }
+
+  @Test
+  void excludesAFifthOfTheWorkersAndThoseWithErrorsFirst() {
+    startCluster(10, 0);
+    IntStream.range(0, 3).forEach(index -> Fault.SLOW_DISK.injection.accept(getHealth(index)));
+    loop.advanceTime(DETECTION_TIMEOUT_MILLIS);
+    Fault.DISK_ERRORS.injection.accept(getHealth(9));
+    loop.advanceTime(1_000);
+
+    assertThat(getDegradedIds()).hasSize(2).contains("worker-9");
+    assertThat(
+            IntStream.range(0, 3)
+                .mapToObj(this::getNode)
+                .filter(node -> node.reason().contains("it stays in use")))
+        .hasSize(2);
+  }
+
+  @Test
+  void excludesNeitherOfTwoMachines() {
+    startCluster(2, 0);
+    Fault.DISK_ERRORS.injection.accept(getHealth(0));
+    expectDegradedWorkers(Set.of());
+  }
+
+  @Test
+  void excludesAWorkerThatReachesOnlyTheLeader() {
+    startCluster(16, 4);
+    separateWorkers(
+        worker -> worker.id().equals("worker-3"), worker -> !worker.id().equals("worker-3"));
+    expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, 8", "12, 3", "8, 2"})
+  void attributesAPartitionBetweenRacksToThePath(int workerCount, int rackCount) {
+    startCluster(workerCount, rackCount);
+    separateWorkers(
+        worker -> worker.rack().equals("rack-0"), worker -> worker.rack().equals("rack-1"));
+    expectHealth(Set.of(), Set.of(new BrokenPath(true, "rack-0", "rack-1")));
+    assertThat(getNode(0).reason()).isEqualTo("racks rack-0 and rack-1 cannot reach each other");
+
+    cluster.network.partitions.clear();
+    assertThat(loop.runUntil(() -> getFleet().getBrokenPaths().isEmpty(), 5_000)).isTrue();
+  }
+
+  @Test
+  void findsABrokenPathBetweenTwoWorkersAfterAFailedCall() {
+    startCluster(64, 0);
+    separateWorkers(
+        worker -> worker.id().equals("worker-1"), worker -> worker.id().equals("worker-2"));
+    getHealth(1).prober.recordFailedCall("worker-2");
+    expectHealth(Set.of(), Set.of(new BrokenPath(false, "worker-1", "worker-2")));
+  }
+
+  @Test
+  void movesDriversOffADegradedWorkerAndRecordsWhy() {
+    startCluster(8, 0);
+    SimulatedWorker host = startJob();
+    Fault.DISK_ERRORS.injection.accept(host.health);
+    loop.advanceTime(1_000);
+
+    assertThat(cluster.catalog.getJob(1).driver().host().workerId()).isNotEqualTo(host.address);
+    assertThat(cluster.catalog.getJob(1).events())
+        .filteredOn(
+            event -> event.message().contains(host.address + " is degraded: its disk fails"))
+        .extracting(JobEvent::type)
+        .containsExactly("HEALTH_CHANGED", "DRIVER_ASSIGNED");
+  }
+
+  @Test
+  void placesNoDriverOnABrokenPath() {
+    startCluster(12, 3);
+    separateWorkers(
+        worker -> worker.rack().equals("rack-0"), worker -> worker.rack().equals("rack-1"));
+    loop.advanceTime(DETECTION_TIMEOUT_MILLIS);
+    IntStream.range(0, 8).forEach(_ -> assertThat(startJob().info.rack()).isEqualTo("rack-2"));
+  }
+
+  private void startCluster(int workerCount, int rackCount) {
+    cluster =
+        new SimulatedCluster(
+            loop, new SimulatedCluster.Topology(workerCount, 1, rackCount, 1, 1L << 40));
+    loop.advanceTime(10_000);
+  }
+
+  /** Returns the host of the job's driver. */
+  private SimulatedWorker startJob() {
+    SimulatedJob job =
+        cluster.submitJob(
+            LONG_JOB,
+            new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 100_000_000, 4),
+            1,
+            0);
+    loop.advanceTime(100);
+    return cluster.getWorker(
+        cluster.catalog.findJobByRequestId(job.spec.name()).driver().host().workerId());
+  }
+
+  private void separateWorkers(Predicate<WorkerInfo> side, Predicate<WorkerInfo> otherSide) {
+    cluster.network.partitions.add(
+        new SimulatedNetwork.Partition(listAddresses(side), listAddresses(otherSide)));
+    cluster.network.partitions.add(
+        new SimulatedNetwork.Partition(listAddresses(otherSide), listAddresses(side)));
+  }
+
+  private Set<String> listAddresses(Predicate<WorkerInfo> filter) {
+    return cluster.getWorkers().stream()
+        .map(worker -> worker.info)
+        .filter(filter)
+        .map(WorkerInfo::address)
+        .collect(Collectors.toSet());
+  }
+
+  private void expectDegradedWorkers(Set<String> expectedIds) {
+    expectHealth(expectedIds, Set.of());
+  }
+
+  /** Expects exactly these faults at the timeout, and no others at any time before. */
+  private void expectHealth(Set<String> expectedIds, Set<BrokenPath> expectedPaths) {
+    for (long millis = 0; millis < DETECTION_TIMEOUT_MILLIS; millis += 250) {
+      loop.advanceTime(250);
+      assertThat(getDegradedIds()).isSubsetOf(expectedIds);
+      assertThat(getFleet().getBrokenPaths()).isSubsetOf(expectedPaths);
+    }
+    assertThat(getDegradedIds()).isEqualTo(expectedIds);
+    assertThat(getFleet().getBrokenPaths()).isEqualTo(expectedPaths);
+  }
+
+  private Set<String> getDegradedIds() {
+    return getFleet().listWorkers().stream()
+        .filter(node -> node.state().equals("DEGRADED"))
+        .map(ClusterStatus.Node::id)
+        .collect(Collectors.toSet());
+  }
+
+  private ClusterStatus.Node getNode(int index) {
+    return getFleet().listWorkers().get(index);
+  }
+
+  private SimulatedHealth getHealth(int index) {
+    return cluster.getWorker("worker-" + index).health;
+  }
+
+  private FleetView getFleet() {
+    return cluster.coordinator.leader.getFleet();
+  }
+}

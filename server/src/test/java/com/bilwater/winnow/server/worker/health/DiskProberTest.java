@@ -1,0 +1,48 @@
+package com.bilwater.winnow.server.worker.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class DiskProberTest {
+  @TempDir Path root;
+
+  @Test
+  void reportsADeletedDirectoryUntilItIsRestored() throws Exception {
+    Path directory = root.resolve("data");
+    try (DiskProber prober = new DiskProber(directory, 256 << 20, () -> 0, () -> {}, () -> {})) {
+      waitUntil(() -> prober.getReport().error() != null);
+      assertThat(prober.getReport().error()).isEqualTo(directory + " does not exist");
+
+      Files.createDirectory(directory);
+      waitUntil(() -> prober.getReport().error() == null);
+      assertThat(Files.size(directory.resolve(DiskProber.FILE_NAME))).isEqualTo(1 << 20);
+    }
+  }
+
+  @Test
+  void scansForMissingFilesAsTheClockAdvances() throws Exception {
+    AtomicLong clock = new AtomicLong();
+    CountDownLatch scanned = new CountDownLatch(1);
+    try (DiskProber prober =
+        new DiskProber(
+            root, 256 << 20, () -> clock.addAndGet(6_000), scanned::countDown, () -> {})) {
+      scanned.await();
+      assertThat(prober.getReport().probeMillis()).isGreaterThanOrEqualTo(6_000);
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+}
