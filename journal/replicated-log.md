@@ -157,8 +157,63 @@ Found by reading:
 - `LeaderElection` checks its term and calls `changeToLeader` without holding the server's monitor across both. If that thread stalls in between for a whole
   election timeout, while the member adopts a higher term and becomes a candidate again, it leads a term that it did not win. `VoteTally` now counts the
   votes again and stops such a member before it writes an entry. Its test makes the stalled thread's call directly.
-- A snapshot installation clears the log thread's queue. If that thread lags by a whole installation, the member stops and needs a restart. This was neither reproduced nor fixed.
+- A snapshot installation clears the log thread's queue. If that thread lags by a whole installation, the member stops and needs a restart. It was fixed later; see the last sections.
 
 After these fixes, no write was lost in 593 random faults without message delays, or in 87 halts of a whole three-member process under partitions and frequent snapshots.
 In 8 of the 593 faults a deposed leader still waited 5 s. Thread dumps of a further run show why: an appender that is building a snapshot request
-(`InstallSnapshotRequests`) needs the monitor that the leader holds while it waits for that appender. This is not fixed.
+(`InstallSnapshotRequests`) needs the monitor that the leader holds while it waits for that appender. The fix is described below.
+
+## Elections with empty logs
+
+`keepsEveryAcknowledgedWriteUnderRandomFaults` (3, 64, 0) timed out once on a busy machine. I ran that case in 12 JVMs on 4 shared cores, and kept
+Ratis's log of every failure.
+
+| Code | Runs | Failures |
+|---|---|---|
+| 8a89c63 | 754 | 19, all "waiting until member N catches up" |
+| The vote of an empty log counts | 1,008 | 1, a different one |
+| `close()` also waits for Ratis's threads | 1,008 | 0 |
+
+All 19 logs have about 500 lines of "Replier log is empty". The test's first fault empties a member a few milliseconds after the first commit, while the
+third member has received nothing yet. The only member with the entry then needs the vote of an empty log, and `LeaderElection` discards such a vote once
+the candidate knows of a commit. My first guesses were wrong: a floor that recedes while the leader appends, and a stale match index. The first is possible by
+reading, so the gate now keeps the lowest valid floor, but no log showed it.
+
+Ratis's rule is a weaker form of the gate, so a voter now omits its last entry from the reply. That alone would be unsafe: the rule was also what kept
+one lagging member from leading two emptied ones, if only until its next restart. The gate therefore takes no floor while a majority has evidently lost its log.
+
+| Option for two lost disks of three | Decision |
+|---|---|
+| Continue if the survivor is the leader | Unsafe. It may have been cut off while the other two elected a leader and committed |
+| Exit, and start one chosen member with a flag | The operator could choose a log that is not the most recent |
+| Keep running, explain, and wait for one command | Chosen. The ordinary election then picks the most recent log |
+
+The acceptance names the ids of the running processes. A plain flag would have stayed set on the survivor, and accepted the next loss silently.
+A member whose floor names an entry that nobody has any more counts as lost too; before, its floor simply dropped when the holder returned empty.
+A member also no longer stands when the voters' floors are above its log, which had raised the term five times per second.
+
+The remaining failure was `close()` returning while a step-down was still writing the term file, which the test was copying.
+
+Two of three coordinators still do not serve when one of them has restarted and the third is absent, even with intact disks.
+That state cannot be told from `keepsWritesThatOnlyAStoppedMemberStillHolds`. The error now names the remedy, and an empty replacement restored service in 1.8 s.
+
+## The two open liveness defects
+
+| Defect | Fix | Without the fix |
+|---|---|---|
+| A deposed leader waits 5 s for appenders that need its monitor | Appenders get a proxy of the division, and so another monitor. This replaces the rule that only a term's first refusal reaches Ratis | `appendersRunWhileTheLeaderHoldsItsMonitor` times out |
+| An installation clears the log thread's queue | It first waits for an empty task that it puts in that queue | `survivesTwoSnapshotsWhileTheLogThreadLags` hangs |
+
+Reading the first showed another: such an appender takes the term of its snapshot request from the member, so after a step-down it would claim the new
+leader's term. A snapshot is now sent only in a term that the member has won.
+
+In 3,900 random faults with delayed messages and a snapshot every 16 entries (24 clusters of 3 and 15 of 5), no step-down timed out and no write was lost.
+
+## Snapshot checksums
+
+A bit that flipped in the leader's snapshot reached a new member in spite of Ratis's MD5 file. When Ratis has no hash of a snapshot in memory, it computes one while
+sending. A snapshot now begins with a magic number and a CRC-32C that is computed from memory, and the receiver verifies it before publishing the file.
+
+Refusing alone would leave the new member without a snapshot until 2,000 more entries had been written. The state in memory is intact, so every member verifies
+its latest snapshot with each disk probe, and rewrites a damaged one. A snapshot without the magic number is accepted only at startup, against its MD5 file, and is
+converted then; otherwise a bit flip in the magic number would switch the check off.
