@@ -16,83 +16,134 @@ final class BlockMerge {
   private final EdgeBuffer window;
   private final int runCount;
   private final int slotEdges;
-  private final IntFunction<EdgeBatch> readEdges;
-  private final EdgeBatch block;
-  private final BatchSorter sorter;
+  private final int blockCapacity;
+  private final int maxStride;
   private final long[] headPositions;
   private final int[] bufferedCounts;
-  private final int[] blockCounts;
   private final boolean[] exhausted;
+  private int stride;
 
-  /**
-   * Creates a merge.
-   *
-   * @param window holds {@code slotEdges} edges per run
-   * @param readEdges returns up to {@link #getReadEdges} more edges of a run, or none at its end
-   */
-  BlockMerge(EdgeBuffer window, int runCount, int slotEdges, IntFunction<EdgeBatch> readEdges) {
+  /** The edges of a block: a range of each slot, which is valid until that slot is refilled. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Ranges(long[] positions, int[] counts) {
+    Ranges(int runCount) {
+      this(new long[runCount], new int[runCount]);
+    }
+  }
+
+  /** Creates a merge whose {@code window} holds {@code slotEdges} edges per run. */
+  BlockMerge(EdgeBuffer window, int runCount, int slotEdges) {
     this.window = window;
     this.runCount = runCount;
     this.slotEdges = slotEdges;
-    this.readEdges = readEdges;
-    block = new EdgeBatch(Math.clamp((long) runCount * slotEdges, 1, EdgeBatch.MAX_CAPACITY));
-    sorter = new BatchSorter(block.getCapacity());
+    blockCapacity = Math.clamp((long) runCount * slotEdges, 1, EdgeBatch.MAX_CAPACITY);
+    maxStride = slotEdges - getReadEdges(slotEdges) + 1;
+    stride = Math.clamp(blockCapacity / Math.max(1, runCount), 1, maxStride);
     headPositions = new long[runCount];
     bufferedCounts = new int[runCount];
-    blockCounts = new int[runCount];
     exhausted = new boolean[runCount];
   }
 
   /** Returns the most edges that one read may return. */
   static int getReadEdges(int slotEdges) {
-    return Math.ceilDiv(slotEdges, 2);
+    return Math.min(Math.ceilDiv(slotEdges, 2), EdgeBatch.MAX_CAPACITY);
   }
 
-  /** Passes all edges to {@code sink} in order, duplicates included. */
-  void mergeEdges(SortedEdgeSink sink) {
-    int maxStride = slotEdges - getReadEdges(slotEdges) + 1;
-    int stride = Math.clamp(block.getCapacity() / Math.max(1, runCount), 1, maxStride);
+  /**
+   * Passes all edges to {@code sink} in order, duplicates included.
+   *
+   * @param readEdges returns up to {@link #getReadEdges} more edges of a run, or none at its end
+   */
+  void mergeEdges(IntFunction<EdgeBatch> readEdges, SortedEdgeSink sink) {
+    EdgeBatch block = new EdgeBatch(blockCapacity);
+    BatchSorter sorter = new BatchSorter(blockCapacity);
+    Ranges ranges = new Ranges(runCount);
     while (true) {
-      refillSlots(stride);
-      long edgeCount = countBlockEdges(findLimitPosition(stride), stride);
-      if (edgeCount == 0) {
+      for (int run = 0; run < runCount; run++) {
+        refillSlot(run, stride, window, readEdges);
+      }
+      if (!cutBlock(ranges)) {
         return;
       }
-      if (edgeCount > block.getCapacity() && stride > 1) {
-        stride = stride * 3 / 4;
-        continue;
+      for (int run = 0; run < runCount; run++) {
+        // A block exceeds a batch only at stride 1, where all of its edges are equal.
+        if (block.getSize() + ranges.counts()[run] > blockCapacity) {
+          emitBatch(block, sorter, sink);
+        }
+        window.copyEdges(ranges.positions()[run], ranges.counts()[run], block);
       }
-      emitBlock(sink);
-      if (edgeCount < block.getCapacity() / 2) {
-        stride = Math.min(maxStride, stride + stride / 4 + 1);
-      }
+      emitBatch(block, sorter, sink);
     }
   }
 
-  private void refillSlots(int stride) {
+  private static void emitBatch(EdgeBatch block, BatchSorter sorter, SortedEdgeSink sink) {
+    sink.pruneEdges(block);
+    sorter.sortBatch(block);
+    sink.acceptEdges(block);
+    block.setSize(0);
+  }
+
+  /**
+   * Fills a slot through a {@code view} of the window. Threads may fill different slots at once.
+   */
+  void fillSlot(int run, EdgeBuffer view, IntFunction<EdgeBatch> readEdges) {
+    refillSlot(run, maxStride, view, readEdges);
+  }
+
+  private void refillSlot(
+      int run, int minCount, EdgeBuffer view, IntFunction<EdgeBatch> readEdges) {
+    int count = bufferedCounts[run];
+    if (count >= minCount || exhausted[run]) {
+      return;
+    }
+    long slotPosition = (long) run * slotEdges;
+    view.moveEdges(headPositions[run], slotPosition, count);
+    headPositions[run] = slotPosition;
+    while (count < minCount && !exhausted[run]) {
+      EdgeBatch edges = readEdges.apply(run);
+      view.writeEdges(slotPosition + count, edges, 0, edges.getSize());
+      count += edges.getSize();
+      exhausted[run] = edges.getSize() == 0;
+    }
+    bufferedCounts[run] = count;
+  }
+
+  /** Returns whether the slots hold enough edges for {@link #cutBlock}. */
+  boolean canCutBlock() {
     for (int run = 0; run < runCount; run++) {
       if (bufferedCounts[run] < stride && !exhausted[run]) {
-        refillSlot(run);
+        return false;
       }
     }
+    return true;
   }
 
-  private void refillSlot(int run) {
-    long slotPosition = (long) run * slotEdges;
-    window.moveEdges(headPositions[run], slotPosition, bufferedCounts[run]);
-    headPositions[run] = slotPosition;
-    EdgeBatch edges = readEdges.apply(run);
-    window.writeEdges(slotPosition + bufferedCounts[run], edges, 0, edges.getSize());
-    bufferedCounts[run] += edges.getSize();
-    exhausted[run] = edges.getSize() == 0;
+  /**
+   * Moves the next block from the slots to {@code ranges}; returns false at the end of all runs.
+   */
+  boolean cutBlock(Ranges ranges) {
+    long edgeCount = countBlockEdges(findLimitPosition(), ranges.counts());
+    while (edgeCount > blockCapacity && stride > 1) {
+      stride = stride * 3 / 4;
+      edgeCount = countBlockEdges(findLimitPosition(), ranges.counts());
+    }
+    for (int run = 0; run < runCount; run++) {
+      ranges.positions()[run] = headPositions[run];
+      headPositions[run] += ranges.counts()[run];
+      bufferedCounts[run] -= ranges.counts()[run];
+    }
+    if (edgeCount < blockCapacity / 2) {
+      stride = Math.min(maxStride, stride + stride / 4 + 1);
+    }
+    return edgeCount > 0;
   }
 
   /** Returns the last edge of the next block, or {@link #NO_LIMIT} if every run ends before it. */
-  private long findLimitPosition(int stride) {
+  private long findLimitPosition() {
     long limitPosition = NO_LIMIT;
     for (int run = 0; run < runCount; run++) {
-      long position = headPositions[run] + Math.min(stride, bufferedCounts[run]) - 1;
-      if ((!exhausted[run] || bufferedCounts[run] >= stride)
+      long position = headPositions[run] + stride - 1;
+      if (bufferedCounts[run] >= stride
           && (limitPosition == NO_LIMIT || window.precedesEdge(position, limitPosition))) {
         limitPosition = position;
       }
@@ -100,7 +151,7 @@ final class BlockMerge {
     return limitPosition;
   }
 
-  private long countBlockEdges(long limitPosition, int stride) {
+  private long countBlockEdges(long limitPosition, int[] blockCounts) {
     long edgeCount = 0;
     for (int run = 0; run < runCount; run++) {
       int maxCount = Math.min(stride, bufferedCounts[run]);
@@ -128,25 +179,5 @@ final class BlockMerge {
       throw new IllegalStateException("Run " + start / slotEdges + " of a merge is not sorted");
     }
     return low;
-  }
-
-  private void emitBlock(SortedEdgeSink sink) {
-    for (int run = 0; run < runCount; run++) {
-      // A block exceeds a batch only at stride 1, where all of its edges are equal.
-      if (block.getSize() + blockCounts[run] > block.getCapacity()) {
-        emitBatch(sink);
-      }
-      window.copyEdges(headPositions[run], blockCounts[run], block);
-      headPositions[run] += blockCounts[run];
-      bufferedCounts[run] -= blockCounts[run];
-    }
-    emitBatch(sink);
-  }
-
-  private void emitBatch(SortedEdgeSink sink) {
-    sink.pruneEdges(block);
-    sorter.sortBatch(block);
-    sink.acceptEdges(block);
-    block.setSize(0);
   }
 }

@@ -68,12 +68,26 @@ public final class EdgeBatch {
     }
   }
 
+  /** Removes the edges at the first {@code count} of {@code indexes}, which ascend and are few. */
+  public void removeEdges(int[] indexes, int count) {
+    for (int removed = 0; removed < count; removed++) {
+      int start = indexes[removed] + 1;
+      int end = removed + 1 < count ? indexes[removed + 1] : size;
+      moveEdges(start, start - removed - 1, end - start);
+    }
+    size -= count;
+  }
+
+  private void moveEdges(int source, int target, int count) {
+    System.arraycopy(keys, source, keys, target, count);
+    System.arraycopy(lowerIds, source, lowerIds, target, count);
+    System.arraycopy(higherIds, source, higherIds, target, count);
+  }
+
   /** Removes the first {@code count} edges. */
   public void removeFirstEdges(int count) {
     size -= count;
-    System.arraycopy(keys, count, keys, 0, size);
-    System.arraycopy(lowerIds, count, lowerIds, 0, size);
-    System.arraycopy(higherIds, count, higherIds, 0, size);
+    moveEdges(count, 0, size);
   }
 
   /** Keeps the edges that precede {@code limit}, in their order. Overwrites {@code indexes}. */

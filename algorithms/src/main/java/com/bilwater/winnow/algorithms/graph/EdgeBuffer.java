@@ -36,6 +36,21 @@ public final class EdgeBuffer {
     words = memory.allocateBytes("edge buffer", capacity * edgeBytes);
   }
 
+  private EdgeBuffer(EdgeBuffer buffer) {
+    capacity = buffer.capacity;
+    packed = buffer.packed;
+    edgeBytes = buffer.edgeBytes;
+    minId = buffer.minId;
+    words = buffer.words;
+  }
+
+  /**
+   * Returns an empty buffer on the same memory, through which another thread accesses positions.
+   */
+  EdgeBuffer createView() {
+    return new EdgeBuffer(this);
+  }
+
   /** Returns 16 if the ids span at most 2^32 values, and otherwise 24. */
   public static int getEdgeBytes(VertexDomain domain) {
     return Long.BYTES * (domain.hasNarrowIds() ? 2 : 3);

@@ -21,6 +21,8 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
   /** Leaves a reader of small pages room for the records that the driver may add to its limit. */
   private static final int PREFERRED_READER_BYTES = 8192;
 
+  private static final int FULLY_RESERVED_PAGES = 4;
+
   /** Returns the bytes that {@link #mergeRuns} allocates. */
   public long getRequiredBytes(VertexDomain domain) {
     return getWindowCapacity() * EdgeBuffer.getEdgeBytes(domain)
@@ -42,7 +44,9 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
   }
 
   private int getReaderBytes() {
-    int requiredBytes = prefetchPages * TaskContext.getMaxPageBytes(pageRows, 3);
+    // Few pages need more than half of their bound, so a long prefetch reserves only that.
+    int pageCount = Math.max(Math.min(prefetchPages, FULLY_RESERVED_PAGES), prefetchPages / 2);
+    int requiredBytes = pageCount * TaskContext.getMaxPageBytes(pageRows, 3);
     return Math.clamp(PREFERRED_READER_BYTES, requiredBytes, 3 * requiredBytes);
   }
 
@@ -59,6 +63,47 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
       boolean weighted,
       Consumer<EdgeBatch> assignKeys,
       SortedEdgeSink sink) {
+    readRuns(
+        context,
+        firstInput,
+        weighted,
+        assignKeys,
+        readerFactory -> {
+          EdgeBuffer window = new EdgeBuffer(context.getMemory(), domain, getWindowCapacity());
+          new BlockMerge(window, runCount, getSlotEdges())
+              .mergeEdges(readerFactory.apply(BlockMerge.getReadEdges(getSlotEdges())), sink);
+        });
+  }
+
+  /**
+   * Like {@link #mergeRuns}, with the additional memory and records of a {@link ParallelMerge}.
+   * Threads call {@code assignKeys} concurrently.
+   */
+  public void mergeRunsInParallel(
+      TaskContext context,
+      int firstInput,
+      VertexDomain domain,
+      boolean weighted,
+      Consumer<EdgeBatch> assignKeys,
+      int threadCount,
+      ParallelEdgeSink sink) {
+    readRuns(
+        context,
+        firstInput,
+        weighted,
+        assignKeys,
+        readerFactory ->
+            new ParallelMerge(context, domain, runCount, threadCount, readerFactory)
+                .mergeEdges(sink));
+  }
+
+  /** Opens the runs, and gives {@code merge} the reader factory of a {@link ParallelMerge}. */
+  private void readRuns(
+      TaskContext context,
+      int firstInput,
+      boolean weighted,
+      Consumer<EdgeBatch> assignKeys,
+      Consumer<IntFunction<IntFunction<EdgeBatch>>> merge) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     List<RecordReader> readers = new ArrayList<>();
     try {
@@ -67,18 +112,18 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
             context.openInputs(
                 input, input + 1, getReaderBytes(), (long) prefetchPages * pageRows));
       }
-      EdgeBuffer window = new EdgeBuffer(context.getMemory(), domain, getWindowCapacity());
-      EdgeReader edgeReader = new EdgeReader(weighted, BlockMerge.getReadEdges(getSlotEdges()));
-      IntFunction<EdgeBatch> readEdges =
-          run -> {
-            if (edgeReader.readEdges(readers.get(run))) {
-              assignKeys.accept(edgeReader.getEdges());
-            } else {
-              edgeReader.getEdges().setSize(0);
-            }
-            return edgeReader.getEdges();
-          };
-      new BlockMerge(window, runCount, getSlotEdges(), readEdges).mergeEdges(sink);
+      merge.accept(
+          capacity -> {
+            EdgeReader edgeReader = new EdgeReader(weighted, capacity);
+            return run -> {
+              if (edgeReader.readEdges(readers.get(run))) {
+                assignKeys.accept(edgeReader.getEdges());
+              } else {
+                edgeReader.getEdges().setSize(0);
+              }
+              return edgeReader.getEdges();
+            };
+          });
     } finally {
       readers.forEach(RecordReader::close);
     }

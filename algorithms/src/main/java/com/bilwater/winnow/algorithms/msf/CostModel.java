@@ -16,6 +16,7 @@ final class CostModel {
   private static final double READ_NANOS = 12;
   private static final double MERGE_NANOS = 15;
   private static final double FOREST_EDGE_NANOS = 70;
+  private static final double RANKED_LOOKUP_NANOS = 4;
   private static final double DENSE_LOOKUP_NANOS = 10;
   private static final double SPARSE_LOOKUP_NANOS = 28;
 
@@ -63,7 +64,10 @@ final class CostModel {
   /** The time that a repeated read takes from other jobs, relative to its duration. */
   private static final double SERVING_FRACTION = 0.1;
 
-  private static final int MAX_RANGE_COUNT = 8;
+  /** The speed that each further thread adds to a merge, relative to the first. */
+  private static final double MERGE_THREAD_EFFICIENCY = 0.7;
+
+  private static final int MAX_RANGE_COUNT = 16;
   private static final long MIN_RANGE_RECORDS = 8192;
 
   /** Above the time of a commit, so that a round is added only for a clear gain. */
@@ -103,7 +107,13 @@ final class CostModel {
             + mapTransferNanos / taskCount;
     double cost =
         estimateBroadcast(pass.scope(), taskCount)
-            + estimateStage(pass.scope(), map.operation(), map.groups(), taskCount, mapNanos);
+            + estimateStage(
+                pass.scope(),
+                map.operation(),
+                map.groups(),
+                taskCount,
+                mapNanos,
+                (double) map.taskRecords());
     if (pass.scope() instanceof Scope.Prefix) {
       records = Math.min(records, (double) Scope.Prefix.getEdgeCount(pass.getDomain()));
     }
@@ -138,16 +148,20 @@ final class CostModel {
           estimateTask(pass.scope(), stage.operation(), groups, records / taskCount)
               + transferNanos / taskCount;
       double stageCost =
-          estimateStage(pass.scope(), stage.operation(), groups, taskCount, taskNanos);
+          estimateStage(
+              pass.scope(), stage.operation(), groups, taskCount, taskNanos, records / taskCount);
       long maxRangeCount =
           taskCount == 1 && stage.operation() instanceof Operation.Merge
               ? Math.min(MAX_RANGE_COUNT, pass.recordCount() / MIN_RANGE_RECORDS)
               : 1;
       for (int count = 2; count <= maxRangeCount; count *= 2) {
         // The highest range still reads every edge.
-        double rangeNanos = Math.max(readNanos, taskNanos * TaskInput.estimateTimeFraction(count));
+        double rangeNanos =
+            Math.max(
+                readNanos / Math.min(2, stage.operation().threadCount()),
+                taskNanos * TaskInput.estimateTimeFraction(count));
         double splitCost =
-            estimateStage(pass.scope(), stage.operation(), groups, count, rangeNanos)
+            estimateStage(pass.scope(), stage.operation(), groups, count, rangeNanos, records)
                 + (count - 1) * (RANGE_NANOS + SERVING_FRACTION * readNanos);
         if (splitCost < stageCost) {
           stageCost = splitCost;
@@ -189,19 +203,33 @@ final class CostModel {
   }
 
   private double estimateStage(
-      Scope scope, Operation operation, VertexGroups groups, double taskCount, double taskNanos) {
+      Scope scope,
+      Operation maxOperation,
+      VertexGroups groups,
+      double taskCount,
+      double taskNanos,
+      double taskRecords) {
+    Operation operation =
+        maxOperation instanceof Operation.Merge merge
+            ? merge.limitThreads((long) (limits.slotCount() / taskCount), (long) taskRecords)
+            : maxOperation;
+    double speedup =
+        1
+            + (operation.threadCount() - 1)
+                * (operation instanceof Operation.Merge ? MERGE_THREAD_EFFICIENCY : 1);
     long memoryBytes = operation.getMemoryBytes(groups) + scope.getExtraBytes();
     double memorySlots =
         limits.workerCount() * (double) Math.floorDiv(limits.taskMemoryBytes(), memoryBytes);
     double recordSlots =
         limits.machineCount()
             * (double) Math.floorDiv(cap.bufferedRecords(), operation.getBufferedRecords());
-    double slotCount = Math.min(limits.slotCount(), recordSlots);
+    double slotCount = Math.min((double) limits.slotCount() / operation.threadCount(), recordSlots);
     if (memoryBytes > limits.slotMemoryBytes()) {
       slotCount = Math.min(slotCount, memorySlots);
     }
     double waveCount = taskCount / slotCount;
-    return (estimateLabelTable(scope) + taskNanos + TASK_NANOS) * (Math.ceil(waveCount) + waveCount)
+    return (estimateLabelTable(scope) + taskNanos / speedup + TASK_NANOS)
+            * (Math.ceil(waveCount) + waveCount)
         + taskCount * DISPATCH_NANOS;
   }
 
@@ -214,11 +242,19 @@ final class CostModel {
 
   private static double estimateLabelTable(Scope scope) {
     return scope instanceof Scope.Contraction contraction
-        ? contraction.domain().maxVertexCount() * estimateLabelLookup(contraction)
+        ? countStoredLabels(contraction) * estimateLabelLookup(contraction)
         : 0;
   }
 
+  private static double countStoredLabels(Scope.Contraction contraction) {
+    return (double) contraction.domain().maxVertexCount()
+        - (RankedVertexTable.suitsContraction(contraction) ? contraction.largestSize() : 0);
+  }
+
   private static double estimateLabelLookup(Scope.Contraction contraction) {
+    if (RankedVertexTable.suitsContraction(contraction)) {
+      return 2 * RANKED_LOOKUP_NANOS;
+    }
     return 2 * (contraction.domain().isDense() ? DENSE_LOOKUP_NANOS : SPARSE_LOOKUP_NANOS);
   }
 
@@ -228,7 +264,9 @@ final class CostModel {
     double sortedRecords =
         operation instanceof Operation.Merge
             ? taskRecords
-            : Math.min(taskRecords, SORTED_EDGES_PER_LABEL * contraction.getMaxLabel());
+            : Math.min(
+                taskRecords,
+                SORTED_EDGES_PER_LABEL * operation.threadCount() * contraction.getMaxLabel());
     return taskRecords * (READ_NANOS + estimateLabelLookup(contraction))
         + sortedRecords * (operation instanceof Operation.Merge ? MERGE_NANOS : SCAN_NANOS)
         + estimateForest(contraction.getLabelDomain(), sortedRecords);

@@ -1,9 +1,16 @@
 package com.bilwater.winnow.algorithms.msf;
 
-import com.bilwater.winnow.algorithms.graph.RunMerger;
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.algorithms.graph.EdgeBatch;
+import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
+import com.bilwater.winnow.algorithms.graph.ParallelMerge;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.TaskContext;
-import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.core.round.ThreadStates;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a task that reduces its inputs to forests, by a scan or a merge. */
@@ -29,47 +36,93 @@ final class ForestTask {
   byte[] scanInputs(Operation.Scan scan) {
     ScanTask scanTask = new ScanTask(task, scan, context, output, labels);
     scanTask.scanInputs();
-    return finishTask(scanTask.getForest());
+    return finishTask(scanTask.getComponents());
   }
 
-  /** Returns the encoded summary. */
-  byte[] mergeInputs(RunMerger merger) {
-    SpanningForestFilter forest =
-        new SpanningForestFilter(
-            task,
-            context.getMemory(),
-            task.groups().getPartitionDomain(),
-            labels,
-            edges -> output.writeEdges(edges, task.partition()));
-    joinPrecedingRuns(merger, forest);
-    merger.mergeRuns(context, 0, task.groups().domain(), true, _ -> {}, forest);
+  /** Reduces each split to a forest in memory, and merges those. Returns the encoded summary. */
+  byte[] scanSplits(Operation.SplitScan splitScan) {
+    List<EdgeBuffer> forests =
+        task.splits()
+            .runSplits(
+                context,
+                splitScan.getSplitBytes(task.groups()),
+                split ->
+                    new ScanTask(
+                            task,
+                            splitScan.scan(),
+                            split,
+                            output,
+                            requireNonNull(labels).createView())
+                        .scanIntoChunk());
+    ParallelForestFilter forest = createParallelFilter(splitScan.threadCount());
+    ParallelMerge.mergeBuffers(context, task.groups().domain(), forests, forest);
     output.endRun();
-    return finishTask(forest);
+    return finishTask(forest.getComponents());
   }
 
-  /** Joins the edges of the inputs that follow the merged ones, within the merger's resources. */
-  private void joinPrecedingRuns(RunMerger merger, SpanningForestFilter forest) {
-    if (context.getInputs().size() > merger.runCount()) {
-      long readerBytes =
-          Math.min(
-              merger.getRequiredBytes(task.groups().domain()) - TaskMemory.ALIGNMENT_BYTES,
-              TaskContext.SCAN_BUFFER_BYTES);
-      new InputScanner(
-              (int) readerBytes, merger.getBufferedRecords() - merger.pageRows(), merger.pageRows())
-          .readInputs(context, merger.runCount(), true, forest::joinEdges);
+  /**
+   * Joins the edges of the splits, and then merges the other inputs. Returns the encoded summary.
+   */
+  byte[] mergeInputs(Operation.Merge merge) {
+    VertexDomain domain = task.groups().domain();
+    List<UnionFind> components;
+    if (merge.threadCount() == 1) {
+      components = List.of(new UnionFind(createVertices()));
+      SpanningForestFilter forest =
+          new SpanningForestFilter(task, components.getFirst(), labels, this::writeEdges);
+      joinSplits(merge.joinScanner(), (edges, _) -> forest.joinEdges(edges));
+      merge.merger().mergeRuns(context, 0, domain, true, _ -> {}, forest);
+    } else {
+      ParallelForestFilter forest = createParallelFilter(merge.threadCount());
+      components = forest.getComponents();
+      joinSplits(merge.joinScanner(), (edges, split) -> forest.joinEdges(split, edges));
+      merge
+          .merger()
+          .mergeRunsInParallel(context, 0, domain, true, _ -> {}, merge.threadCount(), forest);
     }
+    output.endRun();
+    return finishTask(components);
   }
 
-  private byte[] finishTask(@Nullable SpanningForestFilter forest) {
-    if (forest == null || !task.last()) {
+  private VertexTable createVertices() {
+    return new VertexTable(
+        context.getMemory(), task.scope().getForestDomain(task.groups().getPartitionDomain()));
+  }
+
+  private ParallelForestFilter createParallelFilter(int threadCount) {
+    return new ParallelForestFilter(task, createVertices(), labels, threadCount, this::writeEdges);
+  }
+
+  private void writeEdges(EdgeBatch edges) {
+    output.writeEdges(edges, task.partition());
+  }
+
+  private void joinSplits(InputScanner scanner, ObjIntConsumer<EdgeBatch> joinEdges) {
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
+    task.splits()
+        .forEachSplit(
+            context,
+            scanner.readerBytes(),
+            (split, index) ->
+                scanner.readInputs(split, true, edges -> joinEdges.accept(edges, index)));
+    context.getMemory().releaseTo(allocatedBytes);
+  }
+
+  /** Takes each thread's view of the last forest's components; none if the task does not prune. */
+  private byte[] finishTask(List<UnionFind> components) {
+    if (components.isEmpty() || !task.isLastStage()) {
       return output.encodeSummary(task.end());
     }
-    long vertexCount = labels == null ? forest.getVertexCount() : labels.getVertexCount();
+    long vertexCount =
+        labels == null ? UnionFind.countSeenVertices(components) : labels.getVertexCount();
     return RecordCodec.encode(
         MsfTask.Summary.class,
         new MsfTask.Summary(
             vertexCount,
             output.getExactWeight().toByteArray(),
-            task.labeled() ? forest.contractComponents(context) : null));
+            task.writesLabels()
+                ? new LabelWriter(task.groups().domain(), new ThreadStates<>(context, components))
+                    .writeLabels()
+                : null));
   }
 }

@@ -16,15 +16,12 @@ record InputScanner(int readerBytes, long readerRecords, int batchRows) {
     return readerRecords + batchRows;
   }
 
-  /**
-   * Passes each batch, from input {@code firstInput} on, to {@code consumer}, which may modify it.
-   */
-  void readInputs(
-      TaskContext context, int firstInput, boolean weighted, Consumer<EdgeBatch> consumer) {
+  /** Passes each batch to {@code consumer}, which may modify it. */
+  void readInputs(TaskContext context, boolean weighted, Consumer<EdgeBatch> consumer) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     EdgeReader reader = new EdgeReader(weighted, batchRows);
     try (RecordReader source =
-        context.openInputs(firstInput, context.getInputs().size(), readerBytes, readerRecords)) {
+        context.openInputs(0, context.getInputs().size(), readerBytes, readerRecords)) {
       while (reader.readEdges(source)) {
         consumer.accept(reader.getEdges());
       }

@@ -19,9 +19,19 @@ final class LabelReader {
   private long nextDenseId;
   private int nextRow;
 
-  /** A group of vertices. The next read overwrites its arrays. */
+  /**
+   * A group of vertices. The next read overwrites its arrays.
+   *
+   * @param sparseIds undefined if the ids are dense, and so continue those of the previous group
+   * @param bitmap 32 bits per element, which mark the vertices outside the largest component
+   * @param otherLabels the labels of the marked vertices
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Group(int vertexCount, long[] ids, int[] labels) {}
+  record Group(int vertexCount, long[] sparseIds, long[] bitmap, long[] otherLabels) {
+    int getWordCount() {
+      return Math.ceilDiv(vertexCount, Integer.SIZE);
+    }
+  }
 
   LabelReader(RecordReader source, VertexDomain domain) {
     this.source = source;
@@ -32,32 +42,42 @@ final class LabelReader {
   /** Passes every group to {@code consumer}. */
   void readGroups(Consumer<Group> consumer) {
     while (hasNextValue()) {
-      int vertexCount = (int) page.getLongs(0)[nextRow++];
-      readIds(vertexCount);
-      readLabels(vertexCount);
-      consumer.accept(new Group(vertexCount, ids, labels));
+      Group group = new Group((int) page.getLongs(0)[nextRow++], ids, bitmap, otherLabels);
+      readValues(ids, dense ? 0 : group.vertexCount());
+      readValues(bitmap, group.getWordCount());
+      int otherCount = 0;
+      for (int word = 0; word < group.getWordCount(); word++) {
+        otherCount += Long.bitCount(bitmap[word]);
+      }
+      readValues(otherLabels, otherCount);
+      consumer.accept(group);
     }
   }
 
-  private void readIds(int vertexCount) {
-    if (!dense) {
-      readValues(ids, vertexCount);
-      return;
-    }
+  /** Adds every vertex and its label to {@code vertices}. */
+  void readLabels(VertexValues vertices) {
+    int[] slots = new int[LabelWriter.MAX_GROUP_SIZE];
+    readGroups(
+        group -> {
+          if (dense) {
+            listDenseIds(group.vertexCount());
+          }
+          vertices.findValues(ids, group.vertexCount(), slots, labels);
+          expandLabels(group.getWordCount());
+          for (int index = 0; index < group.vertexCount(); index++) {
+            vertices.setValue(slots[index], labels[index]);
+          }
+        });
+  }
+
+  private void listDenseIds(int vertexCount) {
     for (int index = 0; index < vertexCount; index++) {
       ids[index] = nextDenseId + index;
     }
     nextDenseId += vertexCount;
   }
 
-  private void readLabels(int vertexCount) {
-    int wordCount = Math.ceilDiv(vertexCount, Integer.SIZE);
-    readValues(bitmap, wordCount);
-    int otherCount = 0;
-    for (int word = 0; word < wordCount; word++) {
-      otherCount += Long.bitCount(bitmap[word]);
-    }
-    readValues(otherLabels, otherCount);
+  private void expandLabels(int wordCount) {
     Arrays.fill(labels, Scope.Contraction.LARGEST_LABEL);
     int next = 0;
     for (int word = 0; word < wordCount; word++) {

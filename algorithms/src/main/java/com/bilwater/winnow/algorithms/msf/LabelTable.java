@@ -7,26 +7,36 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 
 /**
- * Maps vertex ids to the labels of a {@link Scope.Contraction}. A vertex that the prefix lacks gets
- * the next label when it is first looked up, so no output may depend on such a label.
+ * Maps vertex ids to the labels of a {@link Scope.Contraction}. The threads of a task share one
+ * table through {@linkplain #createView views}, and a label never changes. A vertex that the prefix
+ * lacks gets the next label, under a lock, when it is first looked up, so no output may depend on
+ * the value of such a label.
  */
 final class LabelTable {
   private static final int READER_BYTES = TaskContext.MIN_READ_BUFFER_BYTES;
 
   private final int[] slots = new int[EdgeBatch.MAX_CAPACITY];
-  private final int[] previousLabels = new int[EdgeBatch.MAX_CAPACITY];
   private final Scope.Contraction contraction;
   private final VertexValues vertices;
-  private int maxLabel;
+  private final AddedLabels addedLabels;
 
-  private LabelTable(TaskMemory memory, Scope.Contraction contraction) {
-    vertices = createVertices(memory, contraction);
+  /** The number of labels that all views have added, and the lock for adding one. */
+  private static final class AddedLabels {
+    int count;
+  }
+
+  private LabelTable(
+      Scope.Contraction contraction, VertexValues vertices, AddedLabels addedLabels) {
     this.contraction = contraction;
-    maxLabel = contraction.componentCount();
+    this.vertices = vertices;
+    this.addedLabels = addedLabels;
   }
 
   private static VertexValues createVertices(TaskMemory memory, Scope.Contraction contraction) {
     VertexDomain domain = contraction.domain();
+    if (RankedVertexTable.suitsContraction(contraction)) {
+      return new RankedVertexTable(memory, contraction);
+    }
     if (contraction.packed()) {
       return new PackedVertexTable(memory, domain);
     }
@@ -36,6 +46,9 @@ final class LabelTable {
   }
 
   static long getRequiredBytes(Scope.Contraction contraction) {
+    if (RankedVertexTable.suitsContraction(contraction)) {
+      return READER_BYTES + RankedVertexTable.getRequiredBytes(contraction);
+    }
     return READER_BYTES
         + (contraction.packed()
             ? PackedVertexTable.getRequiredBytes(contraction.domain())
@@ -45,39 +58,48 @@ final class LabelTable {
   /** Reads the labels from the round's broadcast. */
   static LabelTable readBroadcast(TaskContext context, Scope.Contraction contraction) {
     TaskMemory memory = context.getMemory();
-
-    LabelTable table = new LabelTable(memory, contraction);
+    VertexValues vertices = createVertices(memory, contraction);
     long allocatedBytes = memory.getAllocatedBytes();
     try (RecordReader source =
         context.openBroadcast(0, context.getBroadcast().size(), READER_BYTES)) {
-      new LabelReader(source, contraction.domain()).readGroups(table::addGroup);
+      LabelReader reader = new LabelReader(source, contraction.domain());
+      if (vertices instanceof RankedVertexTable ranked) {
+        reader.readGroups(ranked::addGroup);
+      } else {
+        reader.readLabels(vertices);
+      }
     }
     memory.releaseTo(allocatedBytes);
-    return table;
+    return new LabelTable(contraction, vertices, new AddedLabels());
   }
 
-  private void addGroup(LabelReader.Group group) {
-    vertices.findValues(group.ids(), group.vertexCount(), slots, previousLabels);
-    for (int index = 0; index < group.vertexCount(); index++) {
-      vertices.setValue(slots[index], group.labels()[index]);
-    }
+  /** Returns a view of this table for one of several threads. */
+  LabelTable createView() {
+    return new LabelTable(contraction, vertices.createView(), addedLabels);
   }
 
   Scope.Contraction getContraction() {
     return contraction;
   }
 
-  /** Returns the number of vertices that are in the prefix or were looked up. */
+  /** Returns the number of vertices that are in the prefix or were looked up in any view. */
   long getVertexCount() {
-    return contraction.vertexCount() + maxLabel - contraction.componentCount();
+    return contraction.vertexCount() + addedLabels.count;
   }
 
   /** Finds the labels of {@code count} ids. */
   void findLabels(long[] ids, int count, int[] labels) {
     vertices.findValues(ids, count, slots, labels);
-    for (int index = findZero(labels, 0, count);
-        index < count;
-        index = findZero(labels, index + 1, count)) {
+    int firstIndex = findZero(labels, 0, count);
+    if (firstIndex < count) {
+      synchronized (addedLabels) {
+        addLabels(firstIndex, count, labels);
+      }
+    }
+  }
+
+  private void addLabels(int firstIndex, int count, int[] labels) {
+    for (int index = firstIndex; index < count; index = findZero(labels, index + 1, count)) {
       if (vertices.getValue(slots[index]) == 0) {
         vertices.setValue(slots[index], addLabel());
       }
@@ -86,12 +108,12 @@ final class LabelTable {
   }
 
   private int addLabel() {
-    if (maxLabel >= contraction.getMaxLabel()) {
+    if (getVertexCount() >= contraction.domain().maxVertexCount()) {
       throw new IllegalStateException(
-          "Label table is full: the task has more than its planned %d vertices"
+          "Label table is full: the task has more than its planned %d vertices; submit the job with another --seed"
               .formatted(contraction.domain().maxVertexCount()));
     }
-    return ++maxLabel;
+    return contraction.componentCount() + ++addedLabels.count;
   }
 
   private static int findZero(int[] labels, int start, int count) {

@@ -5,34 +5,67 @@ import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ThreadStates;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
- * Writes the component labels of a prefix's vertices, for {@link LabelTable}.
+ * Writes the component labels of a prefix's vertices, for {@link LabelTable}. Components are
+ * numbered in the order of their first vertices, so no label depends on which vertex is a root.
  *
  * <p>The run has one integer column. For each group of up to {@link #MAX_GROUP_SIZE} vertices it
  * holds their count; their ids, unless they are dense; a bitmap of those outside the largest
  * component, in 32-bit words; and the labels of those. A dense id that the prefix lacks has label
- * 0.
+ * 0. The largest component is the one that a sample of the vertices has most often.
  */
 final class LabelWriter {
   static final int MAX_GROUP_SIZE = EdgeBatch.MAX_CAPACITY;
   static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.INT64);
 
-  private final VertexTable vertices;
+  private static final int GROUPS_PER_THREAD = 16;
+  private static final int SAMPLE_SIZE = 1024;
+  private static final int NO_ROOT = -1;
+
+  private final VertexDomain domain;
+  private final ThreadStates<UnionFind> threads;
   private final UnionFind components;
   private final RecordWriter run;
   private final RecordBatch page = new RecordBatch(COLUMN_TYPES, MAX_GROUP_SIZE);
   private final long[] values = page.getLongs(0);
-  private final int[] slots = new int[MAX_GROUP_SIZE];
-  private final int[] slotValues = new int[MAX_GROUP_SIZE];
+  private final List<Group> groups = new ArrayList<>();
+  private int pendingGroupCount;
+  private int largestRoot = NO_ROOT;
+  private long largestSize;
   private int maxLabel = Scope.Contraction.LARGEST_LABEL;
 
-  LabelWriter(VertexTable vertices, UnionFind components, RecordWriter run) {
-    this.vertices = vertices;
-    this.components = components;
-    this.run = run;
+  /** Vertices whose roots one thread finds. */
+  private static final class Group {
+    /** The vertices' slots, and later their roots, of which those of {@link #bitmap} come first. */
+    final int[] roots = new int[MAX_GROUP_SIZE];
+
+    final int[] slotValues = new int[MAX_GROUP_SIZE];
+    final long[] bitmap = new long[MAX_GROUP_SIZE / Integer.SIZE];
+    final long[] sparseIds;
+    int firstDenseSlot;
+    int vertexCount;
+    int otherCount;
+
+    Group(VertexDomain domain) {
+      sparseIds = new long[domain.isDense() ? 0 : MAX_GROUP_SIZE];
+    }
+  }
+
+  LabelWriter(VertexDomain domain, ThreadStates<UnionFind> threads) {
+    this.domain = domain;
+    this.threads = threads;
+    components = threads.states().getFirst();
+    run = threads.context().startRun(OutputKind.ROUND_STATE, 0);
   }
 
   /** Returns an upper bound on the records of the run. */
@@ -41,69 +74,125 @@ final class LabelWriter {
     return valueCount + valueCount / 16 + 2;
   }
 
-  /**
-   * Writes all labels, and returns the component count. This overwrites the set sizes of the
-   * union-find structure.
-   */
-  int writeLabels(VertexDomain domain) {
+  /** Writes all labels. This overwrites the values of the roots, so no sets may be joined later. */
+  Scope.Contraction writeLabels() {
     if (domain.isDense()) {
-      for (long start = 0; start < domain.getIdCount(); start += MAX_GROUP_SIZE) {
-        int firstSlot = (int) start;
-        int count = (int) Math.min(MAX_GROUP_SIZE, domain.getIdCount() - start);
-        Arrays.setAll(slots, index -> firstSlot + index);
-        writeCount(count);
-        writeGroup(count);
-      }
+      addDenseGroups();
     } else {
-      vertices.listSparseSlots(
-          slots,
-          count -> {
-            writeCount(count);
-            vertices.getSparseIds(slots, count, values);
-            writePage(count);
-            writeGroup(count);
-          });
+      int[] slots = new int[MAX_GROUP_SIZE];
+      components.getVertices().listSparseSlots(slots, count -> addSparseGroup(slots, count));
     }
-    return maxLabel;
+    writePendingGroups();
+    return new Scope.Contraction(
+        domain, UnionFind.countSeenVertices(threads.states()), maxLabel, largestSize, false);
   }
 
-  private void writeCount(int count) {
-    values[0] = count;
-    writePage(1);
+  private void addDenseGroups() {
+    chooseLargestRoot(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, (int) domain.getIdCount()));
+    for (long start = 0; start < domain.getIdCount(); start += MAX_GROUP_SIZE) {
+      addGroup((int) Math.min(MAX_GROUP_SIZE, domain.getIdCount() - start)).firstDenseSlot =
+          (int) start;
+    }
   }
 
-  private void writeGroup(int count) {
-    vertices.getValues(slots, count, slotValues);
-    components.findRoots(slots, slotValues, count);
-    int wordCount = Math.ceilDiv(count, Integer.SIZE);
-    Arrays.fill(values, 0, wordCount, 0);
-    int otherCount = selectOtherRoots(count, components.getLargestRoot());
-    writePage(wordCount);
-    assignLabels(otherCount);
-    writePage(otherCount);
+  private void addSparseGroup(int[] slots, int count) {
+    if (groups.isEmpty()) {
+      chooseLargestRoot(Arrays.stream(slots, 0, Math.min(count, SAMPLE_SIZE)));
+    }
+    System.arraycopy(slots, 0, addGroup(count).roots, 0, count);
   }
 
-  /** Keeps the roots that differ from {@code largestRoot}, and sets their bits. */
-  private int selectOtherRoots(int count, int largestRoot) {
+  private void chooseLargestRoot(IntStream sampledSlots) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    int maxCount = 0;
+    for (int slot :
+        sampledSlots.filter(slot -> components.getVertices().getValue(slot) != 0).toArray()) {
+      int root = components.findRoot(slot);
+      if (counts.merge(root, 1, Integer::sum) > maxCount) {
+        maxCount++;
+        largestRoot = root;
+      }
+    }
+  }
+
+  private Group addGroup(int vertexCount) {
+    if (pendingGroupCount == GROUPS_PER_THREAD * threads.states().size()) {
+      writePendingGroups();
+    }
+    if (pendingGroupCount == groups.size()) {
+      groups.add(new Group(domain));
+    }
+    Group group = groups.get(pendingGroupCount++);
+    group.vertexCount = vertexCount;
+    return group;
+  }
+
+  private void writePendingGroups() {
+    threads.forEachItem(
+        pendingGroupCount, (sets, index) -> findOtherRoots(sets, groups.get(index)));
+    groups.subList(0, pendingGroupCount).forEach(this::writeGroup);
+    pendingGroupCount = 0;
+  }
+
+  private void findOtherRoots(UnionFind sets, Group group) {
+    if (domain.isDense()) {
+      listSlots(group.firstDenseSlot, group.roots);
+    } else {
+      sets.getVertices().getSparseIds(group.roots, group.vertexCount, group.sparseIds);
+    }
+    sets.getVertices().getValues(group.roots, group.vertexCount, group.slotValues);
+    sets.findRoots(group.roots, group.slotValues, group.vertexCount);
+    group.otherCount = selectOtherRoots(group.roots, group.vertexCount, group.bitmap);
+  }
+
+  private static void listSlots(int firstSlot, int[] slots) {
+    for (int index = 0; index < slots.length; index++) {
+      slots[index] = firstSlot + index;
+    }
+  }
+
+  /** Keeps the roots that differ from {@link #largestRoot}, and sets their bits. */
+  private int selectOtherRoots(int[] roots, int count, long[] bitmap) {
     int otherCount = 0;
-    for (int index = 0; index < count; index++) {
-      int root = slots[index];
-      int bit = -(root ^ largestRoot) >>> 31;
-      values[index / Integer.SIZE] |= (long) bit << (index % Integer.SIZE);
-      slots[otherCount] = root;
-      otherCount += bit;
+    for (int start = 0; start < count; start += Integer.SIZE) {
+      long bits = 0;
+      for (int index = start; index < Math.min(count, start + Integer.SIZE); index++) {
+        int difference = roots[index] ^ largestRoot;
+        int bit = (difference | -difference) >>> 31;
+        bits |= (long) bit << (index - start);
+        roots[otherCount] = roots[index];
+        otherCount += bit;
+      }
+      bitmap[start / Integer.SIZE] = bits;
     }
     return otherCount;
   }
 
-  /** A root stores its label as an offset from the largest size, which no size exceeds. */
-  private void assignLabels(int rootCount) {
-    int labelOffset = components.getLargestSize() - Scope.Contraction.LARGEST_LABEL;
+  private void writeGroup(Group group) {
+    values[0] = group.vertexCount;
+    writePage(1);
+    if (!domain.isDense()) {
+      System.arraycopy(group.sparseIds, 0, values, 0, group.vertexCount);
+      writePage(group.vertexCount);
+    }
+    System.arraycopy(group.bitmap, 0, values, 0, group.bitmap.length);
+    writePage(Math.ceilDiv(group.vertexCount, Integer.SIZE));
+    assignLabels(group.roots, group.otherCount);
+    writePage(group.otherCount);
+    largestSize += group.vertexCount - group.otherCount;
+  }
+
+  /** A root stores its label as an offset from the largest value that a root had before. */
+  private void assignLabels(int[] roots, int rootCount) {
+    VertexTable vertices = components.getVertices();
+    int maxRootValue = components.getMaxRootValue();
+    int labelOffset = maxRootValue - Scope.Contraction.LARGEST_LABEL;
+    components.prefetchValues(roots, rootCount);
     for (int index = 0; index < rootCount; index++) {
-      int value = vertices.getValue(slots[index]);
-      if (value > 0 && value <= components.getLargestSize()) {
+      int value = vertices.getValue(roots[index]);
+      if (value > 0 && value <= maxRootValue) {
         value = labelOffset + ++maxLabel;
-        vertices.setValue(slots[index], value);
+        vertices.setValue(roots[index], value);
       }
       values[index] = Math.max(0, value - labelOffset);
     }

@@ -31,6 +31,7 @@ import java.util.function.Function;
  */
 public final class MsfAlgorithm implements Algorithm {
   private final Function<MsfPlanner, MsfPlan> planSelector;
+  private final Function<List<Pass>, Pass> secondPassSelector;
 
   public MsfAlgorithm() {
     this(MsfPlanner::choosePlan);
@@ -38,7 +39,13 @@ public final class MsfAlgorithm implements Algorithm {
 
   /** Lets a test run a plan that the cost model would not choose. */
   MsfAlgorithm(Function<MsfPlanner, MsfPlan> planSelector) {
+    this(planSelector, List::getFirst);
+  }
+
+  MsfAlgorithm(
+      Function<MsfPlanner, MsfPlan> planSelector, Function<List<Pass>, Pass> secondPassSelector) {
     this.planSelector = planSelector;
+    this.secondPassSelector = secondPassSelector;
   }
 
   @Override
@@ -48,7 +55,7 @@ public final class MsfAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 3;
+    return 4;
   }
 
   @Override
@@ -98,7 +105,11 @@ public final class MsfAlgorithm implements Algorithm {
     MsfPlanner planner = new MsfPlanner(spec, statistics, limits);
     MsfPlan plan = planSelector.apply(planner);
     return new MsfProgram(
-        plan, contraction -> planner.chooseSecondPass(plan, contraction), spec, statistics, input);
+        plan,
+        contraction -> secondPassSelector.apply(planner.listSecondPasses(plan, contraction)),
+        spec,
+        statistics,
+        input);
   }
 
   @Override
@@ -107,7 +118,8 @@ public final class MsfAlgorithm implements Algorithm {
     return switch (task.operation()) {
       case Operation.Select select -> new SelectTask(task, select, context).selectEdges();
       case Operation.Scan scan -> new ForestTask(task, context).scanInputs(scan);
-      case Operation.Merge merge -> new ForestTask(task, context).mergeInputs(merge.merger());
+      case Operation.Merge merge -> new ForestTask(task, context).mergeInputs(merge);
+      case Operation.SplitScan scan -> new ForestTask(task, context).scanSplits(scan);
     };
   }
 }

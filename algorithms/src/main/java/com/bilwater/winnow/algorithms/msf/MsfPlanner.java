@@ -88,19 +88,22 @@ final class MsfPlanner {
     return plans;
   }
 
-  /** Returns the cheapest pass that can follow the prefix of {@code plan}. */
-  Pass chooseSecondPass(MsfPlan plan, Scope.Contraction contraction) {
+  /**
+   * Returns the passes that can follow the prefix of {@code plan}, the cheapest first: those over
+   * {@code contraction} that cost less than the pass over the whole graph, and then that one.
+   */
+  List<Pass> listSecondPasses(MsfPlan plan, Scope.Contraction contraction) {
     if (contraction.getExtraBytes() + OperationSizer.getMinMemoryBytes(getDomain(contraction))
         > limits.taskMemoryBytes()) {
-      return plan.wholeGraph();
+      return List.of(plan.wholeGraph());
     }
     Scope.Contraction packed = contraction.withPackedTable();
     Scope scope = 2 * packed.getExtraBytes() <= limits.slotMemoryBytes() ? packed : contraction;
-    return createPassPlanner(scope).listPasses().stream()
-        .takeWhile(pass -> pass.cost() < plan.wholeGraph().cost())
-        .filter(pass -> pass.isWithinBounds(plan.wholeGraph()))
-        .findFirst()
-        .orElse(plan.wholeGraph());
+    Stream<Pass> passes =
+        createPassPlanner(scope).listPasses().stream()
+            .takeWhile(pass -> pass.cost() < plan.wholeGraph().cost())
+            .filter(pass -> pass.isWithinBounds(plan.wholeGraph()));
+    return Stream.concat(passes, Stream.of(plan.wholeGraph())).toList();
   }
 
   private double estimateCost(MsfPlan plan) {
@@ -108,10 +111,11 @@ final class MsfPlanner {
       return plan.wholeGraph().cost();
     }
     long vertexCount = domain.maxVertexCount();
+    int componentCount = (int) Math.ceilDiv(vertexCount, EXPECTED_CONTRACTION);
     Scope.Contraction expected =
         new Scope.Contraction(
-            domain, vertexCount, (int) Math.ceilDiv(vertexCount, EXPECTED_CONTRACTION), false);
-    return plan.prefix().cost() + chooseSecondPass(plan, expected).cost();
+            domain, vertexCount, componentCount, vertexCount - 2L * componentCount, false);
+    return plan.prefix().cost() + listSecondPasses(plan, expected).getFirst().cost();
   }
 
   private MsfPlan createPlan(@Nullable Pass prefix, Pass wholeGraph) {

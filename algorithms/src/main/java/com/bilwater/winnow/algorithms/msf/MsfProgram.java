@@ -47,7 +47,7 @@ final class MsfProgram implements JobProgram {
     this.input = input;
     wholeGraph = plan.wholeGraph();
     this.secondPassPlanner = secondPassPlanner;
-    programFactory = pass -> new PassProgram(pass, spec, statistics);
+    programFactory = pass -> new PassProgram(pass, spec, statistics, plan.limits().slotCount());
     program = programFactory.apply(Objects.requireNonNullElse(plan.prefix(), plan.wholeGraph()));
   }
 

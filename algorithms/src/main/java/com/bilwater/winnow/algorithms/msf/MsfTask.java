@@ -3,11 +3,13 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.TaskSplits;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The arguments of one task.
  *
+ * @param splits the inputs of a {@link Operation.SplitScan}, or those that a merge only joins
  * @param groups the grouping in whose {@code partition} all of the task's edges lie
  * @param start the edges before it are joined, but not written
  * @param end the edges from it on are ignored
@@ -15,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param excludedKey a key above every weight. Self-loops and edges outside {@code weightRange} get
  *     it, so that they sort last and only witness that their vertices exist.
  * @param outputGroupCount the group count by which the output is partitioned; 1 for a single run
- * @param last whether the output is a range of the forest of the whole scope
- * @param summarized whether a task that is not last returns a {@link SortedRuns.Summary}
- * @param labeled whether the task writes the labels of its components
+ * @param isLastStage whether the output is a range of the forest of the whole scope
+ * @param reportsQuantiles whether a task that is not last returns a {@link SortedRuns.Summary}
+ * @param writesLabels whether the task writes the labels of its components
  */
 record MsfTask(
     Scope scope,
     Operation operation,
+    TaskSplits splits,
     VertexGroups groups,
     int partition,
     Edge start,
@@ -32,9 +35,9 @@ record MsfTask(
     OutputKind outputKind,
     int outputGroupCount,
     int outputPageRows,
-    boolean last,
-    boolean summarized,
-    boolean labeled) {
+    boolean isLastStage,
+    boolean reportsQuantiles,
+    boolean writesLabels) {
   /**
    * What each last task of a pass reports. That of the highest range has seen every vertex.
    *

@@ -20,6 +20,11 @@ final class NarrowVertexTable implements VertexValues {
   }
 
   @Override
+  public VertexValues createView() {
+    return this;
+  }
+
+  @Override
   public void findValues(long[] ids, int count, int[] slots, int[] target) {
     VertexTable.subtractMinId(minId, ids, count, slots);
     getValues(slots, count, target);

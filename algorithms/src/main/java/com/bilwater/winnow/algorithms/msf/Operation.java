@@ -1,11 +1,13 @@
 package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
+import com.bilwater.winnow.algorithms.graph.ParallelMerge;
 import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.List;
 
 /** How a task processes its input, and the resources that this takes. */
@@ -19,6 +21,10 @@ sealed interface Operation {
   /** Returns the most input runs of a task. */
   default int getMaxRunCount() {
     return Integer.MAX_VALUE;
+  }
+
+  default int threadCount() {
+    return 1;
   }
 
   /** Returns this operation with buffers no larger than {@code inputs} need. */
@@ -101,22 +107,84 @@ sealed interface Operation {
     }
   }
 
-  /** Merges sorted runs into their sorted forest. */
-  record Merge(RunMerger merger) implements Operation {
-    @Override
-    public Operation shrinkToInputs(List<Run> inputs) {
-      return new Merge(new RunMerger(inputs.size(), merger.pageRows(), merger.prefetchPages()));
+  /**
+   * Scans {@code threadCount} splits, each with a {@code scan} that carries its forest, and merges
+   * their forests into one. The splits share the task's {@link LabelTable}.
+   *
+   * @param splitExtraBytes see {@link Scope.Contraction#getSplitBytes}
+   */
+  record SplitScan(Scan scan, int threadCount, long splitExtraBytes) implements Operation {
+    long getSplitBytes(VertexGroups groups) {
+      return scan.getMemoryBytes(groups) + splitExtraBytes;
     }
 
     @Override
     public long getMemoryBytes(VertexGroups groups) {
-      return merger.getRequiredBytes(groups.domain())
+      return TaskSplits.getRequiredBytes(threadCount, getSplitBytes(groups))
+          + ParallelMerge.getRequiredBytes(groups.domain(), threadCount, threadCount);
+    }
+
+    @Override
+    public long getBufferedRecords() {
+      return threadCount * scan.getBufferedRecords()
+          + ParallelMerge.getBufferedRecords(threadCount, threadCount);
+    }
+
+    @Override
+    public Operation shrinkToInputs(List<Run> inputs) {
+      return this;
+    }
+  }
+
+  /**
+   * Merges sorted runs into their sorted forest.
+   *
+   * @param joinScanner reads one thread's split of the edges that precede the merged ones
+   */
+  record Merge(RunMerger merger, InputScanner joinScanner, int threadCount) implements Operation {
+    /** Fewer edges per thread are merged sooner than the threads start. */
+    private static final long MIN_THREAD_RECORDS = 16 * 1024;
+
+    /** Returns this merge with at most {@code maxCount} threads, for {@code recordCount} edges. */
+    Merge limitThreads(long maxCount, long recordCount) {
+      return new Merge(
+          merger,
+          joinScanner,
+          Math.clamp(Math.min(maxCount, recordCount / MIN_THREAD_RECORDS), 1, threadCount));
+    }
+
+    @Override
+    public Operation shrinkToInputs(List<Run> inputs) {
+      return new Merge(
+          new RunMerger(inputs.size(), merger.pageRows(), merger.prefetchPages()),
+          joinScanner,
+          threadCount);
+    }
+
+    /** Returns the memory besides the vertex table. */
+    long getBufferBytes(VertexDomain domain) {
+      long parallelBytes =
+          threadCount == 1
+              ? 0
+              : ParallelMerge.getRequiredBytes(domain, merger.runCount(), threadCount);
+      return Math.max(
+          merger.getRequiredBytes(domain) + parallelBytes,
+          TaskSplits.getRequiredBytes(threadCount, joinScanner.readerBytes()));
+    }
+
+    @Override
+    public long getMemoryBytes(VertexGroups groups) {
+      return getBufferBytes(groups.domain())
           + VertexTable.getRequiredBytes(groups.getPartitionDomain());
     }
 
     @Override
     public long getBufferedRecords() {
-      return merger.getBufferedRecords();
+      long parallelRecords =
+          threadCount == 1 ? 0 : ParallelMerge.getBufferedRecords(merger.runCount(), threadCount);
+      return Math.max(
+          merger.getBufferedRecords() + parallelRecords,
+          threadCount * joinScanner.getBufferedRecords());
     }
 
     @Override

@@ -2,24 +2,39 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
+import com.bilwater.winnow.algorithms.graph.ParallelMerge;
 import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
+import java.util.Optional;
 
 /** Fits the buffers of each {@link Operation} to the task memory and the input-fraction cap. */
 final class OperationSizer {
-  /** Bounds the open readers of a merge, and so its heap and its peers. */
-  private static final int MAX_RUN_COUNT = 512;
+  /** Bounds the open readers of a merge on a small worker, and so its heap and its peers. */
+  private static final int BASE_RUN_COUNT = 512;
+
+  private static final int MAX_RUN_COUNT = 2048;
+  private static final long MERGE_BYTES_PER_ADDED_RUN = 256 * 1024;
 
   private static final long MIN_BUFFER_BYTES = 64 * 1024;
 
   /** The least memory that {@link #sizeScan} accepts. */
   static final long MIN_SCAN_BYTES = TaskContext.MIN_READ_BUFFER_BYTES + MIN_BUFFER_BYTES;
 
-  private static final long MAX_MERGE_BYTES = 32L << 20;
+  /** The buffers of a merge on a small worker. On a large one they get half of a core's memory. */
+  private static final long BASE_MERGE_BYTES = 32L << 20;
+
+  private static final long MAX_MERGE_BYTES = 1L << 30;
+
+  /** Lets each thread that joins preceding edges read from several machines at once. */
+  private static final int MAX_JOIN_READER_BYTES = 24 << 20;
+
+  /** A run of this many full pages gets full pages, although they exceed the L2 cache. */
+  private static final int LONG_RUN_PAGES = 64;
 
   /** Smaller pages are used only if neither fewer runs nor less prefetching makes a merge fit. */
   private static final int SMALL_PAGE_ROWS = 64;
@@ -37,6 +52,9 @@ final class OperationSizer {
   /** A larger chunk saves under a tenth of the time, so its memory is left to other tasks. */
   private static final int MAX_CHUNK_EDGES_PER_VERTEX = 32;
 
+  /** The same after a {@link ContractionFilter}, which keeps few edges per label. */
+  private static final int MAX_SPLIT_EDGES_PER_LABEL = 8;
+
   private static final int MIN_CHUNK_EDGES = 128 * 1024;
 
   /** The table bytes for both endpoints of an edge, if all endpoints differ. */
@@ -44,16 +62,19 @@ final class OperationSizer {
 
   private final VertexDomain domain;
   private final long mergeBytes;
+  private final long parallelMergeBytes;
   private final long maxBufferedRecords;
   private final int maxPageRows;
   private final int maxRunCount;
+  private final int maxThreadCount;
 
   /**
    * Creates a sizer.
    *
    * @throws WinnowException if the vertex state of the last task does not fit
    */
-  OperationSizer(VertexDomain domain, long taskMemoryBytes, long maxBufferedRecords) {
+  OperationSizer(
+      VertexDomain domain, long taskMemoryBytes, long maxBufferedRecords, ClusterLimits limits) {
     long tableBytes = VertexTable.getRequiredBytes(domain);
     long requiredBytes = getMinMemoryBytes(domain);
     if (requiredBytes > taskMemoryBytes) {
@@ -63,10 +84,20 @@ final class OperationSizer {
               .formatted(requiredBytes, domain.maxVertexCount(), taskMemoryBytes));
     }
     this.domain = domain;
-    mergeBytes = Math.min(taskMemoryBytes - tableBytes, MAX_MERGE_BYTES);
+    long preferredBytes =
+        limits.slotMemoryBytes() > 4 * BASE_MERGE_BYTES
+            ? Math.min(limits.slotMemoryBytes() / 2, MAX_MERGE_BYTES)
+            : BASE_MERGE_BYTES;
+    maxThreadCount = limits.getWorkerSlotCount();
+    mergeBytes = Math.min(taskMemoryBytes - tableBytes, preferredBytes);
+    parallelMergeBytes = Math.min(taskMemoryBytes - tableBytes, maxThreadCount * preferredBytes);
     maxPageRows = Math.clamp(maxBufferedRecords / 32, 1, EdgeBatch.MAX_CAPACITY);
     this.maxBufferedRecords = maxBufferedRecords;
-    int runCount = (int) Math.min(MAX_RUN_COUNT, (maxBufferedRecords - maxPageRows - 1) / 2);
+    int runCount =
+        (int)
+            Math.min(
+                Math.clamp(mergeBytes / MERGE_BYTES_PER_ADDED_RUN, BASE_RUN_COUNT, MAX_RUN_COUNT),
+                (maxBufferedRecords - maxPageRows - 1) / 2);
     while (new RunMerger(runCount, SMALL_PAGE_ROWS, 1).getRequiredBytes(domain) > mergeBytes) {
       runCount--;
     }
@@ -86,7 +117,11 @@ final class OperationSizer {
   /** Returns a merge of {@code runCount} runs, or of the most that fit if that is fewer. */
   Operation.Merge sizeMerge(long runCount, long recordCount) {
     int fanIn = Math.clamp(runCount, 1, maxRunCount);
-    int preferredRows = Math.max(PREFERRED_MIN_PAGE_ROWS, CACHED_MERGE_ROWS / fanIn);
+    int preferredRows =
+        mergeBytes > BASE_MERGE_BYTES
+                && recordCount / fanIn >= LONG_RUN_PAGES * EdgeBatch.MAX_CAPACITY
+            ? EdgeBatch.MAX_CAPACITY
+            : Math.max(PREFERRED_MIN_PAGE_ROWS, CACHED_MERGE_ROWS / fanIn);
     int pageRows =
         Math.clamp(Math.min(preferredRows, Math.ceilDiv(recordCount, fanIn)), 1, maxPageRows);
     int prefetchPages =
@@ -102,7 +137,70 @@ final class OperationSizer {
               ? new RunMerger(fanIn, merger.pageRows(), merger.prefetchPages() / 2)
               : new RunMerger(fanIn, merger.pageRows() * 3 / 4, merger.prefetchPages());
     }
-    return new Operation.Merge(merger);
+    for (int threadCount = maxThreadCount; threadCount > 1; threadCount /= 2) {
+      Operation.Merge merge =
+          new Operation.Merge(
+                  merger, sizeJoinScanner(merger, threadCount, recordCount), threadCount)
+              .limitThreads(threadCount, recordCount);
+      if (merge.threadCount() > 1
+          && merge.getBufferBytes(domain) <= parallelMergeBytes
+          && merge.getBufferedRecords() + maxPageRows <= maxBufferedRecords) {
+        return merge;
+      }
+    }
+    return new Operation.Merge(merger, sizeJoinScanner(merger, 1, recordCount), 1);
+  }
+
+  /** A single thread gets the resources of {@code merger}. Several get a larger buffer each. */
+  private InputScanner sizeJoinScanner(RunMerger merger, int threadCount, long recordCount) {
+    if (threadCount == 1) {
+      long readerBytes =
+          Math.min(
+              merger.getRequiredBytes(domain) - TaskMemory.ALIGNMENT_BYTES, MAX_JOIN_READER_BYTES);
+      return new InputScanner(
+          (int) readerBytes, merger.getBufferedRecords() - merger.pageRows(), merger.pageRows());
+    }
+    int readerBytes =
+        Math.clamp(
+            Math.min(mergeBytes, 2 * recordCount) / threadCount,
+            TaskContext.MIN_READ_BUFFER_BYTES,
+            MAX_JOIN_READER_BYTES);
+    return new InputScanner(
+        readerBytes,
+        Math.min(readerBytes / 4, maxBufferedRecords / (2L * threadCount)),
+        maxPageRows);
+  }
+
+  /**
+   * Returns a scan of {@code recordCount} edges of a contraction on all cores of a worker, unless
+   * the forest of a split does not fit its share of {@code memoryBytes} and of the cap.
+   */
+  Optional<Operation.SplitScan> sizeSplitScan(
+      VertexGroups groups, Scope.Contraction contraction, long recordCount, long memoryBytes) {
+    int threadCount = maxThreadCount;
+    long splitBytes =
+        (memoryBytes - ParallelMerge.getRequiredBytes(domain, threadCount, threadCount))
+                / threadCount
+            - contraction.getSplitBytes()
+            - TaskMemory.ALIGNMENT_BYTES;
+    if (threadCount == 1 || splitBytes < MIN_SCAN_BYTES) {
+      return Optional.empty();
+    }
+    long splitRecords =
+        Math.max(recordCount / threadCount, Math.ceilDiv(3 * domain.maxVertexCount(), 2));
+    Operation.Scan alone = sizeScan(groups, splitRecords, splitBytes, true, false);
+    long freeRecords =
+        (maxBufferedRecords
+                    - maxPageRows
+                    - ParallelMerge.getBufferedRecords(threadCount, threadCount))
+                / threadCount
+            - alone.scanner().getBufferedRecords();
+    long usefulRecords = MAX_SPLIT_EDGES_PER_LABEL * domain.maxVertexCount() + MIN_CHUNK_EDGES;
+    int capacity = Math.clamp(Math.min(freeRecords, usefulRecords), 0, alone.chunkCapacity());
+    Operation.Scan scan = new Operation.Scan(alone.scanner(), capacity, true, false);
+    return scan.carriesForest(groups)
+        ? Optional.of(new Operation.SplitScan(scan, threadCount, contraction.getSplitBytes()))
+        : Optional.empty();
   }
 
   /** Returns a scan, within {@code memoryBytes}, of one partition of {@code groups}. */

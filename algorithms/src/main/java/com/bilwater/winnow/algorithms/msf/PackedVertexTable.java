@@ -1,11 +1,13 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 
 /**
  * A map from sparse id to a value of at most the vertex count, in which most lookups are one load.
@@ -21,12 +23,14 @@ final class PackedVertexTable implements VertexValues {
   private static final long MIN_VERTEX_COUNT = 1 << 13;
 
   private static final long MAX_VERTEX_COUNT = 1 << 29;
+  private static final VarHandle ENTRIES = JAVA_LONG.varHandle();
 
   private final MemorySegment table;
   private final VertexTable overflow;
   private final long hashKey;
   private final int slotCount;
   private final int valueBits;
+  private final boolean shared;
   private final long[] hashes = new long[EdgeBatch.MAX_CAPACITY];
   private final long[] entries = new long[EdgeBatch.MAX_CAPACITY];
   private final int[] missIndexes = new int[EdgeBatch.MAX_CAPACITY];
@@ -43,6 +47,21 @@ final class PackedVertexTable implements VertexValues {
     // Ids that a VertexTable of this domain lists are then inserted sequentially.
     hashKey = VertexTable.getHashKey(domain);
     valueBits = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(slotCount);
+    shared = false;
+  }
+
+  private PackedVertexTable(PackedVertexTable other) {
+    table = other.table;
+    overflow = other.overflow.createView();
+    hashKey = other.hashKey;
+    slotCount = other.slotCount;
+    valueBits = other.valueBits;
+    shared = true;
+  }
+
+  @Override
+  public VertexValues createView() {
+    return new PackedVertexTable(this);
   }
 
   static boolean supportsDomain(VertexDomain domain) {
@@ -116,14 +135,19 @@ final class PackedVertexTable implements VertexValues {
     return overflowCount;
   }
 
-  /** Returns false if another id of the same batch has taken {@code slot}. */
+  /**
+   * Returns false if another id of the same batch, or of another thread, has taken {@code slot}.
+   */
   private boolean claimSlot(int slot, long hash) {
     long entry = (hash << valueBits) + 1;
-    long previousEntry = getEntry(slot);
-    if (previousEntry == 0) {
+    long previousEntry =
+        shared
+            ? (long) ENTRIES.compareAndExchange(table, (long) slot * Long.BYTES, 0L, entry)
+            : getEntry(slot);
+    if (previousEntry == 0 && !shared) {
       setEntry(slot, entry);
     }
-    return previousEntry == 0 || previousEntry == entry;
+    return previousEntry == 0 || (previousEntry ^ entry) >>> valueBits == 0;
   }
 
   private void copyOverflow(int count, int[] slots, int[] target) {

@@ -39,7 +39,15 @@ final class PassPlanner {
    * Each map task of a prefix may select this many times its even share, so that the prefix has its
    * full size although the weight distributions of the shares differ.
    */
-  private static final int SELECTION_FACTOR = 2;
+  private static final double MAX_SELECTION_FACTOR = 2;
+
+  /** The factor where sorting the surplus would cost more than the scan. */
+  private static final double MIN_SELECTION_FACTOR = 1.2;
+
+  /** Sorting and writing an edge takes about as long as scanning this many. */
+  private static final double SCANNED_EDGES_PER_SELECTED_EDGE = 8;
+
+  private static final int MAX_SELECTING_WAVES = 8;
 
   private final Scope scope;
   private final ClusterLimits limits;
@@ -73,7 +81,8 @@ final class PassPlanner {
         new OperationSizer(
             singleGroup.domain(),
             limits.taskMemoryBytes() - scope.getExtraBytes(),
-            cap.bufferedRecords());
+            cap.bufferedRecords(),
+            limits);
     minLoad = LOAD_PER_VERTEX * singleGroup.domain().maxVertexCount();
     runLimit =
         Math.clamp(limits.taskMemoryBytes() / MEMORY_BYTES_PER_RUN, BASE_RUN_LIMIT, MAX_RUN_LIMIT);
@@ -135,6 +144,9 @@ final class PassPlanner {
         }
       }
     }
+    if (scope instanceof Scope.Contraction contraction) {
+      addSplitScanningPasses(passes, contraction);
+    }
     CostModel costModel = new CostModel(limits, cap, singleGroup.domain());
     return passes.stream()
         .map(costModel::evaluatePass)
@@ -142,17 +154,30 @@ final class PassPlanner {
         .toList();
   }
 
-  private void addSelectingPasses(List<Pass> passes, long scanBytes, long taskCount) {
-    long evenShare = Math.ceilDiv(Scope.Prefix.getEdgeCount(singleGroup.domain()), taskCount);
-    Operation.Select select =
-        sizer.sizeSelect(
-            Math.ceilDiv(recordCount, taskCount), SELECTION_FACTOR * evenShare, scanBytes);
-    if (select.maxEdgeCount() >= evenShare) {
-      addReduceStages(
-          passes,
-          Stage.createSelect(select, singleGroup, recordCount, taskCount),
-          singleGroup,
-          scanBytes);
+  private void addSelectingPasses(List<Pass> passes, long scanBytes, long waveTaskCount) {
+    long prefixRecords = Scope.Prefix.getEdgeCount(singleGroup.domain());
+    double factor =
+        Math.clamp(
+            recordCount / SCANNED_EDGES_PER_SELECTED_EDGE / prefixRecords,
+            MIN_SELECTION_FACTOR,
+            MAX_SELECTION_FACTOR);
+    // If the tasks of all slots cannot hold the prefix, several waves of tasks select it.
+    int maxWaveCount = waveTaskCount == limits.slotCount() ? MAX_SELECTING_WAVES : 1;
+    for (long taskCount = waveTaskCount;
+        taskCount <= maxWaveCount * waveTaskCount;
+        taskCount += waveTaskCount) {
+      long evenShare = Math.ceilDiv(prefixRecords, taskCount);
+      Operation.Select select =
+          sizer.sizeSelect(
+              Math.ceilDiv(recordCount, taskCount), (long) (factor * evenShare), scanBytes);
+      if (select.maxEdgeCount() >= evenShare && taskCount <= recordCount) {
+        addReduceStages(
+            passes,
+            Stage.createSelect(select, singleGroup, recordCount, taskCount),
+            singleGroup,
+            scanBytes);
+        return;
+      }
     }
   }
 
@@ -184,10 +209,33 @@ final class PassPlanner {
                     / Math.clamp(
                         cap.storedRecords(), MIN_CAPPED_TASK_RECORDS, MIN_MAP_TASK_RECORDS));
         count > minCount;
-        count /= 2) {
+        count = halveTaskCount(count)) {
       taskCounts.add(count);
     }
     return taskCounts;
+  }
+
+  /** Keeps a multiple of the worker count, so that each task can read a single worker's blocks. */
+  private long halveTaskCount(long taskCount) {
+    long workerCount = limits.workerCount();
+    return taskCount > workerCount
+        ? workerCount * Math.max(1, taskCount / workerCount / 2)
+        : taskCount / 2;
+  }
+
+  /** Adds the passes whose map tasks each have a worker to themselves. */
+  private void addSplitScanningPasses(List<Pass> passes, Scope.Contraction contraction) {
+    long taskCount =
+        Math.ceilDiv(Math.ceilDiv(recordCount, 2 * loadLimit), limits.workerCount())
+            * limits.workerCount();
+    long memoryBytes = limits.taskMemoryBytes() - contraction.getExtraBytes();
+    if (recordCount / taskCount >= MIN_CAPPED_TASK_RECORDS * limits.getWorkerSlotCount()) {
+      sizer
+          .sizeSplitScan(
+              singleGroup, contraction, Math.ceilDiv(recordCount, taskCount), memoryBytes)
+          .map(scan -> Stage.createSplitMap(scan, singleGroup, recordCount, taskCount))
+          .ifPresent(map -> addReduceStages(passes, map, singleGroup, memoryBytes));
+    }
   }
 
   private void addScanningPasses(

@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ final class PassProgram {
   private final InputStatistics statistics;
   private final WeightRange weightRange;
   private final long excludedKey;
+  private final int slotCount;
   private Edge end = Edge.MAX;
   private int stageIndex;
   private boolean lastStage;
@@ -34,7 +36,8 @@ final class PassProgram {
   /** Whether the tasks of the latest stage report quantiles. */
   private boolean summarized;
 
-  PassProgram(Pass pass, JobSpec spec, InputStatistics statistics) {
+  PassProgram(Pass pass, JobSpec spec, InputStatistics statistics, int slotCount) {
+    this.slotCount = slotCount;
     this.pass = pass;
     this.statistics = statistics;
     weightRange =
@@ -140,6 +143,16 @@ final class PassProgram {
     return rotated;
   }
 
+  /** Gives a merge the cores that the stage's other tasks leave free. */
+  private Operation sizeOperation(TaskInput input, int taskCount) {
+    Operation operation = pass.stages().get(stageIndex).operation().shrinkToInputs(input.runs());
+    return operation instanceof Operation.Merge merge
+        ? merge.limitThreads(
+            slotCount / taskCount,
+            Runs.countRecords(input.runs()) + Runs.countRecords(input.precedingRuns()))
+        : operation;
+  }
+
   private List<TaskPlan> createTasks(VertexGroups groups, List<TaskInput> taskInputs) {
     summarized = isSelecting() || precedesRanges(taskInputs.size());
     Scope scope = pass.scope();
@@ -147,13 +160,20 @@ final class PassProgram {
     int pageRows = lastStage ? pass.maxPageRows() : pass.getOutputPageRows(stageIndex);
     List<TaskPlan> tasks = new ArrayList<>();
     for (TaskInput input : taskInputs) {
-      List<Run> inputs = rotateRuns(input.runs(), tasks.size(), taskInputs.size());
-      inputs.addAll(rotateRuns(input.precedingRuns(), tasks.size(), taskInputs.size()));
-      Operation operation = pass.stages().get(stageIndex).operation().shrinkToInputs(input.runs());
+      Operation operation = sizeOperation(input, taskInputs.size());
+      List<Run> runs = rotateRuns(input.runs(), tasks.size(), taskInputs.size());
+      boolean splitsAllRuns = operation instanceof Operation.SplitScan;
+      List<Run> inputs = new ArrayList<>(splitsAllRuns ? List.of() : runs);
+      List<Run> splitRuns =
+          splitsAllRuns ? runs : rotateRuns(input.precedingRuns(), tasks.size(), taskInputs.size());
+      TaskSplits splits =
+          TaskSplits.appendSplits(
+              splitRuns, splitRuns.isEmpty() ? 0 : operation.threadCount(), inputs);
       MsfTask task =
           new MsfTask(
               scope,
               operation,
+              splits,
               groups,
               groups.getEnclosingPartition(inputs.getFirst().partition()),
               input.start(),
@@ -173,7 +193,7 @@ final class PassProgram {
               inputs,
               operation.getMemoryBytes(groups) + scope.getExtraBytes(),
               operation.getBufferedRecords() + pageRows,
-              1));
+              operation.threadCount()));
     }
     return tasks;
   }

@@ -4,6 +4,7 @@ import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.EdgeSorter;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link Operation.Scan}. Its output depends only on the records, not on batches. */
@@ -38,22 +39,31 @@ final class ScanTask {
         scan.pruned()
             ? new SpanningForestFilter(
                 task,
-                context.getMemory(),
-                scan.getChunkDomain(task.groups()),
+                new UnionFind(
+                    new VertexTable(
+                        context.getMemory(),
+                        task.scope().getForestDomain(scan.getChunkDomain(task.groups())))),
                 labels,
                 this::acceptForestEdges)
             : null;
     contractionFilter = labels == null ? null : new ContractionFilter(context.getMemory(), labels);
   }
 
-  /** Returns the state of the last forest, or null if the scan does not prune. */
-  @Nullable SpanningForestFilter getForest() {
-    return filter;
+  /** Returns the components of the last forest, unless the scan does not prune. */
+  List<UnionFind> getComponents() {
+    return filter == null ? List.of() : List.of(filter.getComponents());
   }
 
   void scanInputs() {
-    scan.scanner().readInputs(context, 0, task.weightedInput(), this::addEdges);
+    scan.scanner().readInputs(context, task.weightedInput(), this::addEdges);
     finishChunk(false);
+  }
+
+  /** Returns the sorted forest of the inputs, for a scan that carries it. Writes no output. */
+  EdgeBuffer scanIntoChunk() {
+    scan.scanner().readInputs(context, task.weightedInput(), this::addEdges);
+    finishChunk(true);
+    return chunk;
   }
 
   private void addEdges(EdgeBatch edges) {

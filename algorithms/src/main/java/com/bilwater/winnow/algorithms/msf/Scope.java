@@ -27,9 +27,11 @@ sealed interface Scope {
    *
    * @param domain the vertices of the whole graph
    * @param vertexCount the vertices of the prefix
+   * @param largestSize the vertices that have {@link #LARGEST_LABEL}
    * @param packed whether a {@link LabelTable} uses the larger, faster {@link PackedVertexTable}
    */
-  record Contraction(VertexDomain domain, long vertexCount, int componentCount, boolean packed)
+  record Contraction(
+      VertexDomain domain, long vertexCount, int componentCount, long largestSize, boolean packed)
       implements Scope {
     static final int LARGEST_LABEL = 1;
 
@@ -41,19 +43,37 @@ sealed interface Scope {
     /** Returns this contraction with a packed table, if its domain supports one. */
     Contraction withPackedTable() {
       return new Contraction(
-          domain, vertexCount, componentCount, PackedVertexTable.supportsDomain(domain));
+          domain,
+          vertexCount,
+          componentCount,
+          largestSize,
+          PackedVertexTable.supportsDomain(domain));
     }
 
     VertexDomain getLabelDomain() {
       return new VertexDomain(0, getMaxLabel(), getMaxLabel() + 1);
     }
 
-    @Override
-    public long getExtraBytes() {
-      return LabelTable.getRequiredBytes(this)
-          + ContractionFilter.getRequiredBytes(this)
+    /** Returns the part of {@link #getExtraBytes} that each split of a scan needs for itself. */
+    long getSplitBytes() {
+      return ContractionFilter.getRequiredBytes(this)
           + VertexTable.getRequiredBytes(getLabelDomain());
     }
+
+    @Override
+    public VertexDomain getForestDomain(VertexDomain edgeDomain) {
+      return getLabelDomain();
+    }
+
+    @Override
+    public long getExtraBytes() {
+      return LabelTable.getRequiredBytes(this) + getSplitBytes();
+    }
+  }
+
+  /** Returns the domain of the union-find structure for edges on {@code edgeDomain}. */
+  default VertexDomain getForestDomain(VertexDomain edgeDomain) {
+    return edgeDomain;
   }
 
   /** Returns the memory that each task needs in addition to that of its {@link Operation}. */

@@ -74,7 +74,7 @@ final class SelectTask {
     buffer.truncate(0);
     limit = new Edge(task.excludedKey(), Long.MIN_VALUE, Long.MIN_VALUE);
     maxSize = firstMaxSize;
-    select.scanner().readInputs(context, 0, task.weightedInput(), this::addEdges);
+    select.scanner().readInputs(context, task.weightedInput(), this::addEdges);
   }
 
   private void addEdges(EdgeBatch edges) {

@@ -3,10 +3,6 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.SortedEdgeSink;
-import com.bilwater.winnow.algorithms.graph.VertexDomain;
-import com.bilwater.winnow.core.round.OutputKind;
-import com.bilwater.winnow.core.round.TaskContext;
-import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,35 +39,21 @@ final class SpanningForestFilter implements SortedEdgeSink {
   private long rejectionBalance;
 
   /**
-   * Creates a filter for edges on {@code domain}, or on their {@code labels} if those are given.
+   * Creates a filter for edges on the slots of {@code components}, which are labels if any are
+   * given.
    */
   SpanningForestFilter(
-      MsfTask task,
-      TaskMemory memory,
-      VertexDomain domain,
-      @Nullable LabelTable labels,
-      Consumer<EdgeBatch> output) {
+      MsfTask task, UnionFind components, @Nullable LabelTable labels, Consumer<EdgeBatch> output) {
     this.task = task;
     this.labels = labels;
-    vertices =
-        new VertexTable(memory, labels == null ? domain : labels.getContraction().getLabelDomain());
-    components = new UnionFind(vertices);
+    this.components = components;
+    vertices = components.getVertices();
     giantComponent = new GiantComponent(vertices);
     this.output = output;
   }
 
-  /** Returns the number of distinct vertices in the edges accepted since the last reset. */
-  long getVertexCount() {
-    return components.getSeenCount();
-  }
-
-  /** Writes the labels of the components as round state. No edge may be accepted afterwards. */
-  Scope.Contraction contractComponents(TaskContext context) {
-    VertexDomain domain = task.groups().domain();
-    int componentCount =
-        new LabelWriter(vertices, components, context.startRun(OutputKind.ROUND_STATE, 0))
-            .writeLabels(domain);
-    return new Scope.Contraction(domain, components.getSeenCount(), componentCount, false);
+  UnionFind getComponents() {
+    return components;
   }
 
   /** Forgets all accepted edges. */
@@ -104,6 +86,15 @@ final class SpanningForestFilter implements SortedEdgeSink {
     int candidateCount = findCandidates(edges);
     recordRejections(edges.getSize() - candidateCount, candidateCount);
     edges.keepEdges(candidates, joinCandidates(edges.getKeys(), candidateCount));
+  }
+
+  /** Removes the edges that change nothing by themselves, and stores the roots of the others. */
+  void keepCandidates(EdgeBatch edges, int[] lowerRoots, int[] higherRoots) {
+    int candidateCount = findCandidates(edges);
+    recordRejections(edges.getSize() - candidateCount, candidateCount);
+    edges.keepEdges(candidates, candidateCount);
+    System.arraycopy(lowerSlots, 0, lowerRoots, 0, candidateCount);
+    System.arraycopy(higherSlots, 0, higherRoots, 0, candidateCount);
   }
 
   private void recordRejections(int rejectedCount, int keptCount) {
@@ -197,16 +188,20 @@ final class SpanningForestFilter implements SortedEdgeSink {
   }
 
   private int joinCandidates(long[] keys, int candidateCount) {
-    long excludedKey = task.excludedKey();
     int selectedCount = 0;
     for (int candidate = 0; candidate < candidateCount; candidate++) {
       int index = candidates[candidate];
-      if (keys[index] == excludedKey
-          ? components.markVertices(lowerSlots[candidate], higherSlots[candidate])
-          : components.joinSets(lowerSlots[candidate], higherSlots[candidate])) {
+      if (joinEdge(keys[index], lowerSlots[candidate], higherSlots[candidate])) {
         candidates[selectedCount++] = index;
       }
     }
     return selectedCount;
+  }
+
+  /** Joins the components of two slots, and returns whether the edge is to be kept. */
+  boolean joinEdge(long key, int lowerSlot, int higherSlot) {
+    return key == task.excludedKey()
+        ? components.markVertices(lowerSlot, higherSlot)
+        : components.joinSets(lowerSlot, higherSlot);
   }
 }

@@ -37,6 +37,20 @@ record Stage(
         chunkCount);
   }
 
+  /** Returns the stage that splits the input evenly, and writes one forest per task. */
+  static Stage createSplitMap(
+      Operation.SplitScan scan, VertexGroups groups, long recordCount, long taskCount) {
+    long outputRecords = limitProduct(taskCount, groups.domain().maxVertexCount(), recordCount);
+    return new Stage(
+        scan,
+        groups,
+        Math.ceilDiv(recordCount, taskCount),
+        taskCount,
+        outputRecords,
+        taskCount,
+        taskCount);
+  }
+
   /**
    * Returns the stage that splits the input evenly, and selects the lightest edges of each share.
    */

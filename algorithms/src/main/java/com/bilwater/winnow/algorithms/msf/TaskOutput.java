@@ -32,11 +32,11 @@ final class TaskOutput {
     if (run == null) {
       run = context.startRun(task.outputKind(), partition);
     }
-    if (task.last()) {
+    if (task.isLastStage()) {
       removeEdgesBeforeStart(edges);
       removeExcludedSuffix(edges);
       addWeights(edges.getKeys(), edges.getSize());
-    } else if (task.summarized()) {
+    } else if (task.reportsQuantiles()) {
       quantiles.addEdges(edges);
     }
     writer.writeEdges(edges, run);
@@ -78,7 +78,7 @@ final class TaskOutput {
    * Returns the summary of a task that is not last, and ignored the edges from {@code limit} on.
    */
   byte[] encodeSummary(Edge limit) {
-    return task.summarized()
+    return task.reportsQuantiles()
         ? RecordCodec.encode(SortedRuns.Summary.class, quantiles.createSummary(limit))
         : new byte[0];
   }

@@ -1,25 +1,50 @@
 package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
+import java.util.List;
 
 /**
- * Disjoint sets of the slots of a {@link VertexTable}, with union by size and path compression.
+ * Disjoint sets of the slots of a {@link VertexTable}, with union by size and path splitting.
  *
  * <p>A vertex's value is 0 until it is seen, then its set's size while it is a root, and then the
  * complement of its parent's slot.
  */
-final class UnionFind {
-  private final VertexTable vertices;
+sealed class UnionFind permits ConcurrentUnionFind {
+  /** Paths that are longer are followed one at a time, so that each shortens the next. */
+  private static final int MAX_OVERLAPPED_LEVELS = 8;
+
+  protected final VertexTable vertices;
+  protected long seenCount;
+
   private final int[] pendingIndexes = new int[EdgeBatch.MAX_CAPACITY];
-  private final int[] startSlots = new int[EdgeBatch.MAX_CAPACITY];
+  private final int[] grandchildren = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] ancestors = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] ancestorValues = new int[EdgeBatch.MAX_CAPACITY];
-  private long seenCount;
+
   private int largestRoot;
   private int largestSize;
 
   UnionFind(VertexTable vertices) {
     this.vertices = vertices;
+  }
+
+  /** Returns the number of vertices that were joined or marked through any of {@code views}. */
+  static long countSeenVertices(List<UnionFind> views) {
+    return views.stream().mapToLong(UnionFind::getSeenCount).sum();
+  }
+
+  VertexTable getVertices() {
+    return vertices;
+  }
+
+  /** Returns a positive value that no root exceeds. */
+  int getMaxRootValue() {
+    return Math.max(1, largestSize);
+  }
+
+  /** Loads the values of {@code count} slots into the cache, with overlapping misses. */
+  void prefetchValues(int[] slots, int count) {
+    vertices.getValues(slots, count, ancestorValues);
   }
 
   /** Returns the number of vertices that were joined or marked. */
@@ -58,19 +83,22 @@ final class UnionFind {
    * advance one level at a time, so that their cache misses overlap.
    */
   void findRoots(int[] slots, int[] values, int count) {
-    int pendingCount = selectChildren(slots, values, count);
-    while (pendingCount > 0) {
+    int pendingCount = selectChildren(values, count);
+    for (int level = 0; level < MAX_OVERLAPPED_LEVELS && pendingCount > 0; level++) {
       vertices.getValues(ancestors, pendingCount, ancestorValues);
       pendingCount = advancePaths(slots, pendingCount);
-      compressPaths(pendingCount);
+      splitPaths(pendingCount);
+    }
+    for (int pending = 0; pending < pendingCount; pending++) {
+      slots[pendingIndexes[pending]] = findRoot(ancestors[pending]);
     }
   }
 
-  private int selectChildren(int[] slots, int[] values, int count) {
+  private int selectChildren(int[] values, int count) {
     int pendingCount = 0;
     for (int index = 0; index < count; index++) {
       pendingIndexes[pendingCount] = index;
-      startSlots[pendingCount] = slots[index];
+
       ancestors[pendingCount] = ~values[index];
       pendingCount += values[index] >>> 31;
     }
@@ -82,25 +110,32 @@ final class UnionFind {
     for (int pending = 0; pending < pendingCount; pending++) {
       int index = pendingIndexes[pending];
       int value = ancestorValues[pending];
+      int grandchild = slots[index];
       slots[index] = ancestors[pending];
       pendingIndexes[remainingCount] = index;
-      startSlots[remainingCount] = startSlots[pending];
+      grandchildren[remainingCount] = grandchild;
       ancestors[remainingCount] = ~value;
       remainingCount += value >>> 31;
     }
     return remainingCount;
   }
 
-  private void compressPaths(int pendingCount) {
+  private void splitPaths(int pendingCount) {
     for (int pending = 0; pending < pendingCount; pending++) {
-      vertices.setValue(startSlots[pending], ~ancestors[pending]);
+      vertices.setValue(grandchildren[pending], ~ancestors[pending]);
     }
   }
 
   int findRoot(int slot) {
     int root = slot;
-    for (int value = vertices.getValue(root); value < 0; value = vertices.getValue(root)) {
+    int value = vertices.getValue(root);
+    while (value < 0) {
+      int child = root;
       root = ~value;
+      value = vertices.getValue(root);
+      if (value < 0) {
+        vertices.setValue(child, value);
+      }
     }
     return root;
   }
@@ -129,16 +164,16 @@ final class UnionFind {
 
   /** Marks two vertices as seen, and returns whether either is new. */
   boolean markVertices(int firstSlot, int secondSlot) {
-    long previousCount = seenCount;
-    markVertex(firstSlot);
-    markVertex(secondSlot);
-    return seenCount > previousCount;
+    boolean firstIsNew = markVertex(firstSlot);
+    return markVertex(secondSlot) || firstIsNew;
   }
 
-  private void markVertex(int slot) {
-    if (vertices.getValue(slot) == 0) {
-      vertices.setValue(slot, 1);
-      seenCount++;
+  boolean markVertex(int slot) {
+    if (vertices.getValue(slot) != 0) {
+      return false;
     }
+    vertices.setValue(slot, 1);
+    seenCount++;
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.msf;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -8,6 +9,7 @@ import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import java.util.function.IntConsumer;
 
 /**
@@ -36,6 +38,10 @@ final class VertexTable implements VertexValues {
   /** The lowest bit of each of a bucket's tags. A tag is 0 if and only if its entry is unused. */
   private static final int TAG_ONES = 0x01041041;
 
+  /** Set in the tags of a bucket while a thread adds an id to it through a view. */
+  private static final int LOCK_BIT = Integer.MIN_VALUE;
+
+  private static final VarHandle INTEGERS = JAVA_INT.varHandle();
   private static final int ENTRY_BITS = 3;
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
   private static final long MAX_BUCKET_COUNT = 1L << (31 - ENTRY_BITS);
@@ -44,6 +50,7 @@ final class VertexTable implements VertexValues {
   private final MemorySegment values;
   private final MemorySegment bitmap;
   private final boolean dense;
+  private final boolean shared;
   private final long minId;
   private final long hashKey;
   private final int bucketCount;
@@ -69,7 +76,25 @@ final class VertexTable implements VertexValues {
     hashKey = getHashKey(domain);
     bucketCount = (int) (table.byteSize() / BUCKET_BYTES);
     bucketMask = dense ? 0 : -1 << ENTRY_BITS;
+    shared = false;
     clear();
+  }
+
+  private VertexTable(VertexTable other) {
+    table = other.table;
+    values = other.values;
+    bitmap = other.bitmap.asSlice(0, 0);
+    dense = other.dense;
+    minId = other.minId;
+    hashKey = other.hashKey;
+    bucketCount = other.bucketCount;
+    bucketMask = other.bucketMask;
+    shared = true;
+  }
+
+  @Override
+  public VertexTable createView() {
+    return new VertexTable(this);
   }
 
   static long getHashKey(VertexDomain domain) {
@@ -88,7 +113,10 @@ final class VertexTable implements VertexValues {
     return Math.ceilDiv(domain.getIdCount(), Integer.SIZE) * Integer.BYTES;
   }
 
-  /** Returns space for one bit per dense slot, with undefined contents; empty for sparse ids. */
+  /**
+   * Returns space for one bit per dense slot, with undefined contents; empty for sparse ids and in
+   * a view.
+   */
   MemorySegment getBitmap() {
     return bitmap;
   }
@@ -106,6 +134,10 @@ final class VertexTable implements VertexValues {
   @Override
   public void setValue(int slot, int value) {
     values.set(JAVA_INT_UNALIGNED, getValueOffset(slot), value);
+  }
+
+  boolean compareAndSetValue(int slot, int expectedValue, int value) {
+    return INTEGERS.compareAndSet(values, getValueOffset(slot), expectedValue, value);
   }
 
   private long getValueOffset(int slot) {
@@ -224,7 +256,7 @@ final class VertexTable implements VertexValues {
     for (int probeCount = 0; pendingCount > 0; probeCount++) {
       if (probeCount == bucketCount) {
         throw new IllegalStateException(
-            "Vertex table is full: the task has more than its planned %d vertices"
+            "Vertex table is full: the task has more than its planned %d vertices; submit the job with another --seed"
                 .formatted((long) bucketCount * MEAN_BUCKET_SIZE));
       }
       pendingCount = probeBuckets(ids, pendingCount, slots);
@@ -292,7 +324,10 @@ final class VertexTable implements VertexValues {
     for (int pending = 0; pending < pendingCount; pending++) {
       int index = pendingIndexes[pending];
       long probe = probes[pending];
-      slots[index] = findOrAddSlot(getBucket(probe), ids[index], getTag(probe));
+      slots[index] =
+          shared
+              ? findOrAddSharedSlot(getBucket(probe), ids[index], getTag(probe))
+              : findOrAddSlot(getBucket(probe), ids[index], getTag(probe));
       if ((slots[index] & ENTRY_MASK) == BUCKET_CAPACITY) {
         pendingIndexes[movedCount] = index;
         probes[movedCount++] =
@@ -304,8 +339,33 @@ final class VertexTable implements VertexValues {
 
   /** Returns the slot of {@code id}, or the one after the bucket's last if other ids fill it. */
   private int findOrAddSlot(int bucket, long id, int tag) {
-    int firstSlot = bucket << ENTRY_BITS;
     int tags = table.get(JAVA_INT_UNALIGNED, getTagsOffset(bucket));
+    int slot = findSlot(bucket, tags, id, tag);
+    if (isFree(slot, tags)) {
+      table.set(JAVA_INT_UNALIGNED, getTagsOffset(bucket), addEntry(slot, tags, id, tag));
+    }
+    return slot;
+  }
+
+  private int findOrAddSharedSlot(int bucket, long id, int tag) {
+    long tagsOffset = getTagsOffset(bucket);
+    while (true) {
+      int tags = (int) INTEGERS.getAcquire(table, tagsOffset) & ~LOCK_BIT;
+      int slot = findSlot(bucket, tags, id, tag);
+      if (!isFree(slot, tags)) {
+        return slot;
+      }
+      if (INTEGERS.compareAndSet(table, tagsOffset, tags, tags | LOCK_BIT)) {
+        INTEGERS.setRelease(table, tagsOffset, addEntry(slot, tags, id, tag));
+        return slot;
+      }
+      Thread.onSpinWait();
+    }
+  }
+
+  /** Returns the slot of {@code id}, or else the one after the bucket's entries. */
+  private int findSlot(int bucket, int tags, long id, int tag) {
+    int firstSlot = bucket << ENTRY_BITS;
     for (int matches = markZeroTags(tags ^ (tag * TAG_ONES));
         matches != 0;
         matches &= matches - 1) {
@@ -313,13 +373,18 @@ final class VertexTable implements VertexValues {
         return firstSlot + getFirstEntry(matches);
       }
     }
-    int entryCount = countTags(tags);
-    int slot = firstSlot + entryCount;
-    if (entryCount < BUCKET_CAPACITY) {
-      table.set(JAVA_LONG_UNALIGNED, (long) slot * Long.BYTES, id);
-      table.set(JAVA_INT_UNALIGNED, getTagsOffset(bucket), tags | (tag << (entryCount * TAG_BITS)));
-    }
-    return slot;
+    return firstSlot + countTags(tags);
+  }
+
+  private static boolean isFree(int slot, int tags) {
+    int entry = slot & ENTRY_MASK;
+    return entry < BUCKET_CAPACITY && tags >>> (entry * TAG_BITS) == 0;
+  }
+
+  /** Stores {@code id}, and returns the bucket's new tags. */
+  private int addEntry(int slot, int tags, long id, int tag) {
+    table.set(JAVA_LONG_UNALIGNED, (long) slot * Long.BYTES, id);
+    return tags | (tag << ((slot & ENTRY_MASK) * TAG_BITS));
   }
 
   private long getId(int slot) {

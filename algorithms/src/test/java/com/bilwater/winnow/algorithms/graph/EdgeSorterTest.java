@@ -103,7 +103,7 @@ class EdgeSorterTest {
                     .takeWhile(Objects::nonNull)
                     .toList());
     List<Edge> merged = new ArrayList<>();
-    new BlockMerge(window, runCount, slotEdges, readEdges).mergeEdges(createSink(merged));
+    new BlockMerge(window, runCount, slotEdges).mergeEdges(readEdges, createSink(merged));
     return merged;
   }
 

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.msf;
 
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYTES;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
+import static com.bilwater.winnow.algorithms.testing.JobFixtures.createMulticoreLimits;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,6 +99,15 @@ class MsfAlgorithmTest {
   void solvesPathsAtASmallInputFraction(int edgeCount) {
     JobInput input = GraphShape.PATH.createGraph(edgeCount, 1, Weights.FEW_VALUES, Ids.DENSE, 6);
     ExpectedForest.computeForest(input).assertMatches(runJob(input, SMALL_FRACTION, Map.of()));
+  }
+
+  /** Reservations link such edges into chains that are as long as a wave. */
+  @ParameterizedTest
+  @CsvSource({"PATH, ASCENDING", "PATH, DESCENDING", "STAR, DESCENDING", "DUPLICATES, EQUAL"})
+  void mergesLongChainsOnSeveralThreads(GraphShape shape, Weights weights) {
+    JobInput input = shape.createGraph(300_000, 200_000, weights, Ids.DENSE, 10);
+    ExpectedForest.computeForest(input)
+        .assertMatches(runJob(input, createMulticoreLimits(2, 4, WORKER_TASK_BYTES, 1), Map.of()));
   }
 
   @Test

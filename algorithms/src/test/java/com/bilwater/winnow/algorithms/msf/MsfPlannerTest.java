@@ -28,8 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MsfPlannerTest {
   /** Returns statistics whose vertex bound has the sketch's margin. */
-  private static InputStatistics createStatistics(
-      double edgeCount, double vertexCount, boolean dense) {
+  static InputStatistics createStatistics(double edgeCount, double vertexCount, boolean dense) {
     return new InputStatistics(
         new InputSchema(EdgeWriter.getColumns(true), true, false, 0),
         (long) edgeCount,
@@ -106,12 +105,19 @@ class MsfPlannerTest {
             new ClusterLimits(8, 8, 64, 22L << 30, 22L << 27, 1));
     MsfPlan plan = planner.choosePlan();
     Pass secondPass =
-        planner.chooseSecondPass(
-            plan,
-            new Scope.Contraction(VertexDomain.create(statistics), 8_600_000, 100_000, false));
+        planner
+            .listSecondPasses(
+                plan,
+                new Scope.Contraction(
+                    VertexDomain.create(statistics), 8_600_000, 100_000, 0, false))
+            .getFirst();
 
     assertThat(List.of(Objects.requireNonNull(plan.prefix()), secondPass))
-        .allMatch(pass -> pass.stages().getFirst().taskCount() == 64);
+        .allMatch(
+            pass ->
+                pass.stages().getFirst().taskCount()
+                        * pass.stages().getFirst().operation().threadCount()
+                    == 64);
   }
 
   @ParameterizedTest

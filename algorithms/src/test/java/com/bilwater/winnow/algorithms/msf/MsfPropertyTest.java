@@ -13,16 +13,13 @@ import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Admission;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The engine fails any job that exceeds a bound of its plan, or whose attempts differ. */
@@ -74,39 +71,6 @@ class MsfPropertyTest {
     }
     expected.assertMatches(
         InProcessEngine.runJob(new MsfAlgorithm(), spec, input, limits, spec.seed()));
-  }
-
-  /** The cost model picks few kinds of plan for inputs this small, so each kind is forced. */
-  @ParameterizedTest
-  @CsvSource({
-    "RANDOM, DENSE, 4000, 500",
-    "HUB, RANDOM, 3000, 700",
-    "ONE_PARTITION, DENSE, 9000, 400",
-    "SELF_LOOPS, NEGATIVE_EVEN, 2000, 900",
-    "CLIQUES, HIGH_BITS, 8192, 400"
-  })
-  void everyKindOfPlanGivesTheSameForest(
-      GraphShape shape, Ids ids, int vertexCount, long taskKibibytes) {
-    JobInput input = shape.createGraph(140_000, vertexCount, Weights.FEW_VALUES, ids, 1);
-    ExpectedForest expected = ExpectedForest.computeForest(input);
-    JobSpec spec = createSpec("msf", 1, Map.of()).withMaxRounds(64);
-    ClusterLimits limits = createLimits(8, taskKibibytes << 10, 1);
-    Set<List<?>> kinds = new HashSet<>();
-    for (MsfPlan plan :
-        new MsfPlanner(spec, input.computeStatistics(), limits).listSinglePassPlans()) {
-      List<Stage> stages = plan.wholeGraph().stages();
-      if (kinds.add(
-          stages.stream()
-              .limit(3)
-              .map(stage -> List.of(stage.operation().getClass(), stage.groups().groupCount()))
-              .toList())) {
-        Pass pass = plan.wholeGraph().withRangeCount(1 + kinds.size() * 3 % 8);
-        MsfPlan forced = new MsfPlan(null, pass, limits, plan.loadLimit());
-        expected.assertMatches(
-            InProcessEngine.runJob(new MsfAlgorithm(_ -> forced), spec, input, limits, 1));
-      }
-    }
-    assertThat(kinds).hasSizeGreaterThanOrEqualTo(5);
   }
 
   @ParameterizedTest

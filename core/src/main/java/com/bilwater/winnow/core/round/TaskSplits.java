@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -45,14 +46,19 @@ public record TaskSplits(int firstInput, List<Integer> inputCounts) {
    * {@code splitBytes}. That memory stays allocated from the task's, so a result may refer to it.
    */
   public <T> List<T> runSplits(TaskContext task, long splitBytes, Function<TaskContext, T> body) {
+    AtomicReferenceArray<T> results = new AtomicReferenceArray<>(getSplitCount());
+    forEachSplit(task, splitBytes, (split, index) -> results.set(index, body.apply(split)));
+    return IntStream.range(0, getSplitCount()).mapToObj(results::get).toList();
+  }
+
+  /** Like {@link #runSplits}, for a {@code body} that takes the split's index and has no result. */
+  public void forEachSplit(TaskContext task, long splitBytes, ObjIntConsumer<TaskContext> body) {
     List<TaskContext> splits = new ArrayList<>();
     int nextInput = firstInput;
     for (int inputCount : inputCounts) {
       splits.add(new SplitContext(task.reserveMemory(splitBytes), nextInput, inputCount));
       nextInput += inputCount;
     }
-    AtomicReferenceArray<T> results = new AtomicReferenceArray<>(splits.size());
-    task.runInParallel(splits.size(), split -> results.set(split, body.apply(splits.get(split))));
-    return IntStream.range(0, splits.size()).mapToObj(results::get).toList();
+    task.runInParallel(splits.size(), index -> body.accept(splits.get(index), index));
   }
 }
