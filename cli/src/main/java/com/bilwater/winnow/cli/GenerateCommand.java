@@ -152,7 +152,7 @@ public final class GenerateCommand {
 
     @Option(
         names = "--distribution",
-        description = "cities, uniform, heavy_tailed, outliers or offset.")
+        description = "cities, uniform, heavy_tailed, outliers, offset or uneven_cities.")
     PointSpec.Distribution distribution = PointSpec.Distribution.CITIES;
 
     @Option(

@@ -16,6 +16,8 @@ public final class PointDataset implements Dataset {
   private static final double OUTLIER_FRACTION = 1e-4;
   private static final double OUTLIER_SCALE = 1e6;
   private static final double COORDINATE_OFFSET = 1e9;
+  private static final double UNEVEN_EXPONENT = 1.5;
+  private static final double UNEVEN_RADIUS_SCALE = 0.02;
 
   private final PointSpec spec;
   private final int decimalCount;
@@ -30,7 +32,8 @@ public final class PointDataset implements Dataset {
     decimalCount = spec.geographic() ? 5 : 3;
     fixedPointScale = StrictMath.pow(10, decimalCount);
     rowKey = Hashing.deriveKey(spec.seed(), 200);
-    clusters = new ZipfRanges(CLUSTER_RANGE, spec.clusterCount());
+    boolean uneven = spec.distribution() == PointSpec.Distribution.UNEVEN_CITIES;
+    clusters = new ZipfRanges(CLUSTER_RANGE, spec.clusterCount(), uneven ? UNEVEN_EXPONENT : 1);
     int dimensionCount = spec.dimensionCount();
     long centerKey = Hashing.deriveKey(spec.seed(), 201);
     centers = new double[spec.clusterCount() * dimensionCount];
@@ -110,6 +113,7 @@ public final class PointDataset implements Dataset {
     return switch (spec.distribution()) {
       case HEAVY_TAILED -> 1 / Math.sqrt(1 - uniform);
       case OUTLIERS -> uniform < OUTLIER_FRACTION ? OUTLIER_SCALE : 1;
+      case UNEVEN_CITIES -> UNEVEN_RADIUS_SCALE;
       case CITIES, UNIFORM, OFFSET -> 1;
     };
   }

@@ -29,7 +29,12 @@ public record PointSpec(
     /** Cities in which one point in 10,000 is a million times farther from the center. */
     OUTLIERS,
     /** Cities with 10^9 added to each coordinate. */
-    OFFSET
+    OFFSET,
+    /**
+     * Cities of a fiftieth of the radius, whose sizes fall with their rank to the power 1.5. With
+     * about one center per city, a small city without a center dominates the cost.
+     */
+    UNEVEN_CITIES
   }
 
   public PointSpec {

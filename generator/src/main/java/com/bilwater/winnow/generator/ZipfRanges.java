@@ -9,9 +9,14 @@ final class ZipfRanges {
   private final int bucketShift;
 
   ZipfRanges(long size, int rangeCount) {
+    this(size, rangeCount, 1);
+  }
+
+  /** Creates ranges whose lengths are proportional to 1 / rank^{@code exponent}. */
+  ZipfRanges(long size, int rangeCount, double exponent) {
     double[] harmonicSums = new double[rangeCount + 1];
     for (int range = 1; range <= rangeCount; range++) {
-      harmonicSums[range] = harmonicSums[range - 1] + 1.0 / range;
+      harmonicSums[range] = harmonicSums[range - 1] + 1 / StrictMath.pow(range, exponent);
     }
     starts =
         Arrays.stream(harmonicSums)

@@ -143,6 +143,29 @@ class GeneratorTest {
   }
 
   @Test
+  void largestUnevenCityHasTheShareOfItsExponent() {
+    PointDataset points =
+        new PointDataset(
+            new PointSpec(1, 20_000, 2, false, PointSpec.Distribution.UNEVEN_CITIES, 4, 0, 1));
+    long[] reference = new long[2];
+    long[] values = new long[2];
+    int maxCount = 0;
+    for (int referenceRow = 0; referenceRow < 20; referenceRow++) {
+      points.generateRecord(referenceRow, reference);
+      int nearCount = 0;
+      for (int row = 0; row < 20_000; row++) {
+        points.generateRecord(row, values);
+        // A city is at most 140 units wide, and values have 3 decimals.
+        nearCount +=
+            Math.hypot(values[0] - reference[0], values[1] - reference[1]) < 200_000 ? 1 : 0;
+      }
+      maxCount = Math.max(maxCount, nearCount);
+    }
+    assertEquals(
+        1 / (1 + Math.pow(2, -1.5) + Math.pow(3, -1.5) + 0.125), maxCount / 20_000.0, 0.02);
+  }
+
+  @Test
   void repeatedPointCountLimitsDistinctPoints() throws IOException {
     PointSpec spec = new PointSpec(1, 5_000, 3, false, PointSpec.Distribution.CITIES, 10, 1, 7);
     assertEquals(7, Set.copyOf(writeRows(new PointDataset(spec))).size());

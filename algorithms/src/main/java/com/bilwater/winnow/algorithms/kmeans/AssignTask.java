@@ -1,8 +1,11 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The map task that assigns each row to its nearest broadcast center. It shuffles {@link
@@ -10,18 +13,55 @@ import java.util.function.Consumer;
  * ExactSum}.
  *
  * @param rowStride one row in this many is used, selected by a {@link RowSampler}
+ * @param source where the centers come from
  */
 record AssignTask(
     CellTotals.Format format,
-    PointReader.Buffers buffers,
+    InputScan scan,
     int partitionSize,
     int rowStride,
-    long hashKey)
+    long hashKey,
+    CenterSource source)
     implements KMeansTask {
+  /** The partition of the shuffle run that has the centers; no reducer's range has this number. */
+  static final int CENTER_PARTITION = Integer.MAX_VALUE;
+
+  /**
+   * The origin of a task's centers. If several reducers have weighed the candidates, every map task
+   * of the next round reclusters them, with equal results. That saves a round.
+   *
+   * @param reclusteredCount k if the broadcast has candidates, or 0 if it has centers
+   * @param shuffled whether this task passes the centers on to the reducers
+   */
+  record CenterSource(int reclusteredCount, boolean shuffled) {}
+
+  private record SplitTotals(CellTotals cells, ExactSum cost) {}
+
   @Override
   public byte[] runTask(TaskContext context) {
-    PointSet centers = CenterRuns.readBroadcast(context, format.space(), 0);
-    CellTotals totals = new CellTotals(context.getMemory(), format, 0, centers.getCount());
+    PointSet centers = loadCenters(context);
+    List<SplitTotals> totals = scan.runSplits(context, split -> assignRows(split, centers));
+    CellTotals.combineTotals(context, totals.stream().map(SplitTotals::cells).toList())
+        .writeShuffle(context, partitionSize);
+    if (source.shuffled()) {
+      CenterRuns.writePoints(
+          context.startRun(OutputKind.SHUFFLE_STATE, CENTER_PARTITION),
+          centers,
+          position -> position,
+          Integer.MAX_VALUE);
+    }
+    return ExactSum.encodeTotal(totals.stream().map(SplitTotals::cost).toList());
+  }
+
+  private PointSet loadCenters(TaskContext context) {
+    Supplier<PointSet> broadcast = () -> CenterRuns.readBroadcast(context, format.space(), 0);
+    return source.reclusteredCount() == 0
+        ? broadcast.get()
+        : Reclustering.findCenters(context, format.space(), source.reclusteredCount(), broadcast);
+  }
+
+  private SplitTotals assignRows(TaskContext split, PointSet centers) {
+    CellTotals totals = new CellTotals(split.getMemory(), format, 0, centers.getCount());
     ExactSum cost = new ExactSum();
     Consumer<PointBatch> accumulator =
         searched -> {
@@ -31,12 +71,13 @@ record AssignTask(
           }
         };
     RowSampler sampler = rowStride == 1 ? null : new RowSampler(rowStride, hashKey);
-    try (PointReader reader = PointReader.openInputs(context, format.space(), buffers, sampler)) {
-      CenterIndex index = new CenterIndex(context, centers, format.space().geographic());
+    try (PointReader reader =
+        PointReader.openInputs(split, format.space(), scan.buffers(), sampler)) {
+      CenterIndex index = new CenterIndex(split, centers, format.space().geographic());
       PointBatch batch = reader.getBatch();
-      if (CachedSearch.isSuitable(centers, Runs.countRecords(context.getInputs()) / rowStride)) {
+      if (CachedSearch.isSuitable(centers, Runs.countRecords(split.getInputs()) / rowStride)) {
         CachedSearch search =
-            new CachedSearch(context, centers, index, buffers.batchRows(), accumulator);
+            new CachedSearch(split, centers, index, scan.buffers().batchRows(), accumulator);
         while (reader.readBatch()) {
           search.searchBatch(batch);
         }
@@ -48,7 +89,6 @@ record AssignTask(
         }
       }
     }
-    totals.writeShuffle(context, partitionSize);
-    return cost.encodeSum();
+    return new SplitTotals(totals, cost);
   }
 }

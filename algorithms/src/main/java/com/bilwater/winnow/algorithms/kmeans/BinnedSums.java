@@ -94,28 +94,60 @@ final class BinnedSums {
     }
   }
 
-  /** Adds the partial sums that {@link #writeCell} wrote, starting at {@code firstColumn}. */
-  void mergeRows(int[] cells, RecordBatch batch, int firstColumn) {
-    long[] counts = batch.getLongs(firstColumn);
-    long[] bins = batch.getLongs(firstColumn + 1);
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      long start = (long) cells[row] * fieldCount;
-      addToField(start, counts[row]);
-      if (bins[row] > fields.get(start + 1)) {
-        raiseBin(start, bins[row]);
-      }
-      long binDistance = fields.get(start + 1) - bins[row];
-      for (int field = HEADER_LENGTH; binDistance < 2 && field < fieldCount; field += 2) {
-        addToField(start + field + binDistance, batch.getLongs(firstColumn + field)[row]);
-        addToField(
-            start + field + 1, (1 - binDistance) * batch.getLongs(firstColumn + field + 1)[row]);
+  /** Adds the cells [start, end) of {@code source}, which has the same layout. */
+  void addCells(BinnedSums source, int start, int end) {
+    for (long index = (long) start * fieldCount;
+        index < (long) end * fieldCount;
+        index += fieldCount) {
+      long binDistance = addHeader(index, source.fields.get(index), source.fields.get(index + 1));
+      for (long field = index + HEADER_LENGTH;
+          binDistance < 2 && field < index + fieldCount;
+          field += 2) {
+        addToField(field + binDistance, source.fields.get(field));
+        addToField(field + 1, (1 - binDistance) * source.fields.get(field + 1));
       }
     }
   }
 
-  void writeCell(int cell, RowWriter writer, int firstColumn) {
-    for (int field = 0; field < fieldCount; field++) {
-      writer.setLong(firstColumn + field, fields.get((long) cell * fieldCount + field));
+  /** Adds the records that {@link #writePart} wrote, starting at {@code firstColumn}. */
+  void mergeParts(int[] cells, int[] parts, int partLength, RecordBatch batch, int firstColumn) {
+    long[] counts = batch.getLongs(firstColumn);
+    long[] bins = batch.getLongs(firstColumn + 1);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      long start = (long) cells[row] * fieldCount;
+      long binDistance = addHeader(start, counts[row], bins[row]);
+      int offset = 2 * parts[row] * partLength;
+      int end = Math.min(getFieldCount(partLength), fieldCount - offset);
+      for (int field = HEADER_LENGTH; binDistance < 2 && field < end; field += 2) {
+        long index = start + offset + field;
+        addToField(index + binDistance, batch.getLongs(firstColumn + field)[row]);
+        addToField(index + 1, (1 - binDistance) * batch.getLongs(firstColumn + field + 1)[row]);
+      }
+    }
+  }
+
+  /** Adds the header of a partial sum, and returns how far its bin is below that of the cell. */
+  private long addHeader(long start, long rowCount, long bin) {
+    addToField(start, rowCount);
+    if (bin > fields.get(start + 1)) {
+      raiseBin(start, bin);
+    }
+    return fields.get(start + 1) - bin;
+  }
+
+  /**
+   * Writes the {@code partLength} components of a cell that start at {@code part * partLength}.
+   * Only part 0 has the row count, and components beyond the last are 0.
+   */
+  void writePart(int cell, int part, int partLength, RowWriter writer, int firstColumn) {
+    long start = (long) cell * fieldCount;
+    int offset = 2 * part * partLength;
+    writer.setLong(firstColumn, part == 0 ? fields.get(start) : 0);
+    writer.setLong(firstColumn + 1, fields.get(start + 1));
+    for (int field = HEADER_LENGTH; field < getFieldCount(partLength); field++) {
+      writer.setLong(
+          firstColumn + field,
+          offset + field < fieldCount ? fields.get(start + offset + field) : 0);
     }
   }
 

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Order-independent totals over the points nearest to each of a range of centers.
  *
  * <p>Centroids are sums of offsets from the center, so a large common offset costs no precision. A
- * shuffle record is a center's index followed by its totals; empty cells are not written.
+ * shuffle record is a record number followed by the totals of a cell; empty cells are not written.
+ * A cell with more components than fit one page has several records.
  */
 final class CellTotals {
+  private static final int MAX_RECORD_COMPONENT_COUNT = 2048;
+  private static final int COMBINED_CELL_COUNT = 4096;
+
   /** What is summed besides the row count. */
   enum Kind {
     COUNTS,
@@ -38,8 +43,17 @@ final class CellTotals {
       return space.weighted() && kind != Kind.COUNTS;
     }
 
+    /** Returns the number of shuffle records of one cell. */
+    int getCellRecordCount() {
+      return Math.max(1, Math.ceilDiv(getComponentCount(), MAX_RECORD_COMPONENT_COUNT));
+    }
+
+    private int getRecordComponentCount() {
+      return Math.ceilDiv(getComponentCount(), getCellRecordCount());
+    }
+
     private int getWeightColumn() {
-      return 1 + BinnedSums.getFieldCount(getComponentCount());
+      return 1 + BinnedSums.getFieldCount(getRecordComponentCount());
     }
 
     int getColumnCount() {
@@ -49,7 +63,13 @@ final class CellTotals {
     }
 
     long getRequiredBytes(long cellCount) {
-      return cellCount * (getColumnCount() - 1) * Long.BYTES;
+      return cellCount * getCellRecordCount() * (getColumnCount() - 1) * Long.BYTES
+          + 3 * TaskMemory.ALIGNMENT_BYTES;
+    }
+
+    /** Returns the memory of a thread that merges the records of {@code cellCount} cells. */
+    long getMergeBytes(long cellCount, int bufferBytes) {
+      return getRequiredBytes(cellCount) + TaskMemory.alignSize(bufferBytes);
     }
   }
 
@@ -66,7 +86,8 @@ final class CellTotals {
     this.format = format;
     this.firstCenter = firstCenter;
     this.cellCount = cellCount;
-    sums = new BinnedSums(memory, cellCount, format.getComponentCount(), format.binBits());
+    int componentCount = format.getCellRecordCount() * format.getRecordComponentCount();
+    sums = new BinnedSums(memory, cellCount, componentCount, format.binBits());
     weights = format.hasWeights() ? new BinnedSums(memory, cellCount, 1, format.binBits()) : null;
     maxDistances =
         format.kind() == Kind.DISTANCES
@@ -116,8 +137,34 @@ final class CellTotals {
     }
   }
 
+  /** Adds the other {@code totals}, which cover the same centers, to the first, and returns it. */
+  static CellTotals combineTotals(TaskContext context, List<CellTotals> totals) {
+    CellTotals target = totals.getFirst();
+    context.runInParallel(
+        Math.ceilDiv(target.cellCount, COMBINED_CELL_COUNT),
+        chunk -> {
+          int start = chunk * COMBINED_CELL_COUNT;
+          for (CellTotals source : totals.subList(1, totals.size())) {
+            target.addCells(source, start, Math.min(target.cellCount, start + COMBINED_CELL_COUNT));
+          }
+        });
+    return target;
+  }
+
+  private void addCells(CellTotals source, int start, int end) {
+    sums.addCells(source.sums, start, end);
+    if (weights != null) {
+      weights.addCells(Objects.requireNonNull(source.weights), start, end);
+    }
+    for (int cell = start; maxDistances != null && cell < end; cell++) {
+      maxDistances.set(
+          cell, Math.max(maxDistances.get(cell), source.getMaxDistance(firstCenter + cell)));
+    }
+  }
+
   /** Writes one shuffle run per {@code partitionSize} consecutive centers. */
   void writeShuffle(TaskContext context, int partitionSize) {
+    int partCount = format.getCellRecordCount();
     RecordBatch batch =
         RowWriter.createBatch(ColumnType.INT64, format.getColumnCount(), partitionSize);
     for (int start = 0; start < cellCount; start += partitionSize) {
@@ -127,19 +174,19 @@ final class CellTotals {
               batch,
               partitionSize);
       for (int cell = start; cell < Math.min(cellCount, start + partitionSize); cell++) {
-        if (sums.getRowCount(cell) > 0) {
-          writeCell(cell, writer);
+        for (int part = 0; part < partCount && sums.getRowCount(cell) > 0; part++) {
+          writeRecord(cell, part, writer);
         }
       }
       writer.flushRows();
     }
   }
 
-  private void writeCell(int cell, RowWriter writer) {
-    writer.setLong(0, cell);
-    sums.writeCell(cell, writer, 1);
+  private void writeRecord(int cell, int part, RowWriter writer) {
+    writer.setLong(0, (long) cell * format.getCellRecordCount() + part);
+    sums.writePart(cell, part, format.getRecordComponentCount(), writer, 1);
     if (weights != null) {
-      weights.writeCell(cell, writer, format.getWeightColumn());
+      weights.writePart(cell, part, 1, writer, format.getWeightColumn());
     }
     if (maxDistances != null) {
       writer.setLong(
@@ -152,29 +199,31 @@ final class CellTotals {
   void mergeInputs(TaskContext context, int bufferBytes) {
     RecordBatch batch = RowWriter.createBatch(ColumnType.INT64, format.getColumnCount(), cellCount);
     int[] cells = new int[batch.getCapacity()];
-    long allocatedBytes = context.getMemory().getAllocatedBytes();
+    int[] parts = new int[batch.getCapacity()];
     try (RecordReader reader =
         context.openInputs(0, context.getInputs().size(), bufferBytes, Long.MAX_VALUE)) {
       while (reader.readBatch(batch)) {
-        mergeBatch(batch, cells);
+        mergeBatch(batch, cells, parts);
       }
     }
-    context.getMemory().releaseTo(allocatedBytes);
   }
 
-  private void mergeBatch(RecordBatch batch, int[] cells) {
+  private void mergeBatch(RecordBatch batch, int[] cells, int[] parts) {
+    long[] recordNumbers = batch.getLongs(0);
     long[] lastColumn = batch.getLongs(format.getColumnCount() - 1);
+    int partCount = format.getCellRecordCount();
     for (int row = 0; row < batch.getRowCount(); row++) {
-      cells[row] = (int) batch.getLongs(0)[row] - firstCenter;
+      cells[row] = (int) recordNumbers[row] / partCount - firstCenter;
+      parts[row] = (int) recordNumbers[row] % partCount;
       if (maxDistances != null) {
         maxDistances.set(
             cells[row],
             Math.max(Double.longBitsToDouble(lastColumn[row]), maxDistances.get(cells[row])));
       }
     }
-    sums.mergeRows(cells, batch, 1);
+    sums.mergeParts(cells, parts, format.getRecordComponentCount(), batch, 1);
     if (weights != null) {
-      weights.mergeRows(cells, batch, format.getWeightColumn());
+      weights.mergeParts(cells, parts, 1, batch, format.getWeightColumn());
     }
   }
 

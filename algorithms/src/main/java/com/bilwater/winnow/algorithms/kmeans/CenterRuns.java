@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
 /** Reads and writes the candidates or centers that one round commits and the next broadcasts. */
@@ -39,6 +40,26 @@ final class CenterRuns {
    */
   static PointSet readBroadcast(TaskContext context, PointSpace space, int spareCapacity) {
     List<Run> runs = context.getBroadcast();
+    return readRuns(
+        context, space, runs, spareCapacity, bytes -> context.openBroadcast(0, runs.size(), bytes));
+  }
+
+  /** Reads the centers in the task's first {@code inputCount} inputs. */
+  static PointSet readInputs(TaskContext context, PointSpace space, int inputCount) {
+    return readRuns(
+        context,
+        space,
+        context.getInputs().subList(0, inputCount),
+        0,
+        bytes -> context.openInputs(0, inputCount, bytes, Long.MAX_VALUE));
+  }
+
+  private static PointSet readRuns(
+      TaskContext context,
+      PointSpace space,
+      List<Run> runs,
+      int spareCapacity,
+      IntFunction<RecordReader> readerFactory) {
     int count = (int) Runs.countRecords(runs);
     int dimensionCount = space.dimensionCount();
     TaskMemory memory = context.getMemory();
@@ -49,8 +70,7 @@ final class CenterRuns {
     boolean loaded = runs.getFirst().stage() == 0;
 
     long allocatedBytes = memory.getAllocatedBytes();
-    RecordReader records =
-        context.openBroadcast(0, runs.size(), getBufferBytes(dimensionCount, count));
+    RecordReader records = readerFactory.apply(getBufferBytes(dimensionCount, count));
     double[] point = new double[dimensionCount];
     try (PointReader reader =
         loaded
@@ -81,13 +101,6 @@ final class CenterRuns {
                 .formatted(index, Math.scalb(MAX_COORDINATE, -space.coordinateExponent())));
       }
     }
-  }
-
-  /**
-   * Commits {@code points} in the order of a k-d tree, which gives their readers cache locality.
-   */
-  static void writeInSpatialOrder(TaskContext context, PointSet points) {
-    writePoints(context, points, new PointTree(context, points)::getIndex);
   }
 
   /** Commits {@code points} and their weights; {@code order} gives the index at each position. */

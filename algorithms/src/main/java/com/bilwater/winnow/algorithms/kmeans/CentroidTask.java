@@ -16,7 +16,7 @@ record CentroidTask(CenterRange range, int rowStride) implements KMeansTask {
   }
 
   PointSet computeCentroids(TaskContext context) {
-    PointSet candidates = CenterRuns.readBroadcast(context, range.format().space(), 0);
+    PointSet candidates = range.readCenters(context);
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     CellTotals totals = range.mergeTotals(context);
     double[] point = new double[candidates.getDimensionCount()];

@@ -3,18 +3,24 @@ package com.bilwater.winnow.algorithms.kmeans;
 import java.util.Arrays;
 
 /**
- * Estimates the mean squared distance from a row to a uniform sample of the rows. Each sampled
- * point is itself a random row, so its distance to the other points is such a distance. The largest
- * ones are clamped, which makes the estimate too low rather than too high.
+ * Low estimates of the cost of all rows against a uniform sample of them. Each sampled point is
+ * itself a random row, so its squared distance to the other points is the cost of such a row.
+ *
+ * @param totalCost the estimate with the highest eighth of those costs clamped
+ * @param bulkCost the estimate with the higher half clamped, which leaves out the cost of groups
+ *     that have no candidate yet
  */
-final class CostEstimate {
+record CostEstimate(double totalCost, double bulkCost) {
+  static final CostEstimate UNKNOWN = new CostEstimate(0, 0);
+
   private static final int MAX_POINT_COUNT = 256;
-  private static final int POINTS_PER_CLAMPED_POINT = 8;
 
-  private CostEstimate() {}
-
-  /** Returns the estimate for at least two points of weight 1, which {@code tree} indexes. */
-  static double estimateRowCost(PointSet points, PointTree tree) {
+  /**
+   * Returns the estimates for at least two points of weight 1, which {@code tree} indexes.
+   *
+   * @param rowCount the number of rows that the points represent
+   */
+  static CostEstimate create(PointSet points, PointTree tree, double rowCount) {
     double[] costs = new double[Math.min(MAX_POINT_COUNT, points.getCount())];
     double[] point = new double[points.getDimensionCount()];
     for (int index = 0; index < costs.length; index++) {
@@ -22,11 +28,17 @@ final class CostEstimate {
       costs[index] = 2 * tree.getFoundCost();
     }
     Arrays.sort(costs);
-    double maxCost = costs[costs.length - 1 - costs.length / POINTS_PER_CLAMPED_POINT];
+    return new CostEstimate(
+        rowCount * computeClampedMean(costs, costs.length / 8),
+        rowCount * computeClampedMean(costs, costs.length / 2));
+  }
+
+  private static double computeClampedMean(double[] sortedCosts, int clampedCount) {
+    double maxCost = sortedCosts[sortedCosts.length - 1 - clampedCount];
     double sum = 0;
-    for (double cost : costs) {
+    for (double cost : sortedCosts) {
       sum += Math.min(cost, maxCost);
     }
-    return sum / costs.length;
+    return sum / sortedCosts.length;
   }
 }

@@ -66,7 +66,7 @@ final class DistanceMatrix {
 
   /** Returns the center count above which a {@link PointTree} is faster than all distances. */
   static double getMaxCenterCount(int dimensionCount) {
-    return Math.scalb(400.0, dimensionCount);
+    return Math.min(Math.scalb(400.0, dimensionCount), RowMinima.MAX_COLUMN_COUNT);
   }
 
   /** Rereads the coordinates of {@code center}. */

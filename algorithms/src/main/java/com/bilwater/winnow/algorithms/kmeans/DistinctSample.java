@@ -11,12 +11,13 @@ import com.bilwater.winnow.core.round.TaskMemory;
  * strictly above it. It therefore never exceeds l points, and depends neither on the order of the
  * offers nor on how partial samples are merged. An offer takes amortized constant time.
  *
- * <p>In a coarse sample, points count as repeats if they share a cell whose side is about 1/500 of
- * their distance to the nearest candidate. Otherwise the rows of one tight cluster that has no
- * candidate yet could fill the sample. The lowest bits of a priority are the exponent of that side.
+ * <p>In a coarse sample, points count as repeats if they share a cell whose side is 1/8 to 1/4 of
+ * their distance to the nearest candidate. A group that has no candidate yet then takes a few
+ * points, however high its cost, and leaves the rest to other groups. The lowest bits of a priority
+ * are the exponent of that side.
  */
 final class DistinctSample {
-  private static final int CELL_BITS = 9;
+  private static final int CELL_BITS = 2;
   private static final int FRACTION_BITS = 52;
   private static final long EXPONENT_MASK = 0x7ff;
 
@@ -134,6 +135,14 @@ final class DistinctSample {
     }
   }
 
+  /** Adds the points of another sample with the same limit, as if its rows had been offered. */
+  void addSample(DistinctSample other) {
+    if (other.threshold > threshold) {
+      raiseThreshold(other.threshold);
+    }
+    offerPoints(other.points, other.points.getCount());
+  }
+
   /** Drops the points beyond the limit. */
   void trimPoints() {
     int count = points.getCount();
@@ -142,14 +151,25 @@ final class DistinctSample {
     }
     loadPriorities();
     order.partitionAt(0, count, limit);
+    double maxDroppedPriority = threshold;
     for (int position = limit; position < count; position++) {
-      threshold = Math.max(threshold, -order.getKey(position));
+      maxDroppedPriority = Math.max(maxDroppedPriority, -order.getKey(position));
     }
+    raiseThreshold(maxDroppedPriority);
+  }
+
+  private void raiseThreshold(double priority) {
+    int count = points.getCount();
+    threshold = priority;
     table.segment().fill((byte) 0);
     points.setCount(0);
+    offerPoints(points, count);
+  }
+
+  private void offerPoints(PointSet source, int count) {
     for (int index = 0; index < count; index++) {
-      if (points.getWeight(index) > threshold) {
-        offerPoint(points.getPoint(index, scratchPoint), points.getWeight(index));
+      if (source.getWeight(index) > threshold) {
+        offerPoint(source.getPoint(index, scratchPoint), source.getWeight(index));
       }
     }
   }

@@ -27,8 +27,15 @@ final class ExactSum {
     }
   }
 
-  /** Returns the sum in under 300 bytes, for {@link #addEncodedSums}. */
-  byte[] encodeSum() {
+  /** Returns the total of {@code sums} in under 300 bytes, for {@link #addEncodedSums}. */
+  static byte[] encodeTotal(List<ExactSum> sums) {
+    return sums.stream()
+        .map(ExactSum::computeSum)
+        .reduce(BigInteger.ZERO, BigInteger::add)
+        .toByteArray();
+  }
+
+  private BigInteger computeSum() {
     BigInteger total = BigInteger.ZERO;
     for (int shift = 0; shift < EXPONENT_COUNT; shift++) {
       if ((significands[shift] | carries[shift]) != 0) {
@@ -39,7 +46,7 @@ final class ExactSum {
         total = total.add(sum.shiftLeft(shift));
       }
     }
-    return total.toByteArray();
+    return total;
   }
 
   /** Returns the total of encoded sums, within one unit in the last place. */

@@ -32,7 +32,7 @@ public final class KMeansAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 4;
+    return 5;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -13,53 +14,35 @@ import java.util.List;
 /**
  * Lays out a {@link Schedule} on a cluster: task counts, reservations and worst-case bounds.
  *
- * <p>With T map tasks and C candidates, a round shuffles at most min(rows, T x C) records, and T
- * grows only with the square root of the work. No task's memory depends on the row count.
+ * <p>With T map tasks and C candidates, a round shuffles at most min(rows, T x C) points or cells,
+ * and T is at most the worker count. No task's memory depends on the row count. A task whose splits
+ * would exceed the task memory or the input-fraction cap gets fewer of them.
  */
 final class KMeansPlanner {
-
-  /** Covers the alignment of all allocations of a task. */
-  private static final int PADDING_BYTES = 64 * TaskMemory.ALIGNMENT_BYTES;
-
-  /** The estimated serial cost of one more map task: its dispatch, and one fetch per reducer. */
-  private static final double TASK_OVERHEAD_NANOS = 2.5e5;
-
-  /** In a larger cluster, more of a task's requests need a new connection. */
-  private static final double TASK_NANOS_PER_WORKER = 750;
-
-  /** The request for one of the blocks that the input-fraction cap scatters. */
-  private static final double REMOTE_BLOCK_NANOS = 5e5;
-
-  private static final double MIN_TASK_NANOS = 8e6;
-  private static final double MAX_TASK_NANOS = 2e9;
-
-  /** The time to read one value from another machine. */
-  private static final double REMOTE_VALUE_NANOS = 100;
-
-  /** The time to fetch and merge one value of the totals. */
-  private static final double MERGED_VALUE_NANOS = 55;
-
-  /** The time that a second reducer adds, besides its connections. */
-  private static final double REDUCER_OVERHEAD_NANOS = 1e8;
-
-  /** The TLS handshake of a reducer with a worker that ran a map task. */
-  private static final double CONNECTION_NANOS = 1.6e6;
-
-  private static final int MAX_SHUFFLE_RUN_COUNT = 32_768;
-  private static final int MAX_MAP_TASK_COUNT = 4096;
+  /** Covers the alignment of all allocations of a task, or of a split. */
+  private static final int PADDING_BYTES = 32 * TaskMemory.ALIGNMENT_BYTES;
 
   private final Schedule schedule;
   private final ClusterLimits limits;
+  private final CostModel model;
   private final int dimensionCount;
   private final int centerCount;
   private final int inputColumnCount;
 
+  /** The map tasks of a round; see {@link RoundLayout}. */
+  private record MapStage(RoundLayout.Tasks tasks, PointReader.Buffers buffers, long splitBytes) {}
+
   KMeansPlanner(Schedule schedule, ClusterLimits limits) {
+    this(schedule, limits, new CostModel(schedule, limits));
+  }
+
+  KMeansPlanner(Schedule schedule, ClusterLimits limits, CostModel model) {
     this.schedule = schedule;
     this.limits = limits;
+    this.model = model;
     dimensionCount = schedule.space().dimensionCount();
     centerCount = schedule.parameters().centerCount();
-    inputColumnCount = schedule.space().getColumnCount() + (schedule.space().weighted() ? 1 : 0);
+    inputColumnCount = schedule.space().getInputColumnCount();
   }
 
   /** Returns the rounds, or refuses a job whose tasks exceed the task memory. */
@@ -68,28 +51,16 @@ final class KMeansPlanner {
     for (int index = 0; index < schedule.sampleSizes().size(); index++) {
       rounds.add(planSeeding(index));
     }
+    boolean reclusters = false;
     if (!rounds.isEmpty()) {
-      int candidateCount = schedule.getMaxCandidateCount(rounds.size());
-      rounds.add(planAssignment(Phase.WEIGH, 0, candidateCount));
-      if (rounds.getLast().reduceTaskCount() > 1) {
-        long bytes = reserveBytes(candidateCount, getReclusterBytes(candidateCount), 0);
-        rounds.add(
-            new RoundLayout(
-                Phase.RECLUSTER,
-                0,
-                1,
-                bytes,
-                planScan(1),
-                0,
-                0,
-                0,
-                new RoundBound("recluster", bytes, 0, 0, centerCount)));
-      }
+      rounds.add(planAssignment(Phase.WEIGH, 0, false));
+      reclusters = rounds.getLast().reduceTasks().taskCount() > 1;
     }
     for (int index = 0; index < schedule.lloydRoundCount(); index++) {
-      rounds.add(planAssignment(Phase.LLOYD, index, centerCount));
+      rounds.add(planAssignment(Phase.LLOYD, index, reclusters));
+      reclusters = false;
     }
-    rounds.add(planAssignment(Phase.MEASURE, 0, centerCount));
+    rounds.add(planAssignment(Phase.MEASURE, 0, reclusters));
     return rounds;
   }
 
@@ -113,157 +84,167 @@ final class KMeansPlanner {
   private RoundLayout planSeeding(int index) {
     int previousCount = schedule.getMaxCandidateCount(index);
     int sampleSize = schedule.sampleSizes().get(index);
-    int taskCount = countMapTasks(previousCount, sampleSize);
+    int taskCount = model.countMapTasks(previousCount, sampleSize);
     long taskRows = Math.ceilDiv(schedule.rowCount(), taskCount);
-    PointReader.Buffers scan = planScan(taskCount);
-    long mapBytes =
-        reserveScanBytes(
-            previousCount,
+    MapStage map =
+        planMapStage(
             taskCount,
-            scan,
+            previousCount,
+            sampleSize,
             DistinctSample.getRequiredBytes(dimensionCount, Math.min(taskRows, sampleSize)));
     int bufferBytes = getShuffleBufferBytes(dimensionCount + 1, sampleSize, taskCount);
-    int capacity = previousCount + sampleSize;
+    int capacity = schedule.getMaxCandidateCount(index + 1);
     long reduceBytes =
-        reserveBytes(
-            capacity,
-            Math.max(
-                PointTree.getRequiredBytes(capacity),
-                DistinctSample.getRequiredBytes(dimensionCount, sampleSize) + bufferBytes),
-            0);
-    long shuffleRecords = Math.min(schedule.rowCount(), (long) taskCount * sampleSize);
+        checkBytes(
+            getPointBytes(capacity)
+                + Math.max(
+                    PointTree.getRequiredBytes(capacity),
+                    DistinctSample.getRequiredBytes(dimensionCount, sampleSize) + bufferBytes));
+    long shuffleRecords = schedule.getMaxShuffledCount(sampleSize, taskCount);
     RoundBound bound =
         new RoundBound(
             "seed " + (index + 1),
-            Math.max(mapBytes, reduceBytes),
+            Math.max(map.tasks().memoryBytes(), reduceBytes),
             shuffleRecords,
             shuffleRecords,
-            schedule.getMaxCandidateCount(index + 1));
+            capacity);
     return new RoundLayout(
-        Phase.SEED, index, taskCount, mapBytes, scan, 1, reduceBytes, bufferBytes, bound);
+        Phase.SEED,
+        index,
+        false,
+        map.tasks(),
+        map.buffers(),
+        map.splitBytes(),
+        new RoundLayout.Tasks(1, 1, 1, reduceBytes),
+        bufferBytes,
+        bound);
   }
 
-  private RoundLayout planAssignment(Phase phase, int index, int cellCount) {
+  private RoundLayout planAssignment(Phase phase, int index, boolean mapsRecluster) {
     CellTotals.Format format = schedule.getFormat(phase, 1);
-    boolean singleReducer = phase == Phase.WEIGH && !schedule.spareRound();
-    int taskCount = countMapTasks(cellCount, cellCount);
-    if (singleReducer) {
-      // Balances the rows of a map task against the records of the reducer.
-      double ratio = estimateRowNanos(cellCount) / estimateRowNanos(0);
-      taskCount =
-          Math.clamp(
-              (long) Math.sqrt(ratio * (double) schedule.rowCount() / cellCount), 1, taskCount);
-    }
-    PointReader.Buffers scan = planScan(taskCount);
-    long mapBytes =
-        reserveScanBytes(cellCount, taskCount, scan, format.getRequiredBytes(cellCount));
-    long shuffleRecords = Math.min(schedule.rowCount(), (long) taskCount * cellCount);
-    int maxReducerCount =
-        singleReducer
-            ? 1
-            : Math.min(Math.min(cellCount, limits.slotCount()), MAX_SHUFFLE_RUN_COUNT / taskCount);
-    // Every reducer connects to every worker, so each needs at least that much merging to do.
-    double reducerNanos =
-        REDUCER_OVERHEAD_NANOS + Math.min(taskCount, limits.workerCount()) * CONNECTION_NANOS;
-    double mergeNanos = (double) shuffleRecords * format.getColumnCount() * MERGED_VALUE_NANOS;
-    int reducerCount = Math.clamp((long) (mergeNanos / reducerNanos), 1, maxReducerCount);
+    int cellCount = phase == Phase.WEIGH ? schedule.maxCandidateCount() : centerCount;
+    int taskCount = model.countMapTasks(cellCount, cellCount);
+    MapStage map =
+        planMapStage(taskCount, cellCount, cellCount, format.getRequiredBytes(cellCount));
+    RoundLayout.Tasks mapTasks = mapsRecluster ? addReclustering(map.tasks()) : map.tasks();
+
+    int reducerCount = model.countReducers(phase, cellCount, taskCount);
     int partitionSize = Math.ceilDiv(cellCount, reducerCount);
-    int bufferBytes = getShuffleBufferBytes(format.getColumnCount(), partitionSize, taskCount);
-    boolean reclusters = phase == Phase.WEIGH && reducerCount == 1;
-    long reduceBytes =
-        reserveBytes(
-            cellCount,
-            Math.max(
-                format.getRequiredBytes(partitionSize) + bufferBytes,
-                reclusters ? getReclusterBytes(cellCount) : 0),
-            0);
+    int cellRecords = format.getCellRecordCount();
+    int bufferBytes =
+        getShuffleBufferBytes(format.getColumnCount(), partitionSize * cellRecords, taskCount);
+    boolean reducerReclusters = phase == Phase.WEIGH && reducerCount == 1;
+    long sharedBytes =
+        getPointBytes(cellCount)
+            + (reducerReclusters ? PointSet.getRequiredBytes(dimensionCount, centerCount) : 0);
+    long splitBytes = TaskMemory.alignSize(format.getMergeBytes(partitionSize, bufferBytes));
+    int splitCount =
+        fitSplits(
+            model.countReduceSplits(format, partitionSize, taskCount), sharedBytes, splitBytes);
+    RoundLayout.Tasks mergeTasks =
+        new RoundLayout.Tasks(
+            reducerCount, splitCount, splitCount, sharedBytes + splitCount * splitBytes);
+    RoundLayout.Tasks reduceTasks = reducerReclusters ? addReclustering(mergeTasks) : mergeTasks;
+
+    long centerRecords = mapsRecluster ? centerCount : 0;
+    RoundBound bound =
+        new RoundBound(
+            getRoundName(phase, index, mapsRecluster, reducerReclusters),
+            Math.max(mapTasks.memoryBytes(), reduceTasks.memoryBytes()),
+            schedule.getMaxShuffledCount(partitionSize, taskCount) * cellRecords + centerRecords,
+            schedule.getMaxShuffledCount(cellCount, taskCount) * cellRecords + centerRecords,
+            reducerReclusters ? centerCount : cellCount);
+    return new RoundLayout(
+        phase,
+        index,
+        mapsRecluster,
+        mapTasks,
+        map.buffers(),
+        map.splitBytes(),
+        reduceTasks,
+        bufferBytes,
+        bound);
+  }
+
+  private static String getRoundName(
+      Phase phase, int index, boolean mapsRecluster, boolean reducerReclusters) {
     String name =
         switch (phase) {
-          case WEIGH -> reclusters ? "weigh and recluster" : "weigh";
+          case WEIGH -> reducerReclusters ? "weigh and recluster" : "weigh";
           case LLOYD -> "lloyd " + (index + 1);
           default -> "measure";
         };
-    RoundBound bound =
-        new RoundBound(
-            name,
-            Math.max(mapBytes, reduceBytes),
-            Math.min(shuffleRecords, (long) taskCount * partitionSize),
-            shuffleRecords,
-            reclusters ? centerCount : cellCount);
-    return new RoundLayout(
-        phase, index, taskCount, mapBytes, scan, reducerCount, reduceBytes, bufferBytes, bound);
+    return mapsRecluster ? "recluster and " + name : name;
   }
 
-  private long getReclusterBytes(int candidateCount) {
-    return Reclustering.getRequiredBytes(dimensionCount, candidateCount, centerCount);
+  /** Returns {@code tasks} with the threads and the memory that they need to recluster as well. */
+  private RoundLayout.Tasks addReclustering(RoundLayout.Tasks tasks) {
+    int candidateCount = schedule.maxCandidateCount();
+    long requiredBytes =
+        checkBytes(
+            getPointBytes(candidateCount)
+                + Reclustering.getRequiredBytes(dimensionCount, candidateCount, centerCount));
+    return new RoundLayout.Tasks(
+        tasks.taskCount(),
+        tasks.splitCount(),
+        Math.max(tasks.threadCount(), model.countReclusterThreads()),
+        Math.max(tasks.memoryBytes(), requiredBytes));
   }
 
-  /** Returns the rough time to decode one row, search {@code searchedCount} centers and add it. */
-  private double estimateRowNanos(int searchedCount) {
-    double maxComparedCount =
-        dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT
-            ? 400
-            : DistanceMatrix.getMaxCenterCount(dimensionCount);
-    return dimensionCount * (8 + 0.05 * Math.min(searchedCount, maxComparedCount));
-  }
-
-  /**
-   * Returns the map task count for a round in which each task writes {@code outputCount} records.
-   * Rounds with similar estimates share one count, so that a task reads the same blocks in each of
-   * them and can reuse its connections.
-   */
-  private int countMapTasks(int searchedCount, int outputCount) {
-    int count = estimateMapTasks(searchedCount, outputCount);
-    int sharedCount = estimateMapTasks(centerCount, centerCount);
-    return count < 2 * sharedCount && sharedCount < 2 * count ? sharedCount : count;
-  }
-
-  private int estimateMapTasks(int searchedCount, int outputCount) {
-    double rowCount = (double) schedule.rowCount();
-    double blockCount = rowCount / (double) limits.getRecordCap(schedule.rowCount()).blockRecords();
-    double nanos = rowCount * estimateRowNanos(searchedCount) + blockCount * REMOTE_BLOCK_NANOS;
-    double overheadNanos = TASK_OVERHEAD_NANOS + limits.workerCount() * TASK_NANOS_PER_WORKER;
-    if (dimensionCount > CenterGrid.MAX_DIMENSION_COUNT) {
-      // Merging a task's wide totals can take longer than dispatching it. Longer rounds have more
-      // reducers to share that time.
-      overheadNanos +=
-          MERGED_VALUE_NANOS
-              * outputCount
-              * schedule.getFormat(Phase.LLOYD, 1).getColumnCount()
-              / Math.max(1, nanos / MAX_TASK_NANOS);
-    }
-    // Fewer tasks than workers must read most of their rows from other machines.
-    double balancedCount =
-        Math.sqrt((nanos + rowCount * inputColumnCount * REMOTE_VALUE_NANOS) / overheadNanos);
-    double usefulCount =
-        Math.min(Math.min(balancedCount, nanos / MIN_TASK_NANOS), rowCount / (2.0 * outputCount));
-    long taskCount = (long) usefulCount;
-    int slotCount = limits.slotCount();
-    if (taskCount > slotCount) {
-      taskCount = slotCount * (1 + (long) (nanos / slotCount / MAX_TASK_NANOS));
-    } else if (taskCount > 1 && 2 * taskCount > limits.workerCount()) {
-      taskCount = Math.max(1, taskCount / limits.workerCount()) * limits.workerCount();
-    }
-    return Math.clamp(Math.min(taskCount, schedule.rowCount()), 1, MAX_MAP_TASK_COUNT);
-  }
-
-  private PointReader.Buffers planScan(int taskCount) {
-    long taskRows = Math.ceilDiv(schedule.rowCount(), taskCount);
+  /** Plans map tasks whose splits each hold {@code stateBytes} for {@code outputCount} records. */
+  private MapStage planMapStage(
+      int taskCount, int searchedCount, int outputCount, long stateBytes) {
     long bufferedRecords = limits.getRecordCap(schedule.rowCount()).bufferedRecords();
+    // The reader of each split needs two pages, and a quarter of the cap is for prefetching.
+    long maxSplitCount = bufferedRecords / 4 / (2L * RecordBatch.getMaxCapacity(inputColumnCount));
+    int preferredCount =
+        Math.clamp(maxSplitCount, 1, model.countMapSplits(searchedCount, outputCount, taskCount));
+    PointReader.Buffers buffers = planScan(taskCount, preferredCount);
+    long sharedBytes = getPointBytes(searchedCount);
+    long requiredBytes =
+        TaskMemory.alignSize(
+            buffers.bufferBytes()
+                + stateBytes
+                + PointTree.getRequiredBytes(searchedCount)
+                + PADDING_BYTES);
+    long optionalBytes =
+        CenterIndex.getOptionalBytes(
+            dimensionCount, searchedCount, schedule.rowCount() / taskCount / preferredCount);
+    int splitCount = fitSplits(preferredCount, sharedBytes, requiredBytes);
+    // A task takes no memory that the other cores of its worker need.
+    long availableBytes =
+        splitCount > limits.taskMemoryBytes() / limits.slotMemoryBytes()
+            ? limits.taskMemoryBytes()
+            : splitCount * limits.slotMemoryBytes();
+    long splitBytes =
+        Math.clamp(
+                (availableBytes - sharedBytes) / splitCount,
+                requiredBytes,
+                requiredBytes + optionalBytes)
+            & -TaskMemory.ALIGNMENT_BYTES;
+    return new MapStage(
+        new RoundLayout.Tasks(
+            taskCount, splitCount, splitCount, sharedBytes + splitCount * splitBytes),
+        buffers,
+        splitBytes);
+  }
+
+  private PointReader.Buffers planScan(int taskCount, int splitCount) {
+    long splitRows = Math.ceilDiv(schedule.rowCount(), (long) taskCount * splitCount);
+    long quarterRecords =
+        limits.getRecordCap(schedule.rowCount()).bufferedRecords() / 4 / splitCount;
     // Batches take a quarter. A task that need not share its machine has the rest, for fewer
     // requests.
     long quarterCount = 2 * taskCount <= limits.machineCount() ? 3 : 1;
     long prefetchRecords =
-        Math.min(
-            bufferedRecords / 4 * quarterCount, TaskContext.SCAN_BUFFER_BYTES / inputColumnCount);
+        Math.min(quarterRecords * quarterCount, TaskContext.SCAN_BUFFER_BYTES / inputColumnCount);
     int bufferBytes =
-        getBufferBytes(inputColumnCount, schedule.rowCount(), Math.min(taskRows, prefetchRecords));
+        getBufferBytes(inputColumnCount, schedule.rowCount(), Math.min(splitRows, prefetchRecords));
     int maxBatchCount = CachedSearch.supportsDimensions(dimensionCount) ? 3 : 2;
     return new PointReader.Buffers(
         bufferBytes,
         prefetchRecords,
-        Math.clamp(
-            bufferedRecords / 4 / maxBatchCount, 1, PointBatch.getMaxRowCount(dimensionCount)));
+        Math.clamp(quarterRecords / maxBatchCount, 1, PointBatch.getMaxRowCount(dimensionCount)));
   }
 
   private int getShuffleBufferBytes(int columnCount, int runRows, int runCount) {
@@ -279,19 +260,19 @@ final class KMeansPlanner {
     return (int) Math.max(RowWriter.getReadBufferBytes(columnCount, runRows), preferredBytes);
   }
 
-  private long reserveScanBytes(
-      int searchedCount, int taskCount, PointReader.Buffers scan, long stateBytes) {
-    return reserveBytes(
-        searchedCount,
-        scan.bufferBytes() + stateBytes + PointTree.getRequiredBytes(searchedCount),
-        CenterIndex.getOptionalBytes(
-            dimensionCount, searchedCount, schedule.rowCount() / taskCount));
+  /** Returns the memory of a task that holds nothing but {@code count} candidates or centers. */
+  private long getPointBytes(int count) {
+    return CenterRuns.getRequiredBytes(dimensionCount, count) + PADDING_BYTES;
   }
 
-  /** Returns the reservation of a task that holds a broadcast and {@code otherBytes}. */
-  private long reserveBytes(int broadcastCount, long otherBytes, long optionalBytes) {
-    long requiredBytes =
-        CenterRuns.getRequiredBytes(dimensionCount, broadcastCount) + otherBytes + PADDING_BYTES;
+  /** Returns how many of {@code splitCount} splits fit the task memory; at least one must. */
+  private int fitSplits(int splitCount, long sharedBytes, long splitBytes) {
+    checkBytes(sharedBytes + splitBytes);
+    return (int) Math.min(splitCount, (limits.taskMemoryBytes() - sharedBytes) / splitBytes);
+  }
+
+  /** Returns {@code requiredBytes}, or refuses the job if they exceed the task memory. */
+  private long checkBytes(long requiredBytes) {
     if (requiredBytes > limits.taskMemoryBytes()) {
       throw new WinnowException(
           ErrorCode.MEMORY_LIMIT_EXCEEDED,
@@ -302,9 +283,6 @@ final class KMeansPlanner {
                   requiredBytes,
                   limits.taskMemoryBytes()));
     }
-    return Math.clamp(
-        Math.min(limits.slotMemoryBytes(), limits.taskMemoryBytes()),
-        requiredBytes,
-        requiredBytes + optionalBytes);
+    return requiredBytes;
   }
 }

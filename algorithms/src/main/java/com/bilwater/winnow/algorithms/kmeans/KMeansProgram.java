@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,11 @@ final class KMeansProgram implements JobProgram {
   private final List<Run> input;
   private List<Run> centers;
   private int roundIndex;
-  private long candidateCount;
-  private SelectTask.Estimates estimates = new SelectTask.Estimates(false, 0, 0);
+  private int candidateCount;
+  private CostEstimate costEstimate = CostEstimate.UNKNOWN;
+
+  /** The lowest estimate of any seeding round. */
+  private double effectiveRowCount = Double.POSITIVE_INFINITY;
 
   KMeansProgram(
       Schedule schedule,
@@ -50,71 +54,84 @@ final class KMeansProgram implements JobProgram {
 
   private Step planRound() {
     RoundLayout round = rounds.get(roundIndex);
-    PointSpace space = schedule.space();
+    RoundLayout.Tasks layout = round.mapTasks();
     PointReader.Buffers buffers = round.scanBuffers();
+    long bufferedRecords =
+        Math.min(
+            layout.splitCount()
+                * (buffers.prefetchRecords() + countBatches(round) * buffers.batchRows()),
+            schedule.rowCount());
     List<TaskPlan> tasks = new ArrayList<>();
-    if (round.phase() == Phase.RECLUSTER) {
+    for (List<Run> runs : Runs.splitEvenly(input, layout.taskCount())) {
+      List<Run> inputs = new ArrayList<>();
+      TaskSplits splits = TaskSplits.appendSplits(runs, layout.splitCount(), inputs);
+      InputScan scan = new InputScan(splits, round.splitBytes(), buffers);
       tasks.add(
-          planStateTask(
-              new ReclusterTask(space, null, schedule.parameters().centerCount()),
-              List.of(),
-              round.mapBytes()));
-    } else {
-      // The position among all rounds would depend on the cluster.
-      long hashKey =
-          Hashing.deriveKey(seed, ((long) round.phase().ordinal() << Integer.SIZE) + round.index());
-      int rowStride = getRowStride(round);
-      // A reader that selects rows holds a second batch, and a cached search holds its misses.
-      long batchCount = rowStride > 1 || round.phase() == Phase.SEED ? 2 : 1;
-      if (round.phase() != Phase.SEED && CachedSearch.supportsDimensions(space.dimensionCount())) {
-        batchCount++;
-      }
-      KMeansTask task =
-          round.phase() == Phase.SEED
-              ? new SampleTask(space, buffers, hashKey, getSampleSpec(round))
-              : new AssignTask(
-                  schedule.getFormat(round.phase(), getRowStride(round)),
-                  buffers,
-                  getPartitionSize(round),
-                  rowStride,
-                  hashKey);
-      byte[] arguments = RecordCodec.encode(KMeansTask.class, task);
-      for (List<Run> runs : Runs.splitEvenly(input, round.mapTaskCount())) {
-        long bufferedRecords =
-            Math.min(
-                buffers.prefetchRecords() + batchCount * buffers.batchRows(), schedule.rowCount());
-        tasks.add(new TaskPlan(arguments, runs, round.mapBytes(), bufferedRecords, 1));
-      }
+          planTask(createMapTask(round, scan, tasks.isEmpty()), inputs, layout, bufferedRecords));
     }
     return new Step.Round(round.bound().name(), tasks, centers, List.of());
   }
 
+  /** A reader that selects rows holds a second batch, and a cached search holds its misses. */
+  private long countBatches(RoundLayout round) {
+    if (round.phase() == Phase.SEED) {
+      return 2;
+    }
+    return (getRowStride(round) > 1 ? 2L : 1L)
+        + (CachedSearch.supportsDimensions(schedule.space().dimensionCount()) ? 1 : 0);
+  }
+
+  private KMeansTask createMapTask(RoundLayout round, InputScan scan, boolean isFirstTask) {
+    long hashKey =
+        Hashing.deriveKey(seed, ((long) round.phase().ordinal() << Integer.SIZE) + round.index());
+    if (round.phase() == Phase.SEED) {
+      return new SampleTask(schedule.space(), scan, hashKey, getSampleSpec(round));
+    }
+    return new AssignTask(
+        schedule.getFormat(round.phase(), getRowStride(round)),
+        scan,
+        getPartitionSize(round),
+        getRowStride(round),
+        hashKey,
+        new AssignTask.CenterSource(
+            round.reclusters() ? schedule.parameters().centerCount() : 0,
+            round.reclusters() && isFirstTask));
+  }
+
   private SampleSpec getSampleSpec(RoundLayout round) {
-    // An input with at most k distinct points never overflows a round, so all of them are found.
-    return new SampleSpec(
-        schedule.sampleSizes().get(round.index()),
-        schedule.getMinPriority(round.index(), estimates.totalCost()),
-        estimates.overflowed());
+    return schedule.getSampleSpec(round.index(), candidateCount, costEstimate);
   }
 
   private int getRowStride(RoundLayout round) {
-    return schedule.getRowStride(round.phase(), round.index(), estimates.effectiveRowCount());
+    return schedule.getRowStride(round.phase(), round.index(), effectiveRowCount);
+  }
+
+  /** Returns the number of candidates or centers to which {@code round} assigns the rows. */
+  private int countCells(RoundLayout round) {
+    int broadcastCount = (int) Runs.countRecords(centers);
+    return round.reclusters()
+        ? Math.min(broadcastCount, schedule.parameters().centerCount())
+        : broadcastCount;
   }
 
   private int getPartitionSize(RoundLayout round) {
-    return (int) Math.ceilDiv(Runs.countRecords(centers), round.reduceTaskCount());
+    return Math.ceilDiv(countCells(round), round.reduceTasks().taskCount());
   }
 
-  private static TaskPlan planStateTask(KMeansTask task, List<Run> inputs, long memoryBytes) {
-    return new TaskPlan(RecordCodec.encode(KMeansTask.class, task), inputs, memoryBytes, 0, 1);
+  private static TaskPlan planTask(
+      KMeansTask task, List<Run> inputs, RoundLayout.Tasks layout, long bufferedRecords) {
+    return new TaskPlan(
+        RecordCodec.encode(KMeansTask.class, task),
+        inputs,
+        layout.memoryBytes(),
+        bufferedRecords,
+        layout.threadCount());
   }
 
   @Override
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
     RoundLayout round = rounds.get(roundIndex);
-    if (round.phase() == Phase.RECLUSTER) {
-      return List.of();
-    }
+    RoundLayout.Tasks layout = round.reduceTasks();
     if (round.phase() == Phase.SEED) {
       List<Run> inputs = new ArrayList<>();
       SelectTask task =
@@ -122,27 +139,27 @@ final class KMeansProgram implements JobProgram {
               schedule.space(),
               getSampleSpec(round),
               round.shuffleBufferBytes(),
-              schedule.decidesSampling(round.index()),
+              round.index() > 0 && schedule.maySampleRows(),
               mapOutput,
               inputs);
-      return List.of(planStateTask(task, inputs, round.reduceBytes()));
+      return List.of(planTask(task, inputs, layout, 0));
     }
     Map<Integer, List<Run>> partitions = Runs.groupByPartition(mapOutput.runs());
-    int cellCount = (int) Runs.countRecords(centers);
+    int cellCount = countCells(round);
     int partitionSize = getPartitionSize(round);
     List<TaskPlan> tasks = new ArrayList<>();
     for (int start = 0; start < cellCount; start += partitionSize) {
+      List<Run> inputs =
+          new ArrayList<>(partitions.getOrDefault(AssignTask.CENTER_PARTITION, List.of()));
       CenterRange range =
           new CenterRange(
               schedule.getFormat(round.phase(), getRowStride(round)),
               start,
               Math.min(cellCount, start + partitionSize),
+              TaskSplits.appendSplits(
+                  partitions.getOrDefault(tasks.size(), List.of()), layout.splitCount(), inputs),
               round.shuffleBufferBytes());
-      tasks.add(
-          planStateTask(
-              createReduceTask(round, range),
-              partitions.getOrDefault(tasks.size(), List.of()),
-              round.reduceBytes()));
+      tasks.add(planTask(createReduceTask(round, range), inputs, layout, 0));
     }
     return tasks;
   }
@@ -157,23 +174,24 @@ final class KMeansProgram implements JobProgram {
       return new LloydTask(range, schedule.getStepLength(round.index()), rowStride > 1);
     }
     CentroidTask centroids = new CentroidTask(range, rowStride);
-    return round.reduceTaskCount() == 1
-        ? new ReclusterTask(schedule.space(), centroids, centerCount)
+    return round.reduceTasks().taskCount() == 1
+        ? new ReclusterTask(centroids, centerCount)
         : centroids;
   }
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
-    Phase phase = rounds.get(roundIndex).phase();
-    if (phase == Phase.MEASURE) {
+    RoundLayout round = rounds.get(roundIndex);
+    if (round.phase() == Phase.MEASURE) {
       return finishJob(mapOutput, reduceOutput);
     }
-
-    centers = (phase == Phase.RECLUSTER ? mapOutput : reduceOutput).runs();
-    if (phase == Phase.SEED) {
-      candidateCount = Runs.countRecords(centers);
-      estimates =
+    centers = reduceOutput.runs();
+    if (round.phase() == Phase.SEED) {
+      candidateCount = (int) Runs.countRecords(centers);
+      SelectTask.Estimates estimates =
           RecordCodec.decode(SelectTask.Estimates.class, reduceOutput.summaries().getFirst());
+      costEstimate = round.index() == 0 ? estimates.cost() : costEstimate;
+      effectiveRowCount = Math.min(effectiveRowCount, estimates.effectiveRowCount());
     }
     roundIndex++;
     return planRound();
@@ -198,9 +216,9 @@ final class KMeansProgram implements JobProgram {
         new TreeMap<>(
             Map.of(
                 "candidate_count",
-                candidateCount,
+                (long) candidateCount,
                 "planned_candidate_count",
-                (long) schedule.getMaxCandidateCount(schedule.sampleSizes().size()),
+                (long) schedule.maxCandidateCount(),
                 "empty_center_count",
                 ReportTask.countEmptyCenters(reduceOutput.summaries())));
     List<Column> columns =

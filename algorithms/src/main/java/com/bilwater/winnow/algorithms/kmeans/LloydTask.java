@@ -16,7 +16,7 @@ record LloydTask(CenterRange range, double stepLength, boolean sampled) implemen
   @Override
   public byte[] runTask(TaskContext context) {
     PointSpace space = range.format().space();
-    PointSet centers = CenterRuns.readBroadcast(context, space, 0);
+    PointSet centers = range.readCenters(context);
     CellTotals totals = range.mergeTotals(context);
     double[] point = new double[space.dimensionCount()];
     for (int center = range.start(); center < range.end(); center++) {

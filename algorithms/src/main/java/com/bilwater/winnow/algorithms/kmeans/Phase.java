@@ -4,10 +4,8 @@ package com.bilwater.winnow.algorithms.kmeans;
 enum Phase {
   /** Samples new candidates. */
   SEED,
-  /** Finds each candidate's weight and centroid, and reclusters them if no such round follows. */
+  /** Finds each candidate's weight and centroid. Reclustering then reduces them to k centers. */
   WEIGH,
-  /** Reduces the weighted candidates to k centers. */
-  RECLUSTER,
   /** Moves each center toward the centroid of its points. */
   LLOYD,
   /** Computes the point counts and the cost of the final centers. */

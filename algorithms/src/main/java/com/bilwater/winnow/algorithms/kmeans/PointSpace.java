@@ -52,6 +52,11 @@ record PointSpace(
     return geographic ? 2 : dimensionCount;
   }
 
+  /** Returns the number of columns of the input, with its weights. */
+  int getInputColumnCount() {
+    return getColumnCount() + (weighted ? 1 : 0);
+  }
+
   /** Replaces {@code centroid} with the nearest point that a result can express. */
   void projectCenter(double[] centroid) {
     if (geographic) {

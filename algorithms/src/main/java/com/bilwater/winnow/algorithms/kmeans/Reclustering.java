@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.function.Supplier;
 
 /**
  * Weighted k-means in one task: {@link WardMerging}, then Hartigan's method. Small instances, where
@@ -22,7 +23,8 @@ final class Reclustering {
   /** Returns the task memory needed besides the candidates. */
   static long getRequiredBytes(int dimensionCount, int candidateCount, int centerCount) {
     int partitionCount = countTrials(centerCount, centerCount) == 0 ? 1 : 2;
-    return partitionCount
+    return PointSet.getRequiredBytes(dimensionCount, centerCount)
+        + partitionCount
             * Partition.getRequiredBytes(
                 dimensionCount, candidateCount, centerCount + ADDED_CLUSTER_COUNT)
         + WardMerging.getRequiredBytes(dimensionCount, candidateCount);
@@ -34,8 +36,27 @@ final class Reclustering {
         : (int) Math.min(MAX_TRIAL_COUNT, MAX_TRIAL_PAIRS / candidateCount / centerCount);
   }
 
-  /** Returns {@code centerCount} centers, or {@code candidates} if there are no more than that. */
-  static PointSet findCenters(TaskContext context, PointSet candidates, int centerCount) {
+  /**
+   * Returns {@code centerCount} centers, or the candidates if there are no more than that. They are
+   * in the order of a k-d tree, which gives their readers cache locality. All other memory, that of
+   * the candidates included, is released.
+   */
+  static PointSet findCenters(
+      TaskContext context, PointSpace space, int centerCount, Supplier<PointSet> candidates) {
+    PointSet centers = new PointSet(context.getMemory(), space.dimensionCount(), centerCount);
+    long allocatedBytes = context.getMemory().getAllocatedBytes();
+    PointSet clusters = findClusters(context, candidates.get(), centerCount);
+    PointTree tree = new PointTree(context, clusters);
+    double[] point = new double[space.dimensionCount()];
+    for (int position = 0; position < clusters.getCount(); position++) {
+      space.projectCenter(clusters.getPoint(tree.getIndex(position), point));
+      centers.addPoint(point, 1);
+    }
+    context.getMemory().releaseTo(allocatedBytes);
+    return centers;
+  }
+
+  private static PointSet findClusters(TaskContext context, PointSet candidates, int centerCount) {
     if (candidates.getCount() <= centerCount) {
       return candidates;
     }

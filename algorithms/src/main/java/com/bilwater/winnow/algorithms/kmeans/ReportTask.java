@@ -33,7 +33,7 @@ record ReportTask(CenterRange range, int centerCount) implements KMeansTask {
   @Override
   public byte[] runTask(TaskContext context) {
     PointSpace space = range.format().space();
-    PointSet centers = CenterRuns.readBroadcast(context, space, 0);
+    PointSet centers = range.readCenters(context);
     CellTotals totals = range.mergeTotals(context);
     int end = range.end() == centers.getCount() ? centerCount : range.end();
     List<Column> coordinates =

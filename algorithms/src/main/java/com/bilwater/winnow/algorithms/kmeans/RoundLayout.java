@@ -6,15 +6,26 @@ import com.bilwater.winnow.core.job.RoundBound;
  * The tasks of one round on a given cluster. No output depends on it.
  *
  * @param index the position of the round among those of its phase
- * @param shuffleBufferBytes the reader buffer of a reduce task
+ * @param reclusters whether the map tasks recluster the candidates of the previous round
+ * @param scanBuffers the buffers of each split of a map task
+ * @param splitBytes the memory of each split of a map task
+ * @param shuffleBufferBytes the reader buffer of each split of a reduce task
  */
 record RoundLayout(
     Phase phase,
     int index,
-    int mapTaskCount,
-    long mapBytes,
+    boolean reclusters,
+    Tasks mapTasks,
     PointReader.Buffers scanBuffers,
-    int reduceTaskCount,
-    long reduceBytes,
+    long splitBytes,
+    Tasks reduceTasks,
     int shuffleBufferBytes,
-    RoundBound bound) {}
+    RoundBound bound) {
+  /**
+   * The equal tasks of one stage.
+   *
+   * @param splitCount the threads that read the inputs of each task
+   * @param threadCount the most threads of each task, for splits or for reclustering
+   */
+  record Tasks(int taskCount, int splitCount, int threadCount, long memoryBytes) {}
+}

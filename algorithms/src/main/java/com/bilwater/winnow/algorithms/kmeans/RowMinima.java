@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** The two smallest values of each row of a matrix that arrives by column. */
 final class RowMinima {
+  /** A float holds every index below this exactly. */
+  static final int MAX_COLUMN_COUNT = 1 << 24;
+
   private final float[] smallest;
   private final float[] secondSmallest;
 
@@ -22,7 +25,7 @@ final class RowMinima {
     Arrays.fill(smallestColumns, 0);
   }
 
-  /** Adds a column whose {@code index} is below 2^24 and above those added before. */
+  /** Adds a column whose {@code index} is above those added before. */
   void addColumn(float[] values, int index, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       secondSmallest[row] = Math.min(secondSmallest[row], Math.max(values[row], smallest[row]));

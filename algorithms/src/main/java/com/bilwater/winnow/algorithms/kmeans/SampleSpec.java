@@ -6,6 +6,6 @@ package com.bilwater.winnow.algorithms.kmeans;
  * @param size the most points that the round keeps
  * @param minPriority only rows of a higher priority are sampled, which bounds the total output of
  *     the map tasks
- * @param coarse whether nearly equal points count as repeats
+ * @param coarse whether points in one cell count as repeats
  */
 record SampleSpec(int size, double minPriority, boolean coarse) {}

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
 
 /**
  * The map task of a seeding round. A row's priority is weight x squared distance to the nearest
@@ -13,31 +14,33 @@ import com.bilwater.winnow.core.round.TaskContext;
  * <p>It writes its {@link DistinctSample} by descending priority and returns a {@link
  * SampleSummary}.
  */
-record SampleTask(PointSpace space, PointReader.Buffers buffers, long hashKey, SampleSpec spec)
+record SampleTask(PointSpace space, InputScan scan, long hashKey, SampleSpec spec)
     implements KMeansTask {
   private static final int FIRST_PAGE_ROWS = 32;
 
   @Override
   public byte[] runTask(TaskContext context) {
     PointSet candidates = CenterRuns.readBroadcast(context, space, 0);
-    long rowCount = Runs.countRecords(context.getInputs());
+    int limit = Math.clamp(Runs.countRecords(context.getInputs()), 1, spec.size());
+    List<DistinctSample> samples =
+        scan.runSplits(context, split -> sampleRows(split, candidates, limit));
+    samples.subList(1, samples.size()).forEach(samples.getFirst()::addSample);
+    return writeSample(context, samples.getFirst());
+  }
+
+  private DistinctSample sampleRows(TaskContext split, PointSet candidates, int limit) {
     DistinctSample sample =
         new DistinctSample(
-            context.getMemory(),
-            space.dimensionCount(),
-            Math.clamp(rowCount, 1, spec.size()),
-            spec.minPriority(),
-            spec.coarse());
+            split.getMemory(), space.dimensionCount(), limit, spec.minPriority(), spec.coarse());
     double[] point = new double[space.dimensionCount()];
     DistanceBounds bounds = DistanceBounds.create(space, candidates, sample);
     SampleFilter filter = new SampleFilter(sample, bounds, space.weighted(), hashKey);
-    try (PointReader reader = PointReader.openInputs(context, space, buffers, filter)) {
+    try (PointReader reader = PointReader.openInputs(split, space, scan.buffers(), filter)) {
       CenterIndex index =
           candidates.getCount() == 0
               ? null
-              : new CenterIndex(context, candidates, space.geographic());
+              : new CenterIndex(split, candidates, space.geographic());
       PointBatch batch = reader.getBatch();
-
       while (reader.readBatch()) {
         if (index != null) {
           index.findNearest(batch);
@@ -47,7 +50,8 @@ record SampleTask(PointSpace space, PointReader.Buffers buffers, long hashKey, S
         sample.offerBatch(batch, point);
       }
     }
-    return writeSample(context, sample);
+    sample.trimPoints();
+    return sample;
   }
 
   private static byte[] writeSample(TaskContext context, DistinctSample sample) {

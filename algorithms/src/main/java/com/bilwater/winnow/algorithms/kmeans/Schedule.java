@@ -10,18 +10,25 @@ import java.util.List;
  * Every choice that affects the output. It is a function of the input and the job's parameters,
  * never of the cluster. The constants come from journal/kmeans-schedule.md.
  *
+ * @param maxCandidateCount the most candidates of all seeding rounds together
  * @param sampleSizes the most candidates that each seeding round adds; empty with initial centers
- * @param spareRound whether reclustering may take a round of its own
  */
 record Schedule(
     PointSpace space,
     KMeansParameters parameters,
     long rowCount,
+    int maxCandidateCount,
     List<Integer> sampleSizes,
-    int lloydRoundCount,
-    boolean spareRound) {
+    int lloydRoundCount) {
+  /** The index of the seeding round that looks for groups without a candidate, if one follows. */
+  private static final int COARSE_ROUND_INDEX = 1;
+
   private static final int MAX_LLOYD_ROUND_COUNT = 100;
   private static final double LONG_STEP_LENGTH = 1.7;
+
+  /** Without a grid, few rows are near a boundary, and a longer step mostly overshoots. */
+  private static final double DENSE_STEP_LENGTH = 1.35;
+
   private static final int MIN_LONG_STEP_CENTER_COUNT = 100;
 
   /** The mean number of rows per candidate that sampling must leave. */
@@ -55,11 +62,11 @@ record Schedule(
   /** The same for the second round; the surplus covers the error of the {@link CostEstimate}. */
   private static final double COST_OVERSAMPLING = 1.1;
 
+  /** The same for the third round; the surplus also covers the cost that the second removes. */
+  private static final double BULK_OVERSAMPLING = 2.2;
+
   /** The precision of a sampled offset, whose rounding error is far below the sampling error. */
   private static final int SAMPLED_BIN_BITS = 6;
-
-  /** Up to this many rows, one task can merge all candidate totals on any cluster. */
-  private static final long MAX_SMALL_ROW_COUNT = 1 << 21;
 
   /**
    * Candidates beyond three per center have at most this many values, so they fit small workers.
@@ -78,25 +85,45 @@ record Schedule(
           "Job requires %d rounds but --max-rounds is %d"
               .formatted(minRoundCount, spec.maxRounds()));
     }
-    int freeRoundCount = Math.min(spec.maxRounds() - minRoundCount, MAX_LLOYD_ROUND_COUNT);
+    int freeRoundCount = spec.maxRounds() - minRoundCount;
     if (spec.sideInput() != null) {
-      return new Schedule(space, parameters, rowCount, List.of(), freeRoundCount, false);
+      return new Schedule(
+          space,
+          parameters,
+          rowCount,
+          0,
+          List.of(),
+          Math.min(freeRoundCount, MAX_LLOYD_ROUND_COUNT));
     }
     int candidateCount =
         countCandidates(rowCount, space.dimensionCount(), parameters.centerCount());
-    if (candidateCount == rowCount || freeRoundCount == 0) {
-      return new Schedule(space, parameters, rowCount, List.of(candidateCount), 0, false);
-    }
-    // A first sample of at least k points finds every point of an input with k distinct ones.
-    int uniformCount = Math.max(parameters.centerCount(), candidateCount / 3);
-    boolean spareRound = freeRoundCount > 1 && rowCount > MAX_SMALL_ROW_COUNT;
+    int usefulRoundCount = candidateCount == rowCount ? 0 : freeRoundCount;
+    List<Integer> sampleSizes =
+        divideCandidates(candidateCount, parameters.centerCount(), 1 + usefulRoundCount);
     return new Schedule(
         space,
         parameters,
         rowCount,
-        List.of(uniformCount, candidateCount - uniformCount),
-        freeRoundCount - (spareRound ? 2 : 1),
-        spareRound);
+        candidateCount,
+        sampleSizes,
+        Math.min(1 + usefulRoundCount - sampleSizes.size(), MAX_LLOYD_ROUND_COUNT));
+  }
+
+  /**
+   * Returns the sample sizes of at most three seeding rounds. The last round keeps at least k
+   * points, so it finds all that remain of an input with k distinct ones. It may use part of what
+   * the coarse round leaves.
+   */
+  private static List<Integer> divideCandidates(
+      int candidateCount, int centerCount, int maxRoundCount) {
+    if (maxRoundCount == 1) {
+      return List.of(candidateCount);
+    }
+    int lastSize = candidateCount - candidateCount / 3;
+    int firstSize = Math.max(centerCount, candidateCount / (maxRoundCount == 2 ? 3 : 4));
+    return maxRoundCount == 2
+        ? List.of(firstSize, lastSize)
+        : List.of(firstSize, candidateCount / 4, lastSize);
   }
 
   private static int countCandidates(long rowCount, int dimensionCount, long centerCount) {
@@ -116,7 +143,12 @@ record Schedule(
     for (int sampleSize : sampleSizes.subList(0, roundCount)) {
       candidateCount += sampleSize;
     }
-    return candidateCount;
+    return Math.min(candidateCount, maxCandidateCount);
+  }
+
+  /** Returns the most points or cells of tasks that each write up to {@code outputCount}. */
+  long getMaxShuffledCount(int outputCount, int taskCount) {
+    return Math.min(rowCount, (long) taskCount * outputCount);
   }
 
   /**
@@ -129,33 +161,46 @@ record Schedule(
     boolean endsOnCentroids =
         index == lloydRoundCount - 1
             && (index > 0 || parameters.centerCount() < MIN_LONG_STEP_CENTER_COUNT);
-    return sampleSizes.isEmpty() || endsOnCentroids ? 1 : LONG_STEP_LENGTH;
+    if (sampleSizes.isEmpty() || endsOnCentroids) {
+      return 1;
+    }
+    return isDense() ? DENSE_STEP_LENGTH : LONG_STEP_LENGTH;
   }
 
-  /** Returns whether seeding round {@code index} is the last before rounds that may sample rows. */
-  boolean decidesSampling(int index) {
-    return index == sampleSizes.size() - 1
-        && (getMaxRowStride(Phase.WEIGH, 0) > 1 || getMaxRowStride(Phase.LLOYD, 0) > 1);
+  /** Returns whether there are too many dimensions for a grid. */
+  boolean isDense() {
+    return space.dimensionCount() > CenterGrid.MAX_DIMENSION_COUNT;
+  }
+
+  /** Returns whether a round may use a sample of the rows, if the cost is not concentrated. */
+  boolean maySampleRows() {
+    return getMaxRowStride(Phase.WEIGH, 0) > 1 || getMaxRowStride(Phase.LLOYD, 0) > 1;
   }
 
   /**
-   * Returns the priority that a row must exceed in seeding round {@code index}. The expected number
-   * of such rows is a constant multiple of the sample size.
+   * Returns the sample of seeding round {@code index}. The expected number of rows above its
+   * minimum priority depends on the sample size and the distribution, but not on the row count.
    *
-   * @param totalCost the previous round's estimate, or 0
+   * @param candidateCount the candidates of the earlier rounds
+   * @param cost the estimate of the first round
    */
-  double getMinPriority(int index, double totalCost) {
-    if (space.weighted() || sampleSizes.size() == 1) {
-      return 0;
-    }
-    return (index == 0 ? (double) rowCount / UNIFORM_OVERSAMPLING : totalCost / COST_OVERSAMPLING)
-        / sampleSizes.get(index);
+  SampleSpec getSampleSpec(int index, int candidateCount, CostEstimate cost) {
+    int size = Math.min(sampleSizes.get(index), maxCandidateCount - candidateCount);
+    double totalPriority =
+        switch (index) {
+          case 0 -> (double) rowCount / UNIFORM_OVERSAMPLING;
+          case 1 -> cost.totalCost() / COST_OVERSAMPLING;
+          default -> cost.bulkCost() / BULK_OVERSAMPLING;
+        };
+    return new SampleSpec(
+        size,
+        space.weighted() || sampleSizes.size() == 1 ? 0 : totalPriority / size,
+        index == COARSE_ROUND_INDEX && index < sampleSizes.size() - 1);
   }
 
   /** Returns s if a round uses one row in s, given the estimate of {@link CostConcentration}. */
   int getRowStride(Phase phase, int index, double effectiveRowCount) {
-    double surplus =
-        effectiveRowCount / (MIN_EFFECTIVE_ROWS * getMaxCandidateCount(sampleSizes.size()));
+    double surplus = effectiveRowCount / (MIN_EFFECTIVE_ROWS * maxCandidateCount);
     return surplus >= 1
         ? (int) Math.min(getMaxRowStride(phase, index), BASE_ROW_STRIDE * surplus)
         : 1;
@@ -166,11 +211,11 @@ record Schedule(
     if (space.weighted() || lloydRoundCount == 0) {
       return 1;
     }
-    boolean dense = space.dimensionCount() > CenterGrid.MAX_DIMENSION_COUNT;
+    boolean dense = isDense();
     long sampledRows = rowCount;
     if (phase == Phase.WEIGH) {
       long rowsPerCandidate = dense ? MIN_DENSE_WEIGHED_ROWS : MIN_WEIGHED_ROWS;
-      sampledRows = rowsPerCandidate * getMaxCandidateCount(sampleSizes.size());
+      sampledRows = rowsPerCandidate * maxCandidateCount;
     } else if (phase == Phase.LLOYD && getStepLength(index) > 1) {
       long rowsPerCenter = index < lloydRoundCount - 1 ? MIN_EARLY_LLOYD_ROWS : MIN_LLOYD_ROWS;
       sampledRows = rowsPerCenter * parameters.centerCount();

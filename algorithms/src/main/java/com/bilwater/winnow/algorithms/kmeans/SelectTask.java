@@ -37,14 +37,12 @@ record SelectTask(
   private static final double MIN_ROWS_PER_POINT = 32;
 
   /**
-   * The task's summary. The estimates apply only to unweighted input; one that was not computed is
-   * 0.
+   * The task's summary. The estimates apply only to unweighted input.
    *
-   * @param overflowed whether the round found more distinct points than it could keep
-   * @param totalCost the {@link CostEstimate} of all rows, after a first round that dropped points
-   * @param effectiveRowCount the estimate of {@link CostConcentration}
+   * @param cost unknown unless this is a first round that dropped points
+   * @param effectiveRowCount the estimate of {@link CostConcentration}, or infinity without one
    */
-  record Estimates(boolean overflowed, double totalCost, double effectiveRowCount) {}
+  record Estimates(CostEstimate cost, double effectiveRowCount) {}
 
   /** Creates the task for the output of {@link SampleTask}s, and appends its {@code inputs}. */
   static SelectTask create(
@@ -102,7 +100,7 @@ record SelectTask(
     double effectiveRowCount =
         estimatesConcentration
             ? CostConcentration.estimateRowCount(candidates, sample.getPoints(), order)
-            : 0;
+            : Double.POSITIVE_INFINITY;
     // Each point of a full uniform sample represents as many rows as the threshold.
     double rowsPerPoint =
         candidates.getCount() == 0 && !space.weighted() && overflowed ? sample.getThreshold() : 0;
@@ -112,12 +110,11 @@ record SelectTask(
     context.getMemory().releaseTo(allocatedBytes);
     PointTree tree = new PointTree(context, candidates);
     CenterRuns.writePoints(context, candidates, tree::getIndex);
-    double totalCost =
+    CostEstimate cost =
         rowsPerPoint < MIN_ROWS_PER_POINT
-            ? 0
-            : rowsPerPoint * candidates.getCount() * CostEstimate.estimateRowCost(candidates, tree);
-    return RecordCodec.encode(
-        Estimates.class, new Estimates(overflowed, totalCost, effectiveRowCount));
+            ? CostEstimate.UNKNOWN
+            : CostEstimate.create(candidates, tree, rowsPerPoint * candidates.getCount());
+    return RecordCodec.encode(Estimates.class, new Estimates(cost, effectiveRowCount));
   }
 
   private void readTier(TaskContext context, int tier, DistinctSample sample, double[] point) {

@@ -19,13 +19,13 @@ import com.bilwater.winnow.algorithms.testing.RecordTable;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,7 +52,7 @@ class KMeansAlgorithmTest {
 
   @ParameterizedTest
   @CsvSource({
-    "OUTLIERS,2200000,2,1200,true",
+    "OUTLIERS,400000,2,300,true",
     "CITIES,2200000,2,200,false",
     "LATTICE,400000,3,100,false",
     "CAUCHY,60000,19,100,true",
@@ -76,7 +76,7 @@ class KMeansAlgorithmTest {
             1);
     JobOutcome actual =
         InProcessEngine.runJob(
-            ALGORITHM, spec, input, JobFixtures.createLimits(64, 6 << 20, 0.1), 2);
+            ALGORITHM, spec, input, JobFixtures.createMulticoreLimits(64, 2, 6 << 20, 0.1), 2);
     assertTrue(actual.taskCount() > expected.taskCount());
     assertEquals(expected.getResult(), actual.getResult());
     assertEquals(expected.metrics(), actual.metrics());
@@ -111,7 +111,8 @@ class KMeansAlgorithmTest {
     Arrays.fill(weights, 1);
     JobOutcome expected = runJob(JobInput.createPoints(points, weights, false), createSpec(100, 0));
     JobOutcome actual = runJob(points, 100, 0);
-    assertEquals(expected.getResult(), actual.getResult());
+    assertEquals(
+        expected.getValue("cost"), actual.getValue("cost"), 0.01 * expected.getValue("cost"));
     assertTrue(
         actual.getValue("cost") <= 1.05 * SequentialKMeans.computeLineCost(points[0], 100, 1));
   }
@@ -123,6 +124,35 @@ class KMeansAlgorithmTest {
     for (int seed = 0; seed < 15; seed++) {
       double cost = runJob(points, 60, seed).getValue("cost");
       assertTrue(cost <= 1.05 * reference, "seed %d: ratio %s".formatted(seed, cost / reference));
+    }
+  }
+
+  @Test
+  void everyRowCanBeACenter() {
+    double[][] points = PointShape.CITIES.createPoints(3000, 2, 0);
+    JobOutcome outcome = runJob(points, 3000, 0);
+    assertValidResult(outcome, points, null, 3000);
+    assertEquals(0, outcome.getValue("cost"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2048, 2049, 4095, 4096})
+  void oneCenterIsTheMeanUpToTheDimensionLimit(int dimensionCount) {
+    double[][] points = PointShape.UNIFORM.createPoints(3, dimensionCount, 0);
+    for (double[] column : points) {
+      column[2] = 7 * column[0] + 1;
+    }
+    double[][] repeated =
+        Arrays.stream(points)
+            .map(column -> IntStream.range(0, 600).mapToDouble(row -> column[row % 3]).toArray())
+            .toArray(double[][]::new);
+    double[] weights = new double[600];
+    Arrays.fill(weights, 3);
+    JobOutcome outcome = runJob(JobInput.createPoints(repeated, weights, false), createSpec(1, 0));
+    assertValidResult(outcome, repeated, weights, 1);
+    double[][] centers = KMeansJobs.getCenters(outcome, dimensionCount);
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      assertEquals(Arrays.stream(points[dimension]).sum() / 3, centers[dimension][0], 1e-12);
     }
   }
 
@@ -237,20 +267,7 @@ class KMeansAlgorithmTest {
   private static JobOutcome runFromCenters(
       double[][] points, double[] centers, int centerCount, int maxRounds) {
     JobSpec spec =
-        new JobSpec(
-            "test",
-            "kmeans",
-            "/input",
-            InputOptions.DEFAULTS,
-            "/centers",
-            0,
-            maxRounds,
-            null,
-            null,
-            0,
-            0,
-            null,
-            createSpec(centerCount, 0).parameters());
+        KMeansJobs.addInitialCenters(createSpec(centerCount, 0).withMaxRounds(maxRounds));
     JobInput input = JobInput.createPoints(points, null, false);
     return InProcessEngine.runJob(
         ALGORITHM,

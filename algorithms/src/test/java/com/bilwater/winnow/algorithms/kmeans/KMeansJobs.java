@@ -8,6 +8,7 @@ import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -24,6 +25,23 @@ final class KMeansJobs {
   static JobSpec createSpec(int centerCount, long seed) {
     return JobFixtures.createSpec(
         "kmeans", seed, Map.of("k", Integer.toString(centerCount), "distances", "true"));
+  }
+
+  static JobSpec addInitialCenters(JobSpec spec) {
+    return new JobSpec(
+        "test",
+        "kmeans",
+        "/input",
+        InputOptions.DEFAULTS,
+        "/centers",
+        spec.seed(),
+        spec.maxRounds(),
+        null,
+        null,
+        0,
+        0,
+        null,
+        spec.parameters());
   }
 
   static JobOutcome runJob(double[][] coordinates, int centerCount, long seed) {

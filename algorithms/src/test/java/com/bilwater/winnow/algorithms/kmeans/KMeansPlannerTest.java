@@ -36,10 +36,13 @@ class KMeansPlannerTest {
 
   private static JobPlan admitJob(
       JobSpec spec, long rowCount, int dimensionCount, ClusterLimits limits) {
+    return Admission.admitJob(ALGORITHM, spec, createStatistics(rowCount, dimensionCount), limits);
+  }
+
+  private static InputStatistics createStatistics(long rowCount, int dimensionCount) {
     InputSchema schema = JobInput.createPoints(new double[dimensionCount][0], null, false).schema();
     List<Double> ones = Collections.nCopies(dimensionCount, 1.0);
-    return Admission.admitJob(
-        ALGORITHM, spec, new InputStatistics(schema, rowCount, 0, 0, 0, 0, ones, ones), limits);
+    return new InputStatistics(schema, rowCount, 0, 0, 0, 0, ones, ones);
   }
 
   @ParameterizedTest
@@ -83,6 +86,46 @@ class KMeansPlannerTest {
   }
 
   @Test
+  void everyCoreOfALargeFleetWorksWithoutAddingTraffic() {
+    List<RoundLayout> oneCoreRounds = planFleetRounds(20_000_000_000L, 1);
+    for (long rowCount : new long[] {20_000_000_000L, 2_000_000_000_000L}) {
+      List<RoundLayout> rounds = planFleetRounds(rowCount, 16);
+      assertEquals(6, rounds.size());
+      for (int index = 0; index < rounds.size(); index++) {
+        RoundLayout round = rounds.get(index);
+        assertEquals(2000, round.mapTasks().taskCount(), round.toString());
+        assertEquals(16, round.mapTasks().splitCount(), round.toString());
+        assertTrue(
+            round.bound().shuffleRecords() <= oneCoreRounds.get(index).bound().shuffleRecords());
+      }
+    }
+  }
+
+  private static List<RoundLayout> planFleetRounds(long rowCount, int coreCount) {
+    return new KMeansPlanner(
+            Schedule.create(createSpec(5000, 0), createStatistics(rowCount, 2)),
+            JobFixtures.createMulticoreLimits(2000, coreCount, 50L << 30, 0.02))
+        .planRounds();
+  }
+
+  @Test
+  void acceptsTheLargestCenterCountAndRefusesTheNext() {
+    ClusterLimits limits = createLimits(16, 8L << 30, 1);
+    assertEquals(6, admitJob(createSpec(10_000_000, 0), 1L << 30, 2, limits).rounds().size());
+    WinnowException refusal =
+        assertThrows(
+            WinnowException.class, () -> admitJob(createSpec(10_000_001, 0), 1L << 30, 2, limits));
+    assertTrue(refusal.getMessage().contains("from 1 to 10000000"), refusal.getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,3", "104,104", "105,105", "106,105", "2147483647,105"})
+  void plansAtMostOneHundredLloydPasses(int maxRounds, int expectedRoundCount) {
+    JobSpec spec = createSpec(5, 0).withMaxRounds(maxRounds);
+    assertEquals(expectedRoundCount, admitJob(spec, 10_000, 2, KMeansJobs.LIMITS).rounds().size());
+  }
+
+  @Test
   void exactTotalsOfManyTasksHaveSeveralReducers() {
     // With 5 rounds there is no Lloyd pass, so every row is weighed.
     RoundBound weighing =
@@ -92,7 +135,7 @@ class KMeansPlannerTest {
                 2,
                 createLimits(250, TLS_WORKER_TASK_BYTES, 0.1))
             .rounds()
-            .get(2);
+            .get(3);
     assertTrue(weighing.taskRecords() < weighing.shuffleRecords() / 4, weighing.toString());
   }
 

@@ -66,6 +66,7 @@ class SummationTest {
     }
     assertEquals(
         addExactly(terms),
-        ExactSum.addEncodedSums(parts.stream().map(ExactSum::encodeSum).toList()));
+        ExactSum.addEncodedSums(parts.stream().map(List::of).map(ExactSum::encodeTotal).toList()));
+    assertEquals(addExactly(terms), ExactSum.addEncodedSums(List.of(ExactSum.encodeTotal(parts))));
   }
 }

@@ -39,7 +39,9 @@ final class StoredStream {
     }
 
     int getMaxBytes() {
-      return TaskContext.getMaxPageBytes(rowCount, table.getTypes().size())
+      return Math.min(
+              PageFormat.MAX_PAGE_BYTES,
+              TaskContext.getMaxPageBytes(rowCount, table.getTypes().size()))
           + table.countStringBytes(firstRow, rowCount);
     }
   }
@@ -68,6 +70,7 @@ final class StoredStream {
     return batch -> {
       assertEquals(startedRunCount, runNumber, "a later run of the same kind has ended this run");
       if (batch.getRowCount() > 0) {
+        assertEquals(1, PageEncoder.getPageRowCount(batch, 0, 1), "rows that fit a page");
         if (recordCount == offset) {
           runs.add(new WrittenRun(offset, partition, new RecordTable(batch.getTypes())));
         }

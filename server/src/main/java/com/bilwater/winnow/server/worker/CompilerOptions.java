@@ -72,7 +72,8 @@ final class CompilerOptions {
           "algorithms.kmeans.SpherePatch::compute*",
           "algorithms.kmeans.KeyedIndexes::setEntry",
           "algorithms.kmeans.KeyedIndexes::swapEntries",
-          "algorithms.kmeans.BinnedSums::addToField");
+          "algorithms.kmeans.BinnedSums::addToField",
+          "algorithms.kmeans.BinnedSums::addHeader");
 
   /** Per-batch methods with much code, which C2 would otherwise compile again for each caller. */
   private static final List<String> NOT_INLINED_METHODS =
@@ -94,7 +95,7 @@ final class CompilerOptions {
           "CellTotals::writeShuffle",
           "CentralCube::create",
           "DenseSearch::findNearest",
-          "ExactSum::encodeSum",
+          "ExactSum::computeSum",
           "InputStatisticsCollector::addBatch",
           "PageEncoder::encodePage",
           "PageEncoder::getMaxByteCount",
