@@ -68,7 +68,8 @@ class TextFuzzTest {
       String format = FIELD_FORMATS.get(random.nextInt(FIELD_FORMATS.size()));
       String value = random.nextInt(4) == 0 ? field.toString() : format.formatted(field);
       String row = seed % 2 == 0 ? "1," + value + ",3\n" : "1,2," + value + "\n";
-      String regularRow = "1," + format.formatted(2) + "," + format.formatted(3.5) + "\n";
+      long regularId = List.of(2L, 12_345_678L, 1_234_567_890_123_456L).get(random.nextInt(3));
+      String regularRow = "1," + format.formatted(regularId) + "," + format.formatted(3.5) + "\n";
       assertThat(readLastRow(layout, header + regularRow.repeat(100) + row))
           .as(row)
           .isEqualTo(readLastRow(layout, header + row));

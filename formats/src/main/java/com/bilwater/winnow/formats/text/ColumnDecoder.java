@@ -21,6 +21,10 @@ import java.util.Arrays;
  */
 final class ColumnDecoder {
   private static final int MAX_INTEGER_DIGITS = 19;
+  private static final int MAX_WORD_COUNT = 3;
+
+  /** The result of {@link #locateStopBytes} if every word has 8 digits. */
+  private static final long WHOLE_WORDS = Long.MIN_VALUE;
 
   // The offsets of further vectors in FieldBounds.getCells().
   private static final int WORDS = ENDS + VECTOR_STRIDE;
@@ -72,12 +76,13 @@ final class ColumnDecoder {
       int fieldCount, byte separator, boolean checksLeadingZeros, long[] target, int startRow) {
     startColumn(fieldCount, separator);
     gatherWords(bounds.getText());
-    accumulateDigits();
-    checkDigitCounts(quoteLength, 1, MAX_INTEGER_DIGITS);
-    if (checksLeadingZeros) {
-      checkLeadingZeros(bounds.getText());
+    int wordCount = accumulateDigits(checksLeadingZeros);
+    if (!checksLeadingZeros) {
+      checkDigitCounts(quoteLength, 1, MAX_INTEGER_DIGITS);
+    } else if (wordCount == MAX_WORD_COUNT) {
+      checkOverflow(quoteLength + MAX_INTEGER_DIGITS);
     }
-    consumePrefixes();
+    consumePrefixes(mayHaveSigns());
     System.arraycopy(cells, VALUES, target, startRow, count);
   }
 
@@ -97,36 +102,57 @@ final class ColumnDecoder {
   /** Without its point, a field is an integer of at most 15 digits. */
   private void decodeFixedScale(int scale, double[] target, int startRow) {
     moveStarts(1);
-    accumulateDigits();
+    accumulateDigits(false);
     checkDigitCounts(quoteLength + 1, scale, LongDecimalParser.MAX_EXACT_DIGITS);
-    consumePrefixes();
+    consumePrefixes(mayHaveSigns());
     divideMantissas(scale, target, startRow);
   }
 
   /** Reads the last digits, an optional point and one more word, and scales each value alone. */
   private void decodeVariableScale(double[] target, int startRow) {
     gatherWords(bounds.getText());
-    accumulateDigits();
+    accumulateDigits(false);
     checkDigitCounts(quoteLength, 0, MAX_INTEGER_DIGITS);
     System.arraycopy(cells, STARTS, cells, FRACTION_STARTS, count);
     skipPoints(dialect.getDecimalPoint() ^ '0');
     consumeDigits(loadDigits());
     combineWords();
     computeMagnitudes(target, startRow);
-    Arrays.fill(cells, VALUES, VALUES + count, 1);
-    consumePrefixes();
-    multiplyBySigns(target, startRow);
+    if (mayHaveSigns()) {
+      Arrays.fill(cells, VALUES, VALUES + count, 1);
+      consumePrefixes(true);
+      multiplyBySigns(target, startRow);
+    } else {
+      consumePrefixes(false);
+    }
   }
 
-  /** Converts the digits of the gathered words, and of up to two words before them. */
-  private void accumulateDigits() {
-    boolean hasMoreDigits = consumeDigits(locateStopBytes());
-    initializeValues();
-    for (int word = 1; word < 3 && hasMoreDigits; word++) {
-      hasMoreDigits = consumeDigits(loadDigits());
-      combineWords();
-      accumulateWords(word == 1 ? WORD_RADIX : WORD_RADIX * WORD_RADIX);
+  /**
+   * Converts the digits of the gathered words, and of up to two words before them. Returns the
+   * count of words.
+   */
+  private int accumulateDigits(boolean checksLeadingZeros) {
+    long stopUnion = locateStopBytes();
+    if (checksLeadingZeros && stopUnion != WHOLE_WORDS) {
+      checkLastWords();
     }
+    boolean hasMoreDigits = consumeDigits(stopUnion);
+    initializeValues();
+    int word = 1;
+    for (long radix = WORD_RADIX; word < MAX_WORD_COUNT && hasMoreDigits; word++) {
+      boolean followsWholeWords = stopUnion == WHOLE_WORDS;
+      stopUnion = loadDigits();
+      if (checksLeadingZeros && !followsWholeWords) {
+        checkEarlierWords();
+      } else if (checksLeadingZeros && stopUnion != WHOLE_WORDS) {
+        checkWordsBeforeWholeWords(radix / 10);
+      }
+      hasMoreDigits = consumeDigits(stopUnion);
+      combineWords();
+      accumulateWords(radix);
+      radix *= WORD_RADIX;
+    }
+    return word;
   }
 
   /** Returns the count of bytes after the first field's point if it is 1 to 7, and otherwise 8. */
@@ -173,10 +199,14 @@ final class ColumnDecoder {
     }
   }
 
+  private boolean mayHaveSigns() {
+    return checkForDefects(quoteLength > 0 ? '"' ^ '0' : separatorByte);
+  }
+
   /** Consumes the minus signs, opening quotes and spaces before the digits. */
-  private void consumePrefixes() {
+  private void consumePrefixes(boolean mayHaveSigns) {
     boolean quoted = quoteLength > 0;
-    if (checkForDefects(quoted ? '"' ^ '0' : separatorByte)) {
+    if (mayHaveSigns) {
       skipOptionalByte('-');
       applySigns();
     } else if (!quoted) {
@@ -223,7 +253,7 @@ final class ColumnDecoder {
 
   /** Reduces each word to its digits and moves the start; returns whether any word had 8 digits. */
   private boolean consumeDigits(long stopUnion) {
-    if (stopUnion == Long.MIN_VALUE) {
+    if (stopUnion == WHOLE_WORDS) {
       consumeWholeWords();
     } else {
       consumePartialWords();
@@ -278,12 +308,40 @@ final class ColumnDecoder {
     }
   }
 
-  private void checkLeadingZeros(byte[] text) {
+  /**
+   * Marks the fields whose last word has no digit or a leading zero; 0 itself has none. This takes
+   * the place of {@link #checkDigitCounts}, because two words cannot overflow.
+   */
+  private void checkLastWords() {
     for (int row = 0; row < count; row++) {
-      if (text[(int) cells[STARTS + row]] == '0'
-          && cells[ENDS + row] - cells[STARTS + row] > 1 + quoteLength) {
-        cells[ERRORS + row] = -1;
-      }
+      long position = cells[STOP_BYTES + row];
+      long digits = toDigits(cells[WORDS + row]) & (position - 1);
+      cells[ERRORS + row] = ((digits | 1) + ~((position - 1) >>> Byte.SIZE)) | (position << 63);
+    }
+  }
+
+  /** Replaces the mark of each field that has digits in a further word. */
+  private void checkEarlierWords() {
+    for (int row = 0; row < count; row++) {
+      long mask = cells[STOP_BYTES + row] - 1;
+      long error = (toDigits(cells[WORDS + row]) & mask) + ~(mask >>> Byte.SIZE);
+      cells[ERRORS + row] = error & (cells[ERRORS + row] | (mask << 63));
+    }
+  }
+
+  /** Sets the marks; a field without further digits is valid from {@code minValue}. */
+  private void checkWordsBeforeWholeWords(long minValue) {
+    for (int row = 0; row < count; row++) {
+      long mask = cells[STOP_BYTES + row] - 1;
+      long error = (toDigits(cells[WORDS + row]) & mask) + ~(mask >>> Byte.SIZE);
+      cells[ERRORS + row] = error & ((cells[VALUES + row] - minValue) | (mask << 63));
+    }
+  }
+
+  private void checkOverflow(long maxLength) {
+    for (int row = 0; row < count; row++) {
+      long length = cells[ENDS + row] - cells[STARTS + row];
+      cells[ERRORS + row] |= (maxLength - length) | cells[VALUES + row];
     }
   }
 
