@@ -42,7 +42,7 @@ def _check_names(directory: Path, names: list[str]) -> None:
         raise WinnowError(
             "INPUT_AMBIGUOUS",
             f"Input {directory} has files of {len(examples)} kinds, such as {' and '.join(examples.values())}. "
-            "Remove those that are not parts, or select the parts with a glob such as part-* or *.csv",
+            "Remove those that are not parts, or select the parts with a glob such as *.csv",
         )
     originals = {COMPRESSION_SUFFIX.sub("", name) for name in names if COMPRESSION_SUFFIX.search(name)}
     if copies := sorted(originals.intersection(names)):

@@ -122,6 +122,15 @@ class InputListingTest {
   }
 
   @Test
+  void acceptsAGlobOfExactlyTheMaxLength() throws IOException {
+    for (String base : createFiles("a")) {
+      assertThat(store.listFiles(base + "*".repeat(4096))).hasSize(1);
+      MemoryInput.assertRefused(
+          () -> store.listFiles(base + "*".repeat(4097)), ErrorCode.INPUT_LIMIT_EXCEEDED, "4096");
+    }
+  }
+
+  @Test
   void acceptsExactlyTheMaxFileCount() {
     InputPattern pattern = new InputPattern("/", "", Long.MAX_VALUE);
     for (int index = 0; index < 100_000; index++) {

@@ -172,19 +172,16 @@ class LocalInputTest {
   void detectsChangedFiles() throws IOException {
     Path path = root.resolve("a.csv");
     List<InputFile> files = store.listFiles(path.toString());
-    List<InputFile> unversionedFiles = List.of(new InputFile(path.toString(), 4, ""));
+    FileTime listedTime = Files.getLastModifiedTime(path);
     InputReader reader = new InputReader(store);
     InputLayout layout = reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS);
     Files.setLastModifiedTime(path, FileTime.fromMillis(0));
-    reader.readFiles(layout, unversionedFiles, _ -> {});
     MemoryInput.assertRefused(
         () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_CHANGED, "a.csv");
     for (String content : List.of("1,2\n3,4\n", "1,", "x,y,z\n")) {
-      Files.writeString(path, content);
+      Files.setLastModifiedTime(Files.writeString(path, content), listedTime);
       MemoryInput.assertRefused(
-          () -> reader.readFiles(layout, unversionedFiles, _ -> {}),
-          ErrorCode.INPUT_CHANGED,
-          "a.csv");
+          () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_CHANGED, "a.csv");
     }
     Files.delete(path);
     MemoryInput.assertRefused(

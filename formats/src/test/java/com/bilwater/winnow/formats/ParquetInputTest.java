@@ -37,6 +37,7 @@ import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
@@ -352,6 +353,43 @@ class ParquetInputTest {
         };
     assertThat(padFooter.apply(64 << 20).readRows()).containsExactly(List.of(1L, 2L));
     padFooter.apply((64 << 20) + 1).assertRefused(INPUT_LIMIT_EXCEEDED, "footer");
+  }
+
+  @Test
+  void limitsOnlyTheMetadataThatItReads() throws Exception {
+    String options = ", KV_METADATA {other: repeat('x', 5000000), pandas: '{}' || repeat(' ', %d)}";
+    assertThat(
+            new MemoryInput(
+                    InputShape.EDGES,
+                    exportQuery("SELECT 1 a, 2 b", options.formatted((4 << 20) - 2)))
+                .readRows())
+        .containsExactly(List.of(1L, 2L));
+    new MemoryInput(
+            InputShape.EDGES, exportQuery("SELECT 1 a, 2 b", options.formatted((4 << 20) - 1)))
+        .assertRefused(INPUT_LIMIT_EXCEEDED, "pandas has 4194305 bytes");
+  }
+
+  @Test
+  void limitsTheBrotliWindow() throws Exception {
+    byte[] bytes = exportQuery("SELECT 1 a, 2 b", ", COMPRESSION brotli");
+    ByteArrayInputStream page = new ByteArrayInputStream(bytes, 4, bytes.length);
+    Util.readPageHeader(page);
+    int bodyStart = bytes.length - page.available();
+    assertThat(bytes[bodyStart] & 0xf).as("the code for 22 window bits").isEqualTo(0xb);
+    MemoryInput input = new MemoryInput(InputShape.EDGES, bytes);
+    assertThat(input.readRows()).containsExactly(List.of(1L, 2L));
+    bytes[bodyStart] += 2;
+    input.assertRefused(INPUT_LIMIT_EXCEEDED, "Brotli window");
+  }
+
+  @Test
+  void limitsTheExpansionOfPages() throws Exception {
+    byte[] bytes = exportQuery("SELECT hash(i) a, 2 b FROM range(100) t(i)", ", COMPRESSION zstd");
+    PageHeader header = Util.readPageHeader(new ByteArrayInputStream(bytes, 4, bytes.length));
+    ByteArrayOutputStream enlargedHeader = new ByteArrayOutputStream();
+    Util.writePageHeader(header.setUncompressed_page_size((256 << 20) + 1), enlargedHeader);
+    ByteBuffer.wrap(bytes).put(4, enlargedHeader.toByteArray());
+    new MemoryInput(InputShape.EDGES, bytes).assertRefused(INPUT_LIMIT_EXCEEDED, "decompress");
   }
 
   private static byte[] readResource(String name) throws IOException {

@@ -4,13 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.bench.s3.MockS3Server.Fault;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.result.ResultWriter;
+import com.bilwater.winnow.formats.InputLayout;
+import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +163,41 @@ class S3FaultTest {
                 ? Fault.NONE
                 : Fault.ACCESS_DENIED);
     assertThat(listKeys("parts")).containsExactly("parts/0");
+  }
+
+  @Test
+  void readsWideParquetOnceWithFewRequests() {
+    List<Column> columns =
+        IntStream.range(0, 100)
+            .mapToObj(index -> new Column("c" + index, ColumnType.FLOAT64))
+            .toList();
+    ByteArrayOutputStream parquet = new ByteArrayOutputStream();
+    ResultWriter writer = ResultFormat.PARQUET.openWriter(columns, parquet);
+    RecordBatch batch = new RecordBatch(Column.getTypes(columns));
+    batch.setRowCount(100);
+    for (int index = 0; index < 100; index++) {
+      writer.writeBatch(batch);
+    }
+    writer.finish();
+    server.putObject("wide.parquet", parquet.toByteArray());
+    List<InputFile> files = store.listFiles(BUCKET + "wide.parquet");
+    InputReader reader = new InputReader(store);
+    InputLayout layout = reader.inspectInput(files, InputShape.POINTS, InputOptions.DEFAULTS);
+    AtomicLong requestedBytes = new AtomicLong();
+    server.setFaultSelector(
+        exchange -> {
+          String[] range = exchange.getRequestHeaders().getFirst("Range").split("[=-]", 0);
+          requestedBytes.addAndGet(Long.parseLong(range[2]) + 1 - Long.parseLong(range[1]));
+          requestCount.incrementAndGet();
+          return Fault.NONE;
+        });
+
+    assertThat(reader.readSplit(layout, files.getFirst(), 0, parquet.size(), _ -> {}))
+        .isEqualTo(10_000);
+
+    // The signature, the footer and all 8 row groups.
+    assertThat(requestCount).hasValue(3);
+    assertThat(requestedBytes).hasValueLessThan(parquet.size() * 102L / 100);
   }
 
   private void injectFaults(Fault fault, int faultCount) {

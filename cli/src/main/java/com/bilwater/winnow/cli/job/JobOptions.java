@@ -147,9 +147,10 @@ final class JobOptions {
       throw new UsageException("An input path is empty");
     }
     // Only "." is removed: removing ".." would change the meaning of a path through a symbolic
-    // link.
+    // link. A trailing slash restricts a glob to directories.
+    String slash = location.matches(".*[*?\\]}]/") ? "/" : "";
     return location.contains("://")
         ? location
-        : baseDirectory.toAbsolutePath().resolve(location).toString().replace("/./", "/");
+        : baseDirectory.toAbsolutePath().resolve(location).toString().replace("/./", "/") + slash;
   }
 }

@@ -32,7 +32,7 @@ final class PartNames {
     if (filesByKind.size() > 1) {
       throw new WinnowException(
           ErrorCode.INPUT_AMBIGUOUS,
-          "Input %s has files of %d kinds, such as %s. Remove those that are not parts, or select the parts with a glob such as part-*, *.csv or *.{csv,txt}"
+          "Input %s has files of %d kinds, such as %s. Remove those that are not parts, or select the parts with a glob such as *.csv or *.{csv,txt}"
               .formatted(
                   input,
                   filesByKind.size(),

@@ -11,9 +11,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.apache.parquet.format.KeyValue;
 
 /** What the metadata of a Parquet file says about its columns, beyond their stored types. */
 final class FieldDescriptions {
@@ -34,7 +32,8 @@ final class FieldDescriptions {
     valueCounts = new int[columns.size()];
     Arrays.fill(valueCounts, 1);
     largeIntegers = new boolean[columns.size()];
-    footer.readMetadata(this::addRowGroup, this::addEntry);
+    footer.readMetadata(
+        this::addRowGroup, Set.of(ArrowSchema.METADATA_KEY, PANDAS_KEY), this::addEntry);
   }
 
   private void addRowGroup(ParquetFooter.RowGroupMetadata group) {
@@ -51,11 +50,10 @@ final class FieldDescriptions {
     hasRecords = true;
   }
 
-  private void addEntry(KeyValue entry) {
-    String value = Objects.toString(entry.getValue(), "");
-    if (ArrowSchema.METADATA_KEY.equals(entry.getKey())) {
+  private void addEntry(String key, String value) {
+    if (key.equals(ArrowSchema.METADATA_KEY)) {
       unitsByName = ArrowSchema.readUnits(value);
-    } else if (PANDAS_KEY.equals(entry.getKey())) {
+    } else {
       try {
         readIndexNames(new JsonReader(new StringReader(value)));
       } catch (IOException | IllegalStateException _) {

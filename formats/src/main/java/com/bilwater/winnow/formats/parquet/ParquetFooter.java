@@ -10,15 +10,17 @@ import java.io.ByteArrayInputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +30,15 @@ final class ParquetFooter {
   private static final int MAGIC = 0x31524150;
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_FOOTER_BYTES = 64 << 20;
+  private static final int MAX_VALUE_BYTES = 4 << 20;
   private static final int MAX_SCHEMA_BYTES = 1 << 20;
   private static final int MAX_SCHEMA_DEPTH = 32;
   private static final int SCHEMA_FIELD_ID = 2;
   private static final int ROW_GROUPS_FIELD_ID = 4;
   private static final int KEY_VALUES_FIELD_ID = 5;
+
+  /** The first request, which covers most footers. */
+  private static final int TAIL_BYTES = 64 * 1024;
 
   /** A footer of up to this size is fetched once for all passes. */
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
@@ -47,12 +53,15 @@ final class ParquetFooter {
   ParquetFooter(OpenFile file) {
     this.file = file;
     long trailerOffset = file.getSizeBytes() - TRAILER_BYTES;
-    ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    file.openRange(Math.max(0, trailerOffset), file.getSizeBytes())
-        .fillSegment(MemorySegment.ofBuffer(trailer));
-    long footerBytes = Integer.toUnsignedLong(trailer.getInt());
+    ByteBuffer tail =
+        ByteBuffer.allocate(Math.clamp(file.getSizeBytes(), TRAILER_BYTES, TAIL_BYTES))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    long tailOffset = Math.max(0, file.getSizeBytes() - tail.capacity());
+    file.openRange(tailOffset, file.getSizeBytes()).fillSegment(MemorySegment.ofBuffer(tail));
+    int trailerIndex = tail.capacity() - TRAILER_BYTES;
+    long footerBytes = Integer.toUnsignedLong(tail.getInt(trailerIndex));
     checkFormat(
-        trailer.getInt() == MAGIC && footerBytes < trailerOffset,
+        tail.getInt(trailerIndex + Integer.BYTES) == MAGIC && footerBytes < trailerOffset,
         "it has no footer, so it is truncated");
     if (footerBytes > MAX_FOOTER_BYTES) {
       throw InputErrors.createLimitExceeded(
@@ -63,7 +72,10 @@ final class ParquetFooter {
     range = new ByteRange(trailerOffset - footerBytes, trailerOffset);
     bytes = footerBytes <= MAX_BUFFERED_BYTES ? new byte[(int) footerBytes] : null;
     if (bytes != null) {
-      file.openRange(range.startByte(), range.endByte()).fillSegment(MemorySegment.ofArray(bytes));
+      int tailBytes = Math.min(bytes.length, trailerIndex);
+      file.openRange(range.startByte(), range.endByte() - tailBytes)
+          .fillSegment(MemorySegment.ofArray(bytes));
+      tail.get(trailerIndex - tailBytes, bytes, bytes.length - tailBytes, tailBytes);
     }
     ThriftReader thrift = startPass();
     remainingElements = thrift.openList(SCHEMA_FIELD_ID) - 1;
@@ -139,12 +151,31 @@ final class ParquetFooter {
     readRowGroups(startPass(), consumer);
   }
 
-  /** Passes each row group that has rows, and then each entry of the key-value metadata. */
-  void readMetadata(Consumer<RowGroupMetadata> groupConsumer, Consumer<KeyValue> entryConsumer) {
+  /** Passes each row group that has rows, and then the key-value entries with {@code keys}. */
+  void readMetadata(
+      Consumer<RowGroupMetadata> groupConsumer,
+      Set<String> keys,
+      BiConsumer<String, String> entryConsumer) {
     ThriftReader thrift = startPass();
     readRowGroups(thrift, groupConsumer);
     for (int count = thrift.findList(KEY_VALUES_FIELD_ID).orElse(0); count > 0; count--) {
-      entryConsumer.accept(thrift.readKeyValue());
+      thrift.readKeyValue(
+          (key, byteCount, value) -> {
+            checkFormat(
+                byteCount >= 0 && byteCount <= MAX_FOOTER_BYTES,
+                "a metadata value exceeds the footer");
+            if (!keys.contains(key)) {
+              value.skipNBytes(byteCount);
+            } else if (byteCount <= MAX_VALUE_BYTES) {
+              entryConsumer.accept(
+                  key, new String(value.readNBytes((int) byteCount), StandardCharsets.UTF_8));
+            } else {
+              throw InputErrors.createLimitExceeded(
+                  file.getLocation(),
+                  "the metadata %s has %d bytes, but the limit is %d; export only the required columns"
+                      .formatted(key, byteCount, MAX_VALUE_BYTES));
+            }
+          });
     }
   }
 

@@ -1,8 +1,8 @@
 package com.bilwater.winnow.formats.parquet;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.OptionalInt;
-import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -19,18 +19,26 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
  * bounds lengths, so a corrupt file cannot exhaust a worker's heap.
  */
 final class ThriftReader {
-  private static final int MAX_BINARY_BYTES = 4 << 20;
+  private static final int MAX_BINARY_BYTES = 1 << 20;
   private static final int MAX_LIST_SIZE = 1 << 17;
   private static final byte STOP_TYPE = 0;
+  private static final byte BINARY_TYPE = 11;
   private static final byte LIST_TYPE = 15;
 
+  private final InputStream input;
   private final TProtocol protocol;
 
   private interface ThriftCall<T> {
-    T call() throws TException;
+    T call() throws TException, IOException;
+  }
+
+  /** Consumes or skips exactly {@code byteCount} bytes of {@code value}. */
+  interface ValueConsumer {
+    void consumeValue(String key, long byteCount, InputStream value) throws IOException;
   }
 
   ThriftReader(InputStream input) {
+    this.input = input;
     protocol =
         callThrift(
             () ->
@@ -70,8 +78,29 @@ final class ThriftReader {
     return readStructure(new RowGroup());
   }
 
-  KeyValue readKeyValue() {
-    return readStructure(new KeyValue());
+  /** Reads a {@code KeyValue} without holding its value, which may have any size. */
+  void readKeyValue(ValueConsumer consumer) {
+    var _ =
+        callThrift(
+            () -> {
+              String key = "";
+              protocol.readStructBegin();
+              for (TField field = protocol.readFieldBegin();
+                  field.type != STOP_TYPE;
+                  field = protocol.readFieldBegin()) {
+                if (field.type != BINARY_TYPE) {
+                  TProtocolUtil.skip(protocol, field.type);
+                } else if (field.id == 1) {
+                  key = protocol.readString();
+                } else {
+                  // A length is a plain varint, so the zigzag decoding is undone.
+                  long zigzag = protocol.readI64();
+                  consumer.consumeValue(key, (zigzag << 1) ^ (zigzag >> (Long.SIZE - 1)), input);
+                }
+              }
+              protocol.readStructEnd();
+              return key;
+            });
   }
 
   PageHeader readPageHeader() {
@@ -89,7 +118,7 @@ final class ThriftReader {
   private static <T> T callThrift(ThriftCall<T> call) {
     try {
       return call.call();
-    } catch (TException e) {
+    } catch (TException | IOException e) {
       throw new ParquetException(e);
     }
   }

@@ -53,6 +53,7 @@ final class WindowReader implements RowGroupReader {
       this.chunk = chunk;
       singlePrecision = chunk.column().isNarrowFloat();
       position = ColumnReader.Position.createStart(chunk);
+      loadedEndByte = chunk.range().startByte();
     }
 
     long getRowBytes() {
@@ -120,25 +121,36 @@ final class WindowReader implements RowGroupReader {
       offset += window.values.byteSize();
     }
     MemorySegment pageMemory = workspace.asSlice(Math.ceilDiv(offset, Long.BYTES) * Long.BYTES);
+    announceWindow(windows, rowCount, capacity, readAheadEndByte);
     for (long remainingRows = rowCount; remainingRows > 0; ) {
       List<ChunkWindow> unreadWindows = windows;
       long windowRows = remainingRows;
-      if (remainingRows <= capacity) {
-        announceRanges(windows, 1, capacity == rowCount ? readAheadEndByte : 0);
-      } else {
-        ChunkWindow first = windows.getFirst();
-        double loadedShare = first.loadedEndByte == 0 ? 0 : first.getLoadedShare();
-        announceRanges(
-            List.of(first), loadedShare + (1 - loadedShare) * capacity / remainingRows, 0);
-        windowRows = readChunk(first, capacity / 2, capacity, pageMemory);
+      if (remainingRows > capacity) {
+        windowRows = readChunk(windows.getFirst(), capacity / 2, capacity, pageMemory);
         unreadWindows = windows.subList(1, windows.size());
-        announceRanges(unreadWindows, first.getLoadedShare(), 0);
+        announceRanges(unreadWindows, windows.getFirst().getLoadedShare(), 0);
       }
       for (ChunkWindow window : unreadWindows) {
         readChunk(window, windowRows, windowRows, pageMemory);
       }
-      writeRows(windows, rowCount - remainingRows, windowRows);
+      long firstRow = rowCount - remainingRows;
       remainingRows -= windowRows;
+      if (remainingRows > 0) {
+        announceWindow(windows, remainingRows, capacity, 0);
+      }
+      writeRows(windows, firstRow, windowRows);
+    }
+  }
+
+  /** Announces the last window whole, and of another the first chunk, which shows where it ends. */
+  private void announceWindow(
+      List<ChunkWindow> windows, long remainingRows, long capacity, long readAheadEndByte) {
+    if (remainingRows <= capacity) {
+      announceRanges(windows, 1, readAheadEndByte);
+    } else {
+      double loadedShare = windows.getFirst().getLoadedShare();
+      announceRanges(
+          windows.subList(0, 1), loadedShare + (1 - loadedShare) * capacity / remainingRows, 0);
     }
   }
 

@@ -97,10 +97,11 @@ final class S3ByteSource implements ByteSource {
     closeRanges(aheadRanges);
     unrequestedRanges.clear();
     for (ByteRange range : ranges) {
-      long startByte =
-          findRange(startedRanges, range.startByte())
-              .map(open -> open.endByte)
-              .orElse(range.startByte());
+      long startByte = range.startByte();
+      // The response for a later range might be evicted before it is reached.
+      if (range.equals(ranges.getFirst())) {
+        startByte = findRange(startedRanges, startByte).map(open -> open.endByte).orElse(startByte);
+      }
       long endByte = Math.min(range.endByte(), file.sizeBytes());
       if (startByte >= 0 && startByte < endByte) {
         unrequestedRanges.add(new ByteRange(startByte, endByte));
@@ -159,7 +160,12 @@ final class S3ByteSource implements ByteSource {
     Optional<OpenRange> open =
         findRange(aheadRanges, position).or(() -> findRange(startedRanges, position));
     if (open.isPresent()) {
-      aheadRanges.remove(open.get());
+      while (aheadRanges.contains(open.get())) {
+        OpenRange first = aheadRanges.remove();
+        if (!first.equals(open.get())) {
+          first.closeBody();
+        }
+      }
       startedRanges.remove(open.get());
       requestAhead();
       return open.get();

@@ -105,6 +105,13 @@ final class SourceTask extends Task {
     return getWorkBytes() / MIN_TYPICAL_ROW_BYTES;
   }
 
+  /** A load task finds no records if no Parquet row group starts in its range. */
+  @Override
+  boolean isTimeRepresentative(TaskOutput attemptOutput) {
+    return summaryConsumer == null
+        || attemptOutput.streams().stream().anyMatch(stream -> !stream.blocks().isEmpty());
+  }
+
   @Override
   boolean prepareInputs() {
     return source.upload() == null || source.upload().isComplete();

@@ -23,6 +23,7 @@ final class StageTimes {
   private final List<Task> tasks;
   private final ArrayList<Sample> samples = new ArrayList<>();
   private int finishedCount;
+  private int timedCount;
   private long maxRunMillis;
   private double totalRunMillis;
   private double totalWorkBytes;
@@ -36,19 +37,24 @@ final class StageTimes {
   }
 
   /** Records the first successful attempt of a task, and how long its other attempts have run. */
-  void recordSuccess(TaskAttempt attempt, long runMillis, long nowMillis) {
+  void recordSuccess(TaskAttempt attempt, long runMillis, long nowMillis, boolean representative) {
     long workBytes = attempt.task.getWorkBytes();
     finishedCount++;
     maxRunMillis = Math.max(maxRunMillis, runMillis);
-    totalRunMillis += (double) runMillis;
-    totalWorkBytes += (double) workBytes;
+    if (representative) {
+      timedCount++;
+      totalRunMillis += (double) runMillis;
+      totalWorkBytes += (double) workBytes;
+    }
     if (tasks.size() < MIN_WIDE_TASK_COUNT) {
       return;
     }
-    samples.add(new Sample(attempt.worker, runMillis, workBytes));
+    if (representative) {
+      samples.add(new Sample(attempt.worker, runMillis, workBytes));
+    }
     for (TaskAttempt other : attempt.task.attempts) {
       long elapsedMillis = other.estimateRunMillis(nowMillis);
-      if (elapsedMillis > runMillis) {
+      if (representative && elapsedMillis > runMillis) {
         // The attempt is about to be cancelled, on average halfway through its work.
         samples.add(new Sample(other.worker, 2 * elapsedMillis, workBytes));
       }
@@ -70,7 +76,7 @@ final class StageTimes {
 
   /** Returns whether {@code attempt} takes much longer than the finished half or more. */
   boolean isStraggler(TaskAttempt attempt, long nowMillis) {
-    if (2 * finishedCount < tasks.size()) {
+    if (2 * finishedCount < tasks.size() || timedCount == 0) {
       return false;
     }
     double expectedMillis = getExpectedMillis(attempt.task.getWorkBytes());
@@ -82,6 +88,6 @@ final class StageTimes {
   }
 
   private double getExpectedMillis(long workBytes) {
-    return totalRunMillis * Math.max(1.0 / finishedCount, workBytes / Math.max(1, totalWorkBytes));
+    return totalRunMillis * Math.max(1.0 / timedCount, workBytes / Math.max(1, totalWorkBytes));
   }
 }

@@ -124,4 +124,9 @@ abstract class Task {
   final List<Block> getBlocks(OutputKind kind) {
     return streams.getOrDefault(kind, List.of());
   }
+
+  /** Returns whether the time of an attempt with this output predicts that of the other tasks. */
+  boolean isTimeRepresentative(TaskOutput attemptOutput) {
+    return true;
+  }
 }

@@ -465,7 +465,8 @@ final class TaskScheduler {
       task.localityGroup = attempt.worker.index;
       task.stage.roundRecordCount += attempt.output.roundRecordCount;
       task.stage.roundByteCount += attempt.output.roundByteCount;
-      task.stage.times.recordSuccess(attempt, runMillis, context.getTimeMillis());
+      task.stage.times.recordSuccess(
+          attempt, runMillis, context.getTimeMillis(), task.isTimeRepresentative(output));
     }
     context.logAttempt(attempt, runMillis);
     task.output = task.acceptOutput(output);
