@@ -127,12 +127,11 @@ final class CampaignCommand implements Callable<Integer> {
   private Set<Fault.Kind> selectSupportedKinds() {
     Set<Fault.Kind> kinds = EnumSet.noneOf(Fault.Kind.class);
     for (Fault.Kind kind : scheduleCount == 0 ? Set.<Fault.Kind>of() : faultKinds) {
-      if (kind.isSupported()) {
+      String requirement = kind.findMissingRequirement();
+      if (requirement == null) {
         kinds.add(kind);
       } else {
-        System.out.printf(
-            "Skipping %s, which requires %s%n",
-            kind, kind.isPartition() ? "iproute2 and user namespaces" : "libfaketime");
+        System.out.printf("Skipping %s, which requires %s%n", kind, requirement);
       }
     }
     return kinds;

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.bench.faults;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One fault of a schedule.
  *
@@ -27,24 +29,41 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     CORRUPT_BLOCKS,
     TRUNCATE_BLOCKS,
     FULL_DISK,
-    CLOCK_JUMP;
+    CLOCK_JUMP,
+    /** The target's rack and another rack lose each other, but reach all other nodes. */
+    RACK_PARTITION,
+    SLOW_LINK,
+    UNREADABLE_DISK,
+    HUNG_DISK,
+    SLOW_DISK;
 
-    boolean isPartition() {
-      return name().endsWith("PARTITION");
+    boolean usesNetworkNamespaces() {
+      return name().endsWith("PARTITION") || this == SLOW_LINK;
+    }
+
+    boolean usesDiskLibrary() {
+      return this == UNREADABLE_DISK || this == HUNG_DISK || this == SLOW_DISK;
     }
 
     boolean damagesBlocks() {
-      return this == CORRUPT_BLOCKS || this == TRUNCATE_BLOCKS;
+      return this == CORRUPT_BLOCKS || this == TRUNCATE_BLOCKS || this == UNREADABLE_DISK;
     }
 
     boolean destroysData() {
       return this == EMPTY_DISK || this == OLD_DISK || damagesBlocks();
     }
 
-    boolean isSupported() {
-      return isPartition()
-          ? NodeNetwork.isAvailable()
-          : this != CLOCK_JUMP || NodeProcess.findClockLibrary().isPresent();
+    /** Returns what this machine lacks for the fault, or null. */
+    @Nullable String findMissingRequirement() {
+      if (usesNetworkNamespaces()) {
+        return NodeNetwork.isAvailable() ? null : "iproute2 and user namespaces";
+      }
+      if (usesDiskLibrary()) {
+        return DiskFaultLibrary.isAvailable() ? null : "a C compiler";
+      }
+      return this != CLOCK_JUMP || NodeProcess.findClockLibrary().isPresent()
+          ? null
+          : "libfaketime";
     }
   }
 

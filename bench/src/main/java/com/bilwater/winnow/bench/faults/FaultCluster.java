@@ -44,14 +44,21 @@ final class FaultCluster implements AutoCloseable {
     cluster = LocalCluster.configure(directory, settings);
     log = new ClusterLog(directory.resolve("cluster.log"));
     network =
-        faultKinds.stream().anyMatch(Fault.Kind::isPartition)
+        faultKinds.stream().anyMatch(Fault.Kind::usesNetworkNamespaces)
             ? new NodeNetwork(cluster.listNodes().size())
+            : null;
+    Path diskLibrary =
+        faultKinds.stream().anyMatch(Fault.Kind::usesDiskLibrary)
+            ? DiskFaultLibrary.compileLibrary(directory, shell)
             : null;
     for (LocalNode node : cluster.listNodes()) {
       NodeProcess process =
           new NodeProcess(nodes.size(), node, createCommand(node, nodes.size()), log, shell);
       if (faultKinds.contains(Fault.Kind.CLOCK_JUMP)) {
         process.preloadClockLibrary(NodeProcess.findClockLibrary().orElseThrow());
+      }
+      if (diskLibrary != null && process.isWorker()) {
+        process.preloadDiskLibrary(diskLibrary);
       }
       nodes.add(process);
     }

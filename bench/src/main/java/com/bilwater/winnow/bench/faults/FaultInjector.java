@@ -112,14 +112,11 @@ final class FaultInjector {
       Fault.Target target, ClusterLog.Line trigger, Random random) throws InterruptedException {
     List<NodeProcess> workers = cluster.getWorkers();
     NodeProcess worker = FaultSchedule.drawElement(random, workers);
-    int rackCount = cluster.getSettings().rackCount();
+
     return switch (target) {
       case WORKER -> List.of(worker);
       case DRIVER -> List.of(cluster.findWorker(trigger.source()).orElse(worker));
-      case RACK ->
-          workers.stream()
-              .filter(other -> (other.getIndex() - worker.getIndex()) % rackCount == 0)
-              .toList();
+      case RACK -> listRack(worker.getIndex());
       case LEADER, FOLLOWER -> {
         List<NodeProcess> followers = new ArrayList<>(cluster.getCoordinators());
         NodeProcess leader =
@@ -130,6 +127,12 @@ final class FaultInjector {
       }
       case CLUSTER -> cluster.getNodes();
     };
+  }
+
+  private List<NodeProcess> listRack(int nodeIndex) {
+    return cluster.getWorkers().stream()
+        .filter(other -> (other.getIndex() - nodeIndex) % cluster.getSettings().rackCount() == 0)
+        .toList();
   }
 
   private void applyFault(
@@ -160,6 +163,18 @@ final class FaultInjector {
           partitionNodes(kind, targets, duration, random);
       case CORRUPT_BLOCKS -> applyToNodes(targets, node -> node.getDisk().corruptBlocks(random));
       case TRUNCATE_BLOCKS -> applyToNodes(targets, node -> node.getDisk().truncateBlocks(random));
+      case RACK_PARTITION -> {
+        int nodeIndex = targets.getFirst().getIndex();
+        dropPackets(kind, listRack(nodeIndex), listRack(nodeIndex + 1), duration, random);
+      }
+      case SLOW_LINK -> {
+        applyToNodes(targets, node -> cluster.getNetwork().setRateLimited(node, true));
+        holdFault(duration);
+        applyToNodes(targets, node -> cluster.getNetwork().setRateLimited(node, false));
+      }
+      case UNREADABLE_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.UNREADABLE, duration);
+      case HUNG_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.HUNG, duration);
+      case SLOW_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.SLOW, duration);
       case FULL_DISK -> fillDisks(targets, duration);
       case CLOCK_JUMP -> {
         long offsetSeconds = random.nextLong(-MAX_CLOCK_JUMP_SECONDS, MAX_CLOCK_JUMP_SECONDS);
@@ -176,6 +191,14 @@ final class FaultInjector {
     applyToNodes(targets, diskAction);
     holdFault(downtime);
     applyToNodes(targets, NodeProcess::startProcess);
+  }
+
+  private void degradeDisks(
+      List<NodeProcess> targets, DiskFaultLibrary.Mode mode, Duration duration)
+      throws IOException, InterruptedException {
+    applyToNodes(targets, node -> node.setDiskMode(mode));
+    holdFault(duration);
+    applyToNodes(targets, node -> node.setDiskMode(DiskFaultLibrary.Mode.HEALTHY));
   }
 
   private void fillDisks(List<NodeProcess> targets, Duration duration) throws Exception {
@@ -199,6 +222,16 @@ final class FaultInjector {
             .filter(node -> !targets.contains(node))
             .filter(_ -> kind != Fault.Kind.PARTIAL_PARTITION || random.nextBoolean())
             .toList();
+    dropPackets(kind, targets, others, duration, random);
+  }
+
+  private void dropPackets(
+      Fault.Kind kind,
+      List<NodeProcess> targets,
+      List<NodeProcess> others,
+      Duration duration,
+      Random random)
+      throws IOException, InterruptedException {
     boolean requestsOnly = kind == Fault.Kind.REQUEST_PARTITION;
     boolean twoWay = !requestsOnly && kind != Fault.Kind.ONE_WAY_PARTITION;
     boolean outbound = random.nextBoolean();

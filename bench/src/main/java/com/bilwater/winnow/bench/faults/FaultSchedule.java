@@ -39,7 +39,9 @@ final class FaultSchedule {
     List<Fault> faults = new ArrayList<>();
     for (int attempt = 0; attempt < 100 && faults.size() < faultCount; attempt++) {
       Fault fault = drawFault(random, kinds, faults, faultCount == 1);
-      if (fault.target() == Fault.Target.RACK && fault.kind().destroysData()) {
+      if (fault.target() == Fault.Target.RACK
+          && fault.kind().destroysData()
+          && !fault.kind().usesDiskLibrary()) {
         // Replicas span racks only while the other racks are healthy.
         if (faults.isEmpty()) {
           return List.of(fault);
@@ -81,7 +83,13 @@ final class FaultSchedule {
 
   private static boolean isSurvivable(Fault fault, List<Fault> earlierFaults) {
     boolean onCoordinator = fault.target().isCoordinator();
-    if (onCoordinator && fault.kind().damagesBlocks()) {
+    boolean degrading =
+        fault.kind().usesDiskLibrary()
+            || fault.kind() == Fault.Kind.SLOW_LINK
+            || fault.kind() == Fault.Kind.RACK_PARTITION;
+    // A rack is more than the share of the workers that the leader may exclude.
+    if ((onCoordinator && fault.kind().damagesBlocks())
+        || (degrading && (onCoordinator || fault.target() == Fault.Target.RACK))) {
       return false;
     }
     return !fault.kind().destroysData()

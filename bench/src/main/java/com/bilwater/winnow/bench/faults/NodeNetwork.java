@@ -86,6 +86,17 @@ final class NodeNetwork implements AutoCloseable {
     }
   }
 
+  /** Limits the link of {@code node} to 512 kbit/s in each direction, or removes the limit. */
+  void setRateLimited(NodeProcess node, boolean limited) throws IOException {
+    String command =
+        limited
+            ? "tc qdisc add dev %s root tbf rate 512kbit burst 4k latency 100ms"
+            : "tc qdisc delete dev %s root";
+    shell.runCommand(command.formatted("node" + node.getIndex()));
+    shell.runCommand(
+        String.join(" ", getCommandPrefix(node.getIndex())) + " " + command.formatted("eth0"));
+  }
+
   private void runIpCommands(int nodeIndex, List<String> commands) throws IOException {
     shell.runCommand(
         "%s ip -batch - <<<'%s'"

@@ -9,6 +9,7 @@ import com.bilwater.winnow.client.AtomicFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,14 +58,46 @@ final class NodeProcess {
 
   /** Makes {@link #setClockOffset} take effect, from the next start. */
   void preloadClockLibrary(Path library) {
+    addPreloadedLibrary(library);
     setVariables(
         Map.of(
-            "LD_PRELOAD", library.toString(),
             "FAKETIME_TIMESTAMP_FILE", getClockFile().toString(),
             "FAKETIME_CACHE_DURATION", "1",
             "FAKETIME_DONT_FAKE_MONOTONIC", "1",
             "FAKETIME_FORCE_MONOTONIC_FIX", "0",
             "NO_FAKE_STAT", "1"));
+  }
+
+  /** Makes {@link #setDiskMode} take effect, from the next start. */
+  void preloadDiskLibrary(Path library) throws IOException {
+    setDiskMode(DiskFaultLibrary.Mode.HEALTHY);
+    addPreloadedLibrary(library);
+    setVariables(
+        Map.of(
+            "WINNOW_DISK_FAULT_FILE",
+            getDiskFaultFile().toString(),
+            "WINNOW_FAULTY_DIRECTORY",
+            node.getDataDirectory().toAbsolutePath() + "/"));
+  }
+
+  private void addPreloadedLibrary(Path library) {
+    builder
+        .environment()
+        .merge("LD_PRELOAD", library.toString(), (others, path) -> others + ":" + path);
+  }
+
+  /** Overwrites the fault file in place, because the node has mapped it. */
+  @SuppressWarnings("EnumOrdinal")
+  void setDiskMode(DiskFaultLibrary.Mode mode) throws IOException {
+    Files.write(
+        getDiskFaultFile(),
+        new byte[] {(byte) mode.ordinal()},
+        StandardOpenOption.CREATE,
+        StandardOpenOption.WRITE);
+  }
+
+  private Path getDiskFaultFile() {
+    return node.clusterDirectory().resolve(getId() + ".disk-fault").toAbsolutePath();
   }
 
   /** Sets environment variables, from the next start. */

@@ -21,7 +21,11 @@ class FaultCampaignIT {
 
   @Test
   void seededSchedulesKeepEveryPromiseOnSkewedInputs() throws Exception {
-    assertThat(runFaults("run --output run --workload shapes --scale 0.005 --schedules 4"))
+    String kinds =
+        "KILL,PAUSE,SLOW,PARTITION,ONE_WAY_PARTITION,REQUEST_PARTITION,PARTIAL_PARTITION,EMPTY_DISK,OLD_DISK,CORRUPT_BLOCKS,TRUNCATE_BLOCKS,FULL_DISK,CLOCK_JUMP";
+    assertThat(
+            runFaults(
+                "run --output run --workload shapes --scale 0.005 --schedules 4 --faults " + kinds))
         .contains("4 schedules without a violation");
   }
 
