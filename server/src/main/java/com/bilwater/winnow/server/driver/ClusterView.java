@@ -11,8 +11,9 @@ import java.util.Set;
  *
  * @param workers every registered worker by id, in id order; the same instance until one changes
  * @param suspectWorkerIds workers that are slow or late with a heartbeat
- * @param degradedWorkerIds workers with a faulty disk or link. They get no new task or block, but
- *     still serve data that exists nowhere else
+ * @param degradedWorkerIds workers with a faulty disk or link, or at the end of a broken path that
+ *     others are free of. They get no new task or block, but still serve data that exists nowhere
+ *     else
  * @param idleWorkerIds a recent sample of idle workers
  * @param activeJobCount the unfinished jobs of the cluster
  */

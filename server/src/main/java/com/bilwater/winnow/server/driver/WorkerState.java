@@ -90,6 +90,11 @@ final class WorkerState {
 
   long suspectSinceMillis;
 
+  /**
+   * Whether it gets no new task or block, because of its disk or its links; refreshed on each pass.
+   */
+  boolean excluded;
+
   /** Whether it recently had a core without work of any job; refreshed on each pass. */
   boolean idle;
 
@@ -189,7 +194,7 @@ final class WorkerState {
 
   /** Returns whether it may get new tasks and blocks. */
   boolean isUsable() {
-    return info.state() == WorkerInfo.State.UP && isResponsive() && inventoried;
+    return info.state() == WorkerInfo.State.UP && isResponsive() && inventoried && !excluded;
   }
 
   /** Returns whether its replicas count toward a block's replication. */

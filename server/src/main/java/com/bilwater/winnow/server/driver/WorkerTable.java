@@ -5,7 +5,6 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +18,9 @@ final class WorkerTable {
   private static final int BUSY_SLOTS_PER_JOB = 4;
   private static final long BUSY_BYTES_PER_SLOT = 48 << 20;
   private static final long UNREADABLE_MILLIS = 2000;
+
+  /** A job that has waited this long, as at a tight cap, uses degraded workers as a last choice. */
+  private static final long MAX_EXCLUSION_WAIT_MILLIS = 5000;
 
   /** How long after a launch the leader's idle sample is considered outdated. */
   private static final long IDLE_SAMPLE_DELAY_MILLIS = 150;
@@ -37,6 +39,8 @@ final class WorkerTable {
   private final List<WorkerState> workersByIndex = new ArrayList<>();
   private final SpareWorkerCounter spareWorkers = new SpareWorkerCounter(ring);
   private Map<String, WorkerInfo> membership = Map.of();
+  private Set<String> degradedWorkerIds = Set.of();
+  private boolean degradedWorkersRequired;
   private int upMachineCount;
   private boolean severalRacks;
   private double meanLatencyMillis;
@@ -50,8 +54,17 @@ final class WorkerTable {
   void refreshWorkers() {
     spareWorkers.invalidateCount();
     ClusterView view = context.environment.getClusterView();
-    if (view.workers() != membership) {
+    boolean membershipChanged = view.workers() != membership;
+    if (membershipChanged) {
       applyMembership(view.workers());
+    }
+    degradedWorkersRequired |= context.getWaitMillis() > MAX_EXCLUSION_WAIT_MILLIS;
+    if (membershipChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
+      degradedWorkerIds = view.degradedWorkerIds();
+      upMachineCount =
+          Math.max(
+              countUpMachines(degradedWorkerIds),
+              Math.min(Replicator.MIN_DURABLE_REPLICAS, countUpMachines(Set.of())));
     }
     long now = context.getTimeMillis();
     // The threshold follows the latency of the other workers, so overload is not taken for failure.
@@ -64,8 +77,13 @@ final class WorkerTable {
           worker.idleReportMillis > worker.lastLaunchMillis
               && now - worker.idleReportMillis < idleReportMillis;
       worker.suspectSinceMillis = worker.suspect ? worker.suspectSinceMillis : now;
-      worker.suspect = view.suspectWorkerIds().contains(worker.info.id());
-      long limitMillis = worker.suspect ? overdueMillis / 2 : 2 * overdueMillis;
+      boolean late =
+          view.suspectWorkerIds().contains(worker.info.id())
+              || !view.isReachable(context.environment.getHost(), worker.info);
+      boolean degraded = view.degradedWorkerIds().contains(worker.info.id());
+      worker.suspect = late || degraded;
+      worker.excluded = degraded && !degradedWorkersRequired;
+      long limitMillis = late ? overdueMillis / 2 : 2 * overdueMillis;
       worker.overdue =
           now < worker.unreadableUntilMillis
               || (worker.updateSentMillis >= 0 && now - worker.updateSentMillis > limitMillis);
@@ -78,9 +96,20 @@ final class WorkerTable {
     }
   }
 
+  private int countUpMachines(Set<String> omittedWorkerIds) {
+    return (int)
+        membership.values().stream()
+            .filter(
+                info ->
+                    info.state() == WorkerInfo.State.UP && !omittedWorkerIds.contains(info.id()))
+            .map(WorkerInfo::machineId)
+            .distinct()
+            .count();
+  }
+
   private void applyMembership(Map<String, WorkerInfo> workers) {
     membership = workers;
-    Set<String> upMachineIds = new HashSet<>();
+
     for (WorkerInfo info : workers.values()) {
       WorkerState worker = workersById.get(info.id());
       if (worker == null) {
@@ -98,11 +127,8 @@ final class WorkerTable {
         worker.inventoried = false;
       }
       worker.info = info;
-      if (info.state() == WorkerInfo.State.UP) {
-        upMachineIds.add(info.machineId());
-      }
     }
-    upMachineCount = upMachineIds.size();
+
     severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
     ring.sort(Comparator.comparing(worker -> worker.info, WorkerInfo.RING_ORDER));
     for (int index = 0; index < ring.size(); index++) {

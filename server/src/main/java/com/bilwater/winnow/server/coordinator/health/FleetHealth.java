@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class FleetHealth {
   private static final Logger LOG = LoggerFactory.getLogger(FleetHealth.class);
   private static final int WORKERS_PER_EXCLUSION = 5;
+  private static final int WORKERS_PER_FAILING_EXCLUSION = 3;
   private static final int MIN_HEALTHY_MACHINES = 2;
   private static final int ASSESSMENTS_PER_PROBE_INTERVAL = 4;
   private static final long MIN_READMISSION_DELAY_MILLIS = 10_000;
@@ -45,6 +46,7 @@ public final class FleetHealth {
   private Map<String, ObservedWorker> workersByAddress = Map.of();
   private List<ObservedWorker> ring = List.of();
   private List<WorkerInfo> degradedWorkers = List.of();
+  private List<String> avoidedWorkerIds = List.of();
   private BrokenPathTable paths = BrokenPathTable.EMPTY;
   private long tableVersion = -1;
   private long nextAssessmentMillis = Long.MIN_VALUE;
@@ -97,6 +99,11 @@ public final class FleetHealth {
     ring.forEach(worker -> applyFinding(worker, findings.get(worker), nowMillis));
     selectDegradedWorkers(nowMillis, changes);
     applyPaths(brokenPaths, changes);
+    avoidedWorkerIds =
+        ring.stream()
+            .filter(worker -> worker.degraded || paths.findPathToAvoid(worker.info) != null)
+            .map(worker -> worker.info.id())
+            .toList();
     changes.forEach(change -> LOG.warn("{}", change));
     return changes;
   }
@@ -150,7 +157,10 @@ public final class FleetHealth {
     }
   }
 
-  /** Excludes at most a fifth of the workers, and never so many that replicas cannot be placed. */
+  /**
+   * Excludes at most a fifth of the workers, or a third if they cannot work at all, and never so
+   * many that replicas cannot be placed.
+   */
   private void selectDegradedWorkers(long nowMillis, List<String> changes) {
     List<ObservedWorker> candidates =
         ring.stream()
@@ -160,10 +170,17 @@ public final class FleetHealth {
                         (ObservedWorker worker) ->
                             !Objects.requireNonNull(worker.finding).failing())
                     .thenComparing(worker -> !worker.degraded))
-            .limit(Math.max(1, ring.size() / WORKERS_PER_EXCLUSION))
             .toList();
     Set<ObservedWorker> selected = new LinkedHashSet<>();
     for (ObservedWorker candidate : candidates) {
+      if (selected.size()
+          >= Math.ceilDiv(
+              ring.size(),
+              Objects.requireNonNull(candidate.finding).failing()
+                  ? WORKERS_PER_FAILING_EXCLUSION
+                  : WORKERS_PER_EXCLUSION)) {
+        break;
+      }
       selected.add(candidate);
       if (ring.stream()
               .filter(worker -> !selected.contains(worker) && table.isUp(worker.info.id()))
@@ -214,6 +231,13 @@ public final class FleetHealth {
 
   public List<WorkerInfo> getDegradedWorkers() {
     return degradedWorkers;
+  }
+
+  /**
+   * Returns the workers that drivers should not use: the degraded ones, and those on a broken path.
+   */
+  public List<String> getAvoidedWorkerIds() {
+    return avoidedWorkerIds;
   }
 
   public boolean isDegraded(WorkerInfo info) {

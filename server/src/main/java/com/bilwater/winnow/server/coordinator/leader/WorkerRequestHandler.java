@@ -162,7 +162,7 @@ final class WorkerRequestHandler {
         workers.getVersion(),
         workers.getChangesSince(membershipVersion).stream().map(WorkerEntry::getInfo).toList(),
         detector.getSuspectIds(),
-        detector.getHealth().getDegradedWorkers().stream().map(WorkerInfo::id).toList(),
+        detector.getHealth().getAvoidedWorkerIds(),
         List.copyOf(detector.getHealth().getBrokenPaths()),
         detector.sampleIdleIds(),
         supervisor.getActiveJobCount());
