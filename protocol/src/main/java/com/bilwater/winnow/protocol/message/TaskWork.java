@@ -22,8 +22,12 @@ public sealed interface TaskWork {
   /** The files of an input, in name order. */
   record Listing(List<InputFile> files) {}
 
-  /** A file, read from {@code chunks} if it was uploaded, and otherwise from its location. */
-  record SourceFile(InputFile file, @Nullable List<StoredChunk> chunks) {}
+  /**
+   * A file, read from {@code chunks} if it was uploaded, and otherwise from its location.
+   *
+   * @param workerPart whether it is on the worker's own disk, where a program may still be writing it
+   */
+  record SourceFile(InputFile file, @Nullable List<StoredChunk> chunks, boolean workerPart) {}
 
   /** A raw block that holds a byte range of an uploaded file. */
   record StoredChunk(long offset, long length, long blockId, String address) {}
