@@ -5,13 +5,9 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -56,8 +52,7 @@ public final class LocalInputStore implements InputStore {
               file.location() + " is a credential of the cluster and cannot be an input");
         }
       }
-      return new FileSource(
-          file, FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS));
+      return new LocalFileSource(file, path);
     } catch (NoSuchFileException e) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
@@ -117,30 +112,6 @@ public final class LocalInputStore implements InputStore {
           : Optional.empty();
     } catch (IOException e) {
       throw InputErrors.createUnreadable(path.toString(), e);
-    }
-  }
-
-  private record FileSource(InputFile file, FileChannel channel) implements ByteSource {
-    @Override
-    public int readBytes(long position, ByteBuffer target) throws IOException {
-      return channel.read(target, position);
-    }
-
-    @Override
-    public void checkUnchanged() throws IOException {
-      try {
-        InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
-        if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {
-          throw InputErrors.createChanged(file);
-        }
-      } catch (NoSuchFileException _) {
-        throw InputErrors.createChanged(file);
-      }
-    }
-
-    @Override
-    public void close() throws IOException {
-      channel.close();
     }
   }
 }

@@ -25,7 +25,8 @@ public sealed interface TaskWork {
   /**
    * A file, read from {@code chunks} if it was uploaded, and otherwise from its location.
    *
-   * @param workerPart whether it is on the worker's own disk, where a program may still be writing it
+   * @param workerPart whether it is on the worker's own disk, where a program may still be writing
+   *     it
    */
   record SourceFile(InputFile file, @Nullable List<StoredChunk> chunks, boolean workerPart) {}
 

@@ -45,7 +45,9 @@ record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Upload uplo
   static TaskWork.SourceFile locateFile(
       SourcePart part, WorkerState reader, @Nullable Upload upload) {
     return new TaskWork.SourceFile(
-        part.getFile(reader), upload == null ? null : upload.locateChunks(part.file()), !part.holders().isEmpty());
+        part.getFile(reader),
+        upload == null ? null : upload.locateChunks(part.file()),
+        !part.holders().isEmpty());
   }
 
   static List<TaskWork.SourceSplit> locateSplits(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -39,14 +40,6 @@ public final class BlockDirectory {
   private static final String SUFFIX = ".block";
   private static final Pattern FILE_NAME =
       Pattern.compile("job(-?\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})\\.block");
-
-  /**
-   * Eviction cuts the CPU time of writing from 3.7 to 0.6 s per GB in a virtual machine whose host
-   * takes back free memory. It is off because a task that reads an evicted copy waits for the disk,
-   * and no cluster run has shown a gain. Turn it on if a profile shows page allocation under {@code
-   * write}, or if both replicas do not fit the page cache. See journal/block-storage.md.
-   */
-  private static final boolean EVICT_COPIES = Boolean.getBoolean("winnow.storage.evictCopies");
 
   private final Path path;
   private final FileStore fileStore;
@@ -159,8 +152,8 @@ public final class BlockDirectory {
 
   /** Frees the page cache of a large, fsynced block. A small one is not worth a later disk read. */
   void evictBlock(StoredBlock block) {
-    if (EVICT_COPIES && block.getInfo().byteCount() >= MIN_EVICTED_BYTES) {
-      PageCache.evictFile(getFilePath(block));
+    if (block.getInfo().byteCount() >= MIN_EVICTED_BYTES) {
+      PageCache.evictRange(getFilePath(block), 0, 0);
     }
   }
 

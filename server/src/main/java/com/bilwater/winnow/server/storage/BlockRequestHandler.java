@@ -39,6 +39,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@link BlockMessage} requests. Each call blocks its own thread, for a bounded time. */
 final class BlockRequestHandler {
+  /**
+   * Beyond this many replicas of a job, further copies leave the page cache after their fsync. The
+   * scans of so large a job run where its blocks were written. See journal/page-cache.md.
+   */
+  private static final int MAX_CACHED_REPLICA_COUNT = 32;
+
   private static final Duration STORE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMillis(500);
   private static final int MAX_RAW_MESSAGE_BYTES = 8 << 20;
@@ -145,7 +151,9 @@ final class BlockRequestHandler {
     StoredBlock block = adoptReplica(key, request.durable());
     if (block == null && expectedLocally) {
       failures.add(new ReplicaFailure(key.blockId(), environment.getAddress(), true));
-    } else if (block != null && request.durable()) {
+    } else if (block != null
+        && request.durable()
+        && store.countReplicas(key.jobId()) > MAX_CACHED_REPLICA_COUNT) {
       store.getDirectory().evictBlock(block);
     }
     return new StoreOutcome(block != null, failures);

@@ -42,7 +42,7 @@ public record MemoryBudget(
     long surplus = Math.max(0, total - BASE_MEBIBYTES);
     long heap = (tlsEnabled ? 36 : 32) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
     long reserve =
-        (tlsEnabled ? 140 : 128) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
+        (tlsEnabled ? 134 : 126) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
     long shortLane = 6 + surplus / 128;
     long taskMemory = total - heap - reserve - extraReserveMebibytes - shortLane;
     if (coreCount < 1 || taskMemory < MIN_TASK_MEBIBYTES) {
@@ -50,7 +50,7 @@ public record MemoryBudget(
           ErrorCode.INVALID_PARAMETER,
           ("--memory %dm with --cores %d leaves less than %d MiB for tasks; use at least 1 core,"
                   + " and %dm plus 12m per core")
-              .formatted(total, coreCount, MIN_TASK_MEBIBYTES, 196 + extraReserveMebibytes));
+              .formatted(total, coreCount, MIN_TASK_MEBIBYTES, 190 + extraReserveMebibytes));
     }
     return new MemoryBudget(
         coreCount, heap * MEBIBYTE, taskMemory * MEBIBYTE, shortLane * MEBIBYTE, !tlsEnabled);

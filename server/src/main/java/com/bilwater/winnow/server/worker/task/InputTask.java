@@ -115,8 +115,10 @@ final class InputTask {
       TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits, RecordWriter writer) {
     InputLayout layout = decodeLayout(inspection);
     for (TaskWork.SourceSplit split : splits) {
-      InputReader splitReader = split.source().workerPart() ? reader.withRequiredTerminators() : reader;
-      splitReader.readSplit(layout, registerFile(split.source()), split.start(), split.end(), writer);
+      InputReader splitReader =
+          split.source().workerPart() ? reader.withRequiredTerminators() : reader;
+      splitReader.readSplit(
+          layout, registerFile(split.source()), split.start(), split.end(), writer);
     }
   }
 

@@ -1,0 +1,88 @@
+package com.bilwater.winnow.formats.source;
+
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.system.PageCache;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a local file. A source is read once, so a long sequential read of a file that was not in
+ * the page cache frees the pages behind it. A file that was cached stays so, for its other readers.
+ */
+final class LocalFileSource implements ByteSource {
+  /**
+   * A multiple of the largest folio, because the kernel keeps folios that a range only overlaps.
+   */
+  private static final long EVICTION_BYTES = 4 << 20;
+
+  private static final int PROBE_COUNT = 4;
+
+  private final InputFile file;
+  private final Path path;
+  private final FileChannel channel;
+
+  /** The range that has been read sequentially since the last eviction. */
+  private long rangeStart;
+
+  private long rangeEnd;
+  private @Nullable Boolean initiallyCached;
+
+  /** Opens {@code file} at {@code path}, which has no symbolic links. */
+  LocalFileSource(InputFile file, Path path) throws IOException {
+    this.file = file;
+    this.path = path;
+    channel = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+  }
+
+  @Override
+  public int readBytes(long position, ByteBuffer target) throws IOException {
+    int byteCount = channel.read(target, position);
+    rangeStart = position == rangeEnd ? rangeStart : position;
+    rangeEnd = position + Math.max(0, byteCount);
+    long evictionEnd = rangeEnd / EVICTION_BYTES * EVICTION_BYTES;
+    if (evictionEnd - rangeStart >= EVICTION_BYTES) {
+      if (!wasCached()) {
+        PageCache.evictRange(path, rangeStart, evictionEnd - rangeStart);
+      }
+      rangeStart = evictionEnd;
+    }
+    return byteCount;
+  }
+
+  /** A probe reads its page, so each source probes other offsets. */
+  private boolean wasCached() {
+    if (initiallyCached == null) {
+      long[] offsets =
+          ThreadLocalRandom.current()
+              .longs(PROBE_COUNT, 0, Math.max(rangeEnd, file.sizeBytes()))
+              .toArray();
+      initiallyCached = PageCache.isCached(path, offsets);
+    }
+    return initiallyCached;
+  }
+
+  @Override
+  public void checkUnchanged() throws IOException {
+    try {
+      InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
+      if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {
+        throw InputErrors.createChanged(file);
+      }
+    } catch (NoSuchFileException _) {
+      throw InputErrors.createChanged(file);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}
