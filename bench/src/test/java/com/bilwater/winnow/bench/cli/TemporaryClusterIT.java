@@ -55,6 +55,30 @@ class TemporaryClusterIT {
     assertThat(batch.readStdout()).contains("32 of 32 jobs succeeded");
   }
 
+  @Test
+  void readsDistinctWorkerPartsAndRefusesAnUnterminatedOne() throws Exception {
+    Path part = Files.writeString(directory.resolve("part.csv"), "1,2,5\n1,3,187.250\n");
+    Path openPart = Files.writeString(directory.resolve("open.csv"), "1,2,5\n1,3,1");
+    String job = "{\"name\": \"%s\", \"type\": \"msf\", \"input\": \"worker://%s\", %s}";
+    Files.writeString(
+        directory.resolve("parts.json"),
+        "{\"jobs\": [%s, %s, %s]}"
+            .formatted(
+                job.formatted("each", part, "\"worker_parts\": \"distinct\", \"min_records\": 4"),
+                job.formatted("one", part, "\"min_records\": 4"),
+                job.formatted("open", openPart, "\"seed\": 1")));
+
+    Execution batch =
+        CommandRunner.create(directory)
+            .startProgram(
+                CommandRunner.WINNOW, "batch parts.json --output results --workers 2", Map.of());
+    batch.process().waitFor();
+
+    assertThat(batch.readStdout() + batch.readStderr())
+        .contains("1 of 3 jobs succeeded", "has 2 records in 1 files", "open.csv");
+    assertThat(directory.resolve("results/each.csv")).content().contains("187.25");
+  }
+
   /** SIGTERM runs the same shutdown hook as SIGINT, which a background build's children ignore. */
   @ParameterizedTest
   @CsvSource({"TERM, 143", "KILL, 137"})
