@@ -2,6 +2,7 @@ package com.bilwater.winnow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.core.io.DirectIo;
 import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -21,9 +23,12 @@ import java.util.concurrent.ThreadLocalRandom;
  * error.
  */
 public final class AtomicFile implements AutoCloseable {
+  static final int ALIGNMENT_BYTES = 64 * 1024;
+
   private final Path target;
   private final Path temporaryFile;
   private final FileChannel channel;
+  private volatile boolean directWritesEnabled = true;
 
   AtomicFile(Path path) throws IOException {
     target = resolveTarget(path);
@@ -50,32 +55,46 @@ public final class AtomicFile implements AutoCloseable {
   /** Atomically creates or replaces {@code path}. */
   public static void writeString(Path path, String content) throws IOException {
     try (AtomicFile file = new AtomicFile(path)) {
-      file.writeBytes(UTF_8.encode(content));
+      file.writeBytes(UTF_8.encode(content), 0);
       file.commit();
     }
   }
 
-  void writeBytes(ByteBuffer bytes) {
+  void writeBytes(ByteBuffer bytes, long offset) {
     try {
-      while (bytes.hasRemaining()) {
-        channel.write(bytes);
+      writeFully(channel, bytes, offset);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + target + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Writes past the page cache where the file system allows it. On a virtual machine, filling fresh
+   * cache pages can take several times as long as the disk; see journal/parallel-results.md.
+   * Thread-safe.
+   *
+   * @param bytes a direct buffer; its address, its size and {@code offset} are multiples of {@link
+   *     #ALIGNMENT_BYTES}
+   */
+  void writeAlignedBytes(ByteBuffer bytes, long offset) {
+    if (directWritesEnabled) {
+      try (FileChannel directChannel =
+          DirectIo.openFile(temporaryFile, Set.of(StandardOpenOption.WRITE))) {
+        writeFully(directChannel, bytes, offset);
+        return;
+      } catch (IOException e) {
+        // If the cause is the disk, the ordinary write reports it.
+        directWritesEnabled = false;
       }
-    } catch (IOException e) {
-      throw createWriteFailure(e);
     }
+    writeBytes(bytes, offset);
   }
 
-  /** Starts on the work of {@link #commit} while more bytes are written. */
-  void flushBytes() {
-    try {
-      channel.force(false);
-    } catch (IOException e) {
-      throw createWriteFailure(e);
+  private static void writeFully(FileChannel channel, ByteBuffer bytes, long offset)
+      throws IOException {
+    for (ByteBuffer remainder = bytes.slice(); remainder.hasRemaining(); ) {
+      channel.write(remainder, offset + remainder.position());
     }
-  }
-
-  private UncheckedIOException createWriteFailure(IOException cause) {
-    return new UncheckedIOException("Cannot write " + target + ": " + cause.getMessage(), cause);
   }
 
   Path getTemporaryFile() {

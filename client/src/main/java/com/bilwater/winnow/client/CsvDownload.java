@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 /** Downloads the row ranges of a table from several workers at once, and writes them in order. */
 final class CsvDownload implements PartFetch.Source {
   /** Enough connections to fill a link, and threads to format faster than SHA-256 runs. */
-  private static final int MAX_CONCURRENT_PARTS = 12;
+  private static final int MAX_CONCURRENT_PARTS = 24;
 
   /** A smaller table arrives as CSV before this process could load and compile the page decoder. */
   private static final long MIN_PAGE_STREAM_CSV_BYTES = 2 << 20;

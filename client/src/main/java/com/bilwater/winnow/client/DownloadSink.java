@@ -12,30 +12,37 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * Hashes a download, writes it to a file and flushes the file, in three background threads, so that
- * these steps overlap each other and the transfer. A download of one buffer starts no thread.
+ * Hashes a download and writes it to a file. Full buffers are written in background threads, past
+ * the page cache, so that writing overlaps the transfer and leaves nothing for the final fsync. A
+ * download of one buffer starts no thread.
  */
 final class DownloadSink extends OutputStream {
-  private static final int BUFFER_BYTES = 256 * 1024;
-  private static final int MAX_PENDING_BUFFERS = 8;
-  private static final long FLUSH_INTERVAL_BYTES = 4 << 20;
   static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("winnow-download").factory());
 
+  private static final int MAX_BUFFER_BYTES = 2 << 20;
+  private static final int MAX_PENDING_BUFFERS = 6;
+
   private final AtomicFile file;
   private final DigestSink digest = new DigestSink();
-  private final Deque<CompletableFuture<byte[]>> pendingBuffers = new ArrayDeque<>();
-  private CompletableFuture<?> lastHash = CompletableFuture.allOf();
-  private CompletableFuture<?> lastWrite = lastHash;
-  private CompletableFuture<?> lastFlush = lastHash;
-  private byte[] buffer = new byte[BUFFER_BYTES];
-  private int position;
-  private long unflushedBytes;
+  private final Deque<CompletableFuture<ByteBuffer>> pendingWrites = new ArrayDeque<>();
+  private final int bufferBytes;
+  private ByteBuffer buffer;
+  private long bufferOffset;
 
-  /** Discards the contents of {@code file}. */
-  DownloadSink(AtomicFile file) throws IOException {
+  /** Discards the contents of {@code file}. {@code expectedBytes} only sizes the buffers. */
+  DownloadSink(AtomicFile file, long expectedBytes) throws IOException {
     file.truncate();
     this.file = file;
+    long alignedBytes =
+        (expectedBytes / AtomicFile.ALIGNMENT_BYTES + 1) * AtomicFile.ALIGNMENT_BYTES;
+    bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, alignedBytes);
+    buffer = allocateBuffer();
+  }
+
+  private ByteBuffer allocateBuffer() {
+    return ByteBuffer.allocateDirect(bufferBytes + AtomicFile.ALIGNMENT_BYTES - 1)
+        .alignedSlice(AtomicFile.ALIGNMENT_BYTES);
   }
 
   @Override
@@ -46,51 +53,52 @@ final class DownloadSink extends OutputStream {
   @Override
   public void write(byte[] bytes, int offset, int length) {
     for (int copiedBytes = 0; copiedBytes < length; ) {
-      if (position == BUFFER_BYTES) {
-        submitBuffer(buffer);
+      if (!buffer.hasRemaining()) {
+        submitBuffer(buffer.flip(), bufferOffset);
       }
-      int byteCount = Math.min(length - copiedBytes, BUFFER_BYTES - position);
-      System.arraycopy(bytes, offset + copiedBytes, buffer, position, byteCount);
-      position += byteCount;
+      // Bytes that were just hashed are still in the CPU cache when they are copied.
+      int byteCount =
+          Math.min(Math.min(length - copiedBytes, buffer.remaining()), AtomicFile.ALIGNMENT_BYTES);
+      digest.write(bytes, offset + copiedBytes, byteCount);
+      buffer.put(bytes, offset + copiedBytes, byteCount);
       copiedBytes += byteCount;
     }
   }
 
-  private void submitBuffer(byte[] bytes) {
-    lastHash = lastHash.thenRunAsync(() -> digest.write(bytes, 0, BUFFER_BYTES), THREADS);
-    lastWrite = lastWrite.thenRunAsync(() -> file.writeBytes(ByteBuffer.wrap(bytes)), THREADS);
-    pendingBuffers.addLast(lastHash.thenCombine(lastWrite, (_, _) -> bytes));
-    unflushedBytes += BUFFER_BYTES;
-    if (unflushedBytes >= FLUSH_INTERVAL_BYTES && lastFlush.isDone()) {
-      unflushedBytes = 0;
-      // The chain keeps a failure, which a later flush of the same file would not report again.
-      lastFlush = lastFlush.runAfterBothAsync(lastWrite, file::flushBytes, THREADS);
-    }
+  private void submitBuffer(ByteBuffer bytes, long fileOffset) {
+    pendingWrites.addLast(
+        CompletableFuture.supplyAsync(
+            () -> {
+              file.writeAlignedBytes(bytes, fileOffset);
+              return bytes.clear();
+            },
+            THREADS));
+    bufferOffset += bufferBytes;
     buffer =
-        pendingBuffers.size() < MAX_PENDING_BUFFERS && !pendingBuffers.getFirst().isDone()
-            ? new byte[BUFFER_BYTES]
-            : awaitResult(pendingBuffers.removeFirst());
-    position = 0;
+        pendingWrites.size() < MAX_PENDING_BUFFERS && !pendingWrites.getFirst().isDone()
+            ? allocateBuffer()
+            : awaitWrite();
   }
 
   /** Writes the remaining bytes, and returns the sink that has hashed all of them. */
   DigestSink finishDownload() {
-    awaitResult(CompletableFuture.allOf(lastHash, lastWrite));
-    digest.write(buffer, 0, position);
-    file.writeBytes(ByteBuffer.wrap(buffer, 0, position));
-    awaitResult(lastFlush);
+    while (!pendingWrites.isEmpty()) {
+      awaitWrite();
+    }
+    file.writeBytes(buffer.flip(), bufferOffset);
     return digest;
   }
 
   /** Waits until no thread uses the file, so that a retry can truncate it. */
   @Override
   public void close() {
-    CompletableFuture.allOf(lastWrite, lastFlush).handle((_, _) -> true).join();
+    pendingWrites.forEach(write -> write.handle((_, _) -> true).join());
   }
 
-  private static <T> T awaitResult(CompletableFuture<T> future) {
+  /** Returns the buffer of the oldest write. */
+  private ByteBuffer awaitWrite() {
     try {
-      return future.join();
+      return pendingWrites.removeFirst().join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -51,7 +51,7 @@ final class TableDownloader {
   /** Replaces the contents of {@code file}, and returns whether they match the digest. */
   private boolean downloadCsv(String jobId, JobStatus.Table table, AtomicFile file)
       throws IOException, InterruptedException {
-    try (DownloadSink sink = new DownloadSink(file)) {
+    try (DownloadSink sink = new DownloadSink(file, table.byteCount())) {
       new CsvDownload(coordinators, transport, ranking, jobId, table, pageStreamsEnabled)
           .writeTable(sink);
       return sink.finishDownload().finishDigest().equals(table.digest());
@@ -68,7 +68,7 @@ final class TableDownloader {
     return coordinators.sendRequest(
         new Request("GET", path),
         body -> {
-          try (DownloadSink sink = new DownloadSink(file)) {
+          try (DownloadSink sink = new DownloadSink(file, table.byteCount())) {
             byte[] trailer = copyBeforeTrailer(body, sink);
             return Arrays.equals(
                 trailer, ParquetTrailer.computeTrailer(sink.finishDownload(), table.digest()));

@@ -187,7 +187,7 @@ public final class WinnowClient {
           new Request("GET", "/v1/cluster/backup"),
           body -> {
             file.truncate();
-            file.writeBytes(ByteBuffer.wrap(body.readAllBytes()));
+            file.writeBytes(ByteBuffer.wrap(body.readAllBytes()), 0);
             verifier.verifyFile(file.getTemporaryFile());
             return true;
           });
