@@ -249,6 +249,25 @@ class MainTest {
     assertThat(runCommand(1, command + 2)).contains("k is 2");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          msf | source,target,weight 1,2,1 2,3,2 | source,target,weight 2,1,1 2,3,2 | source greater
+          msf | source,target,weight a,b,1 b,c,2 | source,target,weight b,c,2 a,b,1 | precedes
+          matching | source,target,weight a,b,1 b,c,2 | source,target,weight b,c,2 | weight order
+          kmeans | x,y 1,5 9,5 | center,y,x,point_count 0,1,5,1 1,9,5,1 | must be 'x'
+          kmeans | x 0 2 | center,x,point_count,mean_distance,max_distance 0,1,2,2,1 | mean distance
+          """)
+  void verifyNamesTheDefect(String type, String input, String result, String expectedText)
+      throws IOException {
+    writeFile("input.csv", input.replace(' ', '\n'));
+    writeFile("result.csv", result.replace(' ', '\n'));
+    assertThat(runCommand(1, "verify " + type + " --input DIR/input.csv --result DIR/result.csv"))
+        .contains(expectedText);
+  }
+
   @Test
   void flagsOverrideConfigurationFile() throws IOException {
     ClusterCredentials.generate(directory);

@@ -2,35 +2,20 @@ package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
- * A k-d tree that finds the nearest center and every center that rounding could make as near.
- *
- * <p>The tree is implicit: the median of a range of {@code order} splits it along the widest axis.
- * A query visits O(log k) centers in low dimensions and all k in the worst case. Of identical
- * centers only the first is indexed, because ties go to the lowest index.
+ * An implicit k-d tree: the median of a range of {@code order} splits it along the widest axis. A
+ * query visits O(log k) centers in low dimensions and all k in the worst case. Thread-safe.
  */
-final class CenterTree {
-  private static final double RELATIVE_TOLERANCE = 1e-9;
-
+final class CenterTree implements CenterSearch {
   private final double[][] centers;
-  private final double absoluteTolerance;
   private final int[] order;
   private final int[] axes;
 
-  /** Distances that differ by up to {@code absoluteTolerance} count as a tie. */
-  CenterTree(double[][] centers, double absoluteTolerance) {
+  /** Indexes the centers at {@code centerIndexes}. */
+  CenterTree(double[][] centers, int[] centerIndexes) {
     this.centers = centers;
-    this.absoluteTolerance = absoluteTolerance;
-    Set<double[]> distinctCenters = new TreeSet<>(Arrays::compare);
-    Integer[] indexes =
-        IntStream.range(0, centers.length)
-            .filter(index -> distinctCenters.add(centers[index]))
-            .boxed()
-            .toArray(Integer[]::new);
+    Integer[] indexes = Arrays.stream(centerIndexes).boxed().toArray(Integer[]::new);
     axes = new int[indexes.length];
     buildSubtree(indexes, 0, indexes.length);
     order = Arrays.stream(indexes).mapToInt(Integer::intValue).toArray();
@@ -66,75 +51,26 @@ final class CenterTree {
     return widestAxis;
   }
 
-  /** The reusable query state of one thread. */
-  final class Query {
-    private final int[] tiedCenters = new int[order.length];
-    private final double[] tiedSquaredDistances = new double[order.length];
-    private int tiedCount;
-    private double minSquaredDistance;
-    private double squaredTieRadius;
+  @Override
+  public void offerCenters(double[] point, NearestCenters nearest) {
+    searchSubtree(point, 0, order.length, nearest);
+  }
 
-    void findNearestCenters(double[] point) {
-      tiedCount = 0;
-      minSquaredDistance = Double.POSITIVE_INFINITY;
-      squaredTieRadius = Double.POSITIVE_INFINITY;
-      searchSubtree(point, 0, order.length);
-      int keptCount = 0;
-      for (int index = 0; index < tiedCount; index++) {
-        if (tiedSquaredDistances[index] <= squaredTieRadius) {
-          tiedCenters[keptCount++] = tiedCenters[index];
-        }
+  private void searchSubtree(double[] point, int start, int end, NearestCenters nearest) {
+    while (start < end) {
+      int middle = (start + end) >>> 1;
+      double offset = point[axes[middle]] - centers[order[middle]][axes[middle]];
+      if (offset < 0) {
+        searchSubtree(point, start, middle, nearest);
+        start = middle + 1;
+      } else {
+        searchSubtree(point, middle + 1, end, nearest);
+        end = middle;
       }
-      tiedCount = keptCount;
-    }
-
-    double getSquaredDistance() {
-      return minSquaredDistance;
-    }
-
-    int getTiedCount() {
-      return tiedCount;
-    }
-
-    int getTiedCenter(int index) {
-      return tiedCenters[index];
-    }
-
-    private void searchSubtree(double[] point, int start, int end) {
-      while (start < end) {
-        int middle = (start + end) >>> 1;
-        double offset = point[axes[middle]] - centers[order[middle]][axes[middle]];
-        if (offset < 0) {
-          searchSubtree(point, start, middle);
-          start = middle + 1;
-        } else {
-          searchSubtree(point, middle + 1, end);
-          end = middle;
-        }
-        if (offset * offset > squaredTieRadius) {
-          return;
-        }
-        visitCenter(point, order[middle]);
+      if (offset * offset > nearest.getSquaredTieRadius()) {
+        return;
       }
-    }
-
-    private void visitCenter(double[] point, int centerIndex) {
-      double[] center = centers[centerIndex];
-      double squaredDistance = 0;
-      for (int axis = 0; axis < center.length; axis++) {
-        double offset = point[axis] - center[axis];
-        squaredDistance += offset * offset;
-        if (squaredDistance > squaredTieRadius) {
-          return;
-        }
-      }
-      tiedCenters[tiedCount] = centerIndex;
-      tiedSquaredDistances[tiedCount++] = squaredDistance;
-      if (squaredDistance < minSquaredDistance) {
-        minSquaredDistance = squaredDistance;
-        double radius = Math.sqrt(squaredDistance) * (1 + RELATIVE_TOLERANCE) + absoluteTolerance;
-        squaredTieRadius = Math.max(squaredDistance, radius * radius);
-      }
+      nearest.offerCenter(point, order[middle]);
     }
   }
 }

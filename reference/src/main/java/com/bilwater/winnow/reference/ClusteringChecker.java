@@ -1,110 +1,203 @@
 package com.bilwater.winnow.reference;
 
-import java.util.DoubleSummaryStatistics;
-import java.util.List;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.InputSchema;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * Checks that a result has exactly k centers with the right point counts, and recomputes its cost.
+ * Checks that a result has exactly k centers with the right point counts and distances, and
+ * recomputes its cost.
  *
  * <p>The cost is the weighted sum of squared distances to the nearest center; for geographic input,
  * of squared chord lengths in km. A point that is equally near to several distinct centers, up to
  * rounding, may count for any of them. One pass; O(k) memory per thread.
  */
-public final class ClusteringChecker {
-  /** A result row. Geographic coordinates are latitude and longitude in degrees. */
-  public record Center(double[] coordinates, long pointCount) {}
-
+public final class ClusteringChecker implements Checker {
   /** Statistics of a valid result. */
   public record Report(long inputPointCount, long centerCount, double cost) {}
-
-  private static final double EARTH_RADIUS_KM = 6371;
 
   /** Covers the rounding of a center to degrees and back. */
   private static final double GEOGRAPHIC_TOLERANCE_KM = 1e-9;
 
-  private ClusteringChecker() {}
+  /** Relative to the largest coordinate, a smaller distance may have a square that underflows. */
+  private static final double UNDERFLOW_TOLERANCE = 0x1p-500;
 
-  /** Returns the statistics of {@code centers}, or throws {@link InvalidResultException}. */
-  public static Report checkCenters(
-      RecordSource<PointConsumer> input, List<Center> centers, long k, boolean geographic) {
-    if (centers.size() != k || centers.isEmpty()) {
+  /** The error of a distance column, relative to the center's maximum distance. */
+  private static final double DISTANCE_TOLERANCE = 1e-6;
+
+  private final CenterTable table;
+  private final InputSchema schema;
+  private final int centerCount;
+
+  /**
+   * A power of two for all Euclidean coordinates, so that squares neither overflow nor underflow.
+   */
+  private final double scale;
+
+  private final double tolerance;
+  private final double[][] centers;
+  private final Supplier<CenterSearch> searchFactory;
+
+  ClusteringChecker(CenterTable table, long k, InputSchema schema) {
+    this.table = table;
+    this.schema = schema;
+    centerCount = table.pointCounts().length;
+    if (centerCount != k || centerCount == 0) {
       throw new InvalidResultException(
-          "The result has %d centers but k is %d".formatted(centers.size(), k));
+          "The result has %d centers but k is %d".formatted(centerCount, k));
     }
-    double[][] positions =
-        centers.stream()
-            .map(
-                center ->
-                    geographic ? convertToCartesian(center.coordinates()) : center.coordinates())
-            .toArray(double[][]::new);
-    CenterTree tree = new CenterTree(positions, geographic ? GEOGRAPHIC_TOLERANCE_KM : 0);
-    List<Assignment> assignments =
-        ParallelScan.scanRecords(
-            input, () -> new Assignment(tree.new Query(), centers.size(), geographic));
+    double maxCoordinate =
+        Arrays.stream(table.coordinates())
+            .flatMapToDouble(Arrays::stream)
+            .map(Math::abs)
+            .max()
+            .orElseThrow();
+    scale =
+        schema.geographic() || maxCoordinate == 0
+            ? 1
+            : Math.scalb(1.0, Math.clamp(-Math.getExponent(maxCoordinate), -1022, 1022));
+    tolerance = schema.geographic() ? GEOGRAPHIC_TOLERANCE_KM : UNDERFLOW_TOLERANCE;
+    centers =
+        IntStream.range(0, centerCount).mapToObj(this::convertCenter).toArray(double[][]::new);
+    searchFactory = CenterSearch.createFactory(centers, tolerance);
+  }
 
-    long inputPointCount = assignments.stream().mapToLong(part -> part.pointCount).sum();
-    long resultPointCount = centers.stream().mapToLong(Center::pointCount).sum();
-    if (resultPointCount != inputPointCount) {
+  private double[] convertCenter(int center) {
+    double[][] columns = table.coordinates();
+    if (schema.geographic()
+        && (Math.abs(columns[0][center]) > 90 || Math.abs(columns[1][center]) > 180)) {
+      throw new InvalidResultException(
+          "Center %d has latitude %s and longitude %s, but their limits are 90 and 180 degrees"
+              .formatted(center, columns[0][center], columns[1][center]));
+    }
+    double[] point = new double[schema.geographic() ? 3 : columns.length];
+    convertPoint(columns, center, point);
+    return point;
+  }
+
+  private void convertPoint(double[][] columns, int row, double[] point) {
+    if (schema.geographic()) {
+      EarthCoordinates.convertToCartesian(columns[0][row], columns[1][row], point);
+    } else {
+      for (int axis = 0; axis < point.length; axis++) {
+        point[axis] = columns[axis][row] * scale;
+      }
+    }
+  }
+
+  @Override
+  public Evidence scanInput(BatchInput input) {
+    return Evidence.combineAll(
+        ParallelScan.scanRecords(input, Scan::new).stream().map(Scan::getEvidence));
+  }
+
+  @Override
+  public Report finishCheck(Evidence evidence) {
+    long resultPointCount = Arrays.stream(table.pointCounts()).sum();
+    if (resultPointCount != evidence.recordCount()) {
       throw new InvalidResultException(
           "point_count sums to %d but the input has %d rows"
-              .formatted(resultPointCount, inputPointCount));
+              .formatted(resultPointCount, evidence.recordCount()));
     }
-    for (int index = 0; index < centers.size(); index++) {
-      checkPointCount(index, centers.get(index).pointCount(), assignments);
+    for (int center = 0; center < centerCount; center++) {
+      long pointCount = table.pointCounts()[center];
+      long uniqueCount = evidence.counts()[getGroup(center, false)];
+      long tiedCount = evidence.counts()[getGroup(center, true)];
+      if (pointCount < uniqueCount || pointCount > uniqueCount + tiedCount) {
+        throw new InvalidResultException(
+            "Center %d has point_count %d, but it is nearest to %d points and tied for %d more"
+                .formatted(center, pointCount, uniqueCount, tiedCount));
+      }
+      if (table.distances().length > 0) {
+        checkDistances(center, evidence);
+      }
     }
-    return new Report(
-        inputPointCount,
-        centers.size(),
-        assignments.stream().mapToDouble(part -> part.costs.getSum()).sum());
+    double[] sums = evidence.sums();
+    return new Report(evidence.recordCount(), centerCount, sums[sums.length - 1] / scale / scale);
   }
 
-  private static void checkPointCount(
-      int centerIndex, long pointCount, List<Assignment> assignments) {
-    long uniqueCount = assignments.stream().mapToLong(part -> part.uniqueCounts[centerIndex]).sum();
-    long tiedCount = assignments.stream().mapToLong(part -> part.tiedCounts[centerIndex]).sum();
-    if (pointCount < uniqueCount || pointCount > uniqueCount + tiedCount) {
+  /**
+   * Returns the index of the points that are nearest to {@code center}, alone or in a tie. A group
+   * has a count and, with distance columns, a maximum and two sums: weight, and weight x distance.
+   * The last sum is the cost.
+   */
+  private int getGroup(int center, boolean tied) {
+    return tied ? centerCount + center : center;
+  }
+
+  private void checkDistances(int center, Evidence evidence) {
+    int unique = getGroup(center, false);
+    int tied = getGroup(center, true);
+    double[] sums = evidence.sums();
+    double maximum = Math.max(evidence.maxima()[unique], evidence.maxima()[tied]);
+    double margin = DISTANCE_TOLERANCE * maximum + tolerance;
+    checkDistance(center, 1, evidence.maxima()[unique] - margin, maximum + margin);
+    double weight = sums[2 * unique];
+    double minMean = weight > 0 ? sums[2 * unique + 1] / (weight + sums[2 * tied]) : 0;
+    double maxMean = weight > 0 ? (sums[2 * unique + 1] + sums[2 * tied + 1]) / weight : maximum;
+    checkDistance(center, 0, minMean - margin, Math.min(maximum, maxMean) + margin);
+  }
+
+  /** A bound that has overflowed to NaN rejects nothing. */
+  private void checkDistance(int center, int column, double min, double max) {
+    double distance = table.distances()[column][center];
+    if (distance < 0 || distance * scale < min || distance * scale > max) {
       throw new InvalidResultException(
-          "Center %d has point_count %d, but it is nearest to %d points and tied for %d more"
-              .formatted(centerIndex, pointCount, uniqueCount, tiedCount));
+          "Center %d has %s distance %s, but its points give %s to %s"
+              .formatted(
+                  center,
+                  column == 0 ? "mean" : "maximum",
+                  distance,
+                  Math.max(0, min) / scale,
+                  max / scale));
     }
-  }
-
-  private static double[] convertToCartesian(double[] degrees) {
-    double latitude = Math.toRadians(degrees[0]);
-    double longitude = Math.toRadians(degrees[1]);
-    double parallelRadius = EARTH_RADIUS_KM * Math.cos(latitude);
-    return new double[] {
-      parallelRadius * Math.cos(longitude),
-      parallelRadius * Math.sin(longitude),
-      EARTH_RADIUS_KM * Math.sin(latitude)
-    };
   }
 
   /** The totals of one thread. */
-  private static final class Assignment implements PointConsumer {
-    private final CenterTree.Query query;
-    private final boolean geographic;
-    private final long[] uniqueCounts;
-    private final long[] tiedCounts;
-    private final DoubleSummaryStatistics costs = new DoubleSummaryStatistics();
-    private long pointCount;
+  private final class Scan implements RecordWriter {
+    private final CenterSearch search = searchFactory.get();
+    private final NearestCenters nearest = new NearestCenters(centers, tolerance);
+    private final double[] point = new double[centers[0].length];
+    private final double[][] columns = new double[schema.columns().size()][];
+    private final long[] counts = new long[2 * centerCount];
+    private final double[] maxima = new double[table.distances().length > 0 ? counts.length : 0];
+    private final double[] sums = new double[2 * maxima.length + 1];
+    private long recordCount;
 
-    Assignment(CenterTree.Query query, int centerCount, boolean geographic) {
-      this.query = query;
-      this.geographic = geographic;
-      uniqueCounts = new long[centerCount];
-      tiedCounts = new long[centerCount];
+    Evidence getEvidence() {
+      return new Evidence(recordCount, counts, sums, maxima, new long[0], null);
     }
 
     @Override
-    public void acceptPoint(double[] coordinates, double weight) {
-      query.findNearestCenters(geographic ? convertToCartesian(coordinates) : coordinates);
-      long[] counts = query.getTiedCount() == 1 ? uniqueCounts : tiedCounts;
-      for (int index = 0; index < query.getTiedCount(); index++) {
-        counts[query.getTiedCenter(index)]++;
+    public void writeBatch(RecordBatch batch) {
+      Arrays.setAll(columns, batch::getDoubles);
+      double cost = 0;
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        convertPoint(columns, row, point);
+        nearest.clearCenters();
+        search.offerCenters(point, nearest);
+        double weight = schema.weighted() ? columns[columns.length - 1][row] : 1;
+        for (int index = 0; index < nearest.getTiedCount(); index++) {
+          addPoint(getGroup(nearest.getTiedCenter(index), nearest.getTiedCount() > 1), weight);
+        }
+        cost += weight == 0 ? 0 : weight * nearest.getSquaredDistance();
       }
-      costs.accept(weight * query.getSquaredDistance());
-      pointCount++;
+      sums[sums.length - 1] += cost;
+      recordCount += batch.getRowCount();
+    }
+
+    private void addPoint(int group, double weight) {
+      counts[group]++;
+      if (maxima.length > 0) {
+        double distance = Math.sqrt(nearest.getSquaredDistance());
+        distance = schema.geographic() ? EarthCoordinates.convertChordToArc(distance) : distance;
+        maxima[group] = Math.max(maxima[group], distance);
+        sums[2 * group] += weight;
+        sums[2 * group + 1] += weight * distance;
+      }
     }
   }
 }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The files of an input or a result, cut into splits of record batches. */
 final class FileInput implements BatchInput {
@@ -32,14 +33,24 @@ final class FileInput implements BatchInput {
     }
   }
 
+  /** Opens a result table; a null argument is detected. */
+  static FileInput openResult(
+      InputStore store,
+      String location,
+      InputShape shape,
+      @Nullable List<String> columns,
+      @Nullable String idType) {
+    String metric = shape == InputShape.POINTS ? "euclidean" : null;
+    return new FileInput(
+        store,
+        location,
+        shape,
+        new InputOptions(null, null, null, columns, null, idType, metric, null, "doubled", null));
+  }
+
   @Override
   public InputSchema getSchema() {
     return layout.schema();
-  }
-
-  /** Writes every record in order, on the calling thread. */
-  void readRecords(RecordWriter writer) {
-    splits.forEach(split -> readBatches(split, writer));
   }
 
   @Override
@@ -49,10 +60,7 @@ final class FileInput implements BatchInput {
 
   @Override
   public void readSplit(int splitIndex, RecordWriter writer) {
-    readBatches(splits.get(splitIndex), writer);
-  }
-
-  private void readBatches(Split split, RecordWriter writer) {
+    Split split = splits.get(splitIndex);
     reader.readSplit(
         layout, split.file(), split.startByte(), split.startByte() + SPLIT_BYTES, writer);
   }

@@ -1,19 +1,20 @@
 package com.bilwater.winnow.reference;
 
-import java.util.Arrays;
+import java.util.List;
 
 /**
- * Checks that a result is the unique minimum spanning forest under the order of {@link Edge}.
+ * Checks that a result is the unique minimum spanning forest under the order of {@link Edge},
+ * listed in that order with the lower id first.
  *
  * <p>By the cycle property, an acyclic subset of the input is that forest if and only if every
  * other input edge has its endpoints in one tree and is not less than any edge on the path between
- * them. Adding the result's edges in ascending order to a union-find without path compression gives
- * a tree of depth O(log n), in which the last link between two vertices is the maximum of their
- * path.
+ * them. {@link ForestLayout} turns the greatest edge of a path into a range maximum. String ids
+ * have no order here, so any forest of minimum weight is valid for them.
  *
- * <p>For m input edges and n vertices: one pass, O((m + n) log n) time and O(n) memory.
+ * <p>For m input edges and n vertices: one pass, O(m + n log n) time and about 45 bytes per vertex,
+ * or 70 with sparse ids.
  */
-public final class ForestChecker {
+public final class ForestChecker implements Checker {
   /** Statistics of a valid forest. Isolated vertices are not counted. */
   public record Report(
       long inputEdgeCount,
@@ -22,104 +23,160 @@ public final class ForestChecker {
       long forestVertexCount,
       long treeCount) {}
 
-  private static final int NO_LINK = Integer.MAX_VALUE;
+  /** A tree has about one vertex per edge, and a forest at most two. */
+  private static final double SLOTS_PER_EDGE = 2.25;
+
+  /** Keeps {@link #bucketEdges} in the CPU cache. */
+  private static final int BUCKET_BITS = 13;
 
   private final GraphResult forest;
+  private final WeightRange range;
   private final VertexIndex vertices;
-  private final int[] parents;
+  private final ForestLayout layout;
+  private final RangeMaximum links;
 
-  /** For each vertex, the index of the forest edge that linked it to its parent. */
-  private final int[] linkEdgeIndexes;
+  /** The greatest of each 2^{@link #bucketShift} forest edges, and then one of infinite weight. */
+  private final EdgeList bucketEdges = new EdgeList();
 
-  /** Threads only write true, and the end of the scan publishes their writes. */
-  private final boolean[] foundInInput;
+  private final int bucketShift;
 
-  private ForestChecker(GraphResult result) {
-    forest =
-        new GraphResult(result.edges().parallelStream().sorted().toList(), result.vertexNames());
-    vertices = new VertexIndex(forest.edges());
-    parents = new int[vertices.getVertexCount()];
-    linkEdgeIndexes = new int[vertices.getVertexCount()];
-    foundInInput = new boolean[forest.edges().size()];
-    linkForestEdges();
-  }
-
-  /** Returns the statistics of {@code result}, or throws {@link InvalidResultException}. */
-  public static Report checkForest(RecordSource<EdgeConsumer> input, GraphResult result) {
-    return new ForestChecker(result).scanInput(input);
-  }
-
-  private Report scanInput(RecordSource<EdgeConsumer> input) {
-    long inputEdgeCount = EdgeScan.scanEdges(input, this::checkInputEdge);
-    forest.requireEdgesFound(foundInInput);
-    int edgeCount = forest.edges().size();
-    double totalWeight = forest.edges().stream().mapToDouble(Edge::weight).sum();
-    return new Report(
-        inputEdgeCount, edgeCount, totalWeight, parents.length, parents.length - edgeCount);
-  }
-
-  private void linkForestEdges() {
-    Arrays.fill(linkEdgeIndexes, NO_LINK);
-    int[] sizes = new int[parents.length];
-    Arrays.fill(sizes, 1);
-    for (int edgeIndex = 0; edgeIndex < forest.edges().size(); edgeIndex++) {
-      Edge edge = forest.edges().get(edgeIndex);
-      int first = findRoot(vertices.getIndex(edge.lowerId()));
-      int second = findRoot(vertices.getIndex(edge.higherId()));
-      if (first == second) {
+  ForestChecker(GraphResult forest, WeightRange range) {
+    this.forest = forest;
+    this.range = range;
+    EdgeList edges = forest.getEdges();
+    for (int index = 0; forest.hasOrderedIds() && index < edges.size; index++) {
+      if (edges.sources[index] > edges.targets[index]) {
         throw new InvalidResultException(
-            "Result edge " + forest.describeEdge(edge) + " closes a cycle");
+            "Result edge " + forest.describeEdge(index) + " has a source greater than its target");
       }
-      int child = sizes[first] < sizes[second] ? first : second;
-      int parent = child == first ? second : first;
-      parents[child] = parent;
-      linkEdgeIndexes[child] = edgeIndex;
-      sizes[parent] += sizes[child];
     }
+    forest.requireSortedRows();
+    vertices = new VertexIndex(edges, SLOTS_PER_EDGE);
+    layout = ForestLayout.create(forest, vertices);
+    links = new RangeMaximum(layout.links());
+    bucketShift = Integer.SIZE - Integer.numberOfLeadingZeros(edges.size >> BUCKET_BITS);
+    for (long start = 0; start < edges.size; start += 1L << bucketShift) {
+      int last = (int) Math.min(edges.size, start + (1L << bucketShift)) - 1;
+      bucketEdges.addEdge(edges.sources[last], edges.targets[last], edges.weights[last]);
+    }
+    bucketEdges.addEdge(0, 0, Double.POSITIVE_INFINITY);
   }
 
-  private int findRoot(int vertex) {
-    while (linkEdgeIndexes[vertex] != NO_LINK) {
-      vertex = parents[vertex];
-    }
-    return vertex;
+  @Override
+  public Evidence scanInput(BatchInput input) {
+    boolean[] foundInInput = new boolean[forest.getEdges().size];
+    List<Scan> scans = ParallelScan.scanRecords(input, () -> new Scan(foundInInput));
+    return Evidence.combineAll(scans.stream().map(Scan::getEvidence)).withFlags(foundInInput);
   }
 
-  /** Returns the index of the greatest edge on the path, or NO_LINK if there is no path. */
-  private int findPathMaximum(int first, int second) {
-    if (first == VertexIndex.ABSENT || second == VertexIndex.ABSENT) {
-      return NO_LINK;
+  @Override
+  public Report finishCheck(Evidence evidence) {
+    forest.requireEdgesFound(evidence);
+    EdgeList edges = forest.getEdges();
+    return new Report(
+        evidence.counts()[EdgeScan.EDGE_COUNT_INDEX],
+        edges.size,
+        edges.sumWeights(),
+        (long) edges.size + layout.treeCount(),
+        layout.treeCount());
+  }
+
+  private final class Scan extends EdgeScan {
+    /** Threads only write true, and the end of the scan publishes their writes. */
+    private final boolean[] foundInInput;
+
+    private final EdgeList pathMaxima = new EdgeList();
+    private int[] linkIndexes = new int[0];
+    private int[] undecidedIndexes = new int[0];
+
+    Scan(boolean[] foundInInput) {
+      super(forest, range, vertices, layout.positions());
+      this.foundInInput = foundInInput;
     }
-    int edgeIndex;
-    do {
-      edgeIndex = Math.min(linkEdgeIndexes[first], linkEdgeIndexes[second]);
-      if (edgeIndex == linkEdgeIndexes[first]) {
-        first = parents[first];
-      } else {
-        second = parents[second];
+
+    Evidence getEvidence() {
+      return new Evidence(
+          recordCount, new long[] {edgeCount}, new double[0], new double[0], new long[0], null);
+    }
+
+    @Override
+    void checkEdges() {
+      if (linkIndexes.length < edges.size) {
+        linkIndexes = new int[sourceStates.length];
+        undecidedIndexes = new int[sourceStates.length];
+        pathMaxima.setCapacity(sourceStates.length);
       }
-    } while (edgeIndex != NO_LINK && first != second);
-    return edgeIndex;
-  }
+      int undecidedCount = selectUndecidedEdges();
+      findPathMaxima(undecidedCount);
+      for (int undecided = 0; undecided < undecidedCount; undecided++) {
+        checkEdge(undecidedIndexes[undecided], undecided);
+      }
+    }
 
-  private void checkInputEdge(long source, long target, double weight) {
-    Edge edge = new Edge(source, target, weight);
-    int maximumIndex = findPathMaximum(vertices.getIndex(source), vertices.getIndex(target));
-    if (maximumIndex == NO_LINK) {
-      throw new InvalidResultException(
-          "The forest is not spanning: it does not connect the endpoints of input edge "
-              + forest.describeEdge(edge));
+    /** Most edges are greater than an upper bound of their path, which takes two table reads. */
+    private int selectUndecidedEdges() {
+      for (int index = 0; index < edges.size; index++) {
+        int first = Math.min(sourceStates[index], targetStates[index]);
+        int last = Math.max(sourceStates[index], targetStates[index]);
+        sourceStates[index] = first;
+        targetStates[index] = last;
+        linkIndexes[index] = links.getUpperBound(first, last);
+      }
+      int undecidedCount = 0;
+      for (int index = 0; index < edges.size; index++) {
+        int bucket = Math.min(linkIndexes[index] >> bucketShift, bucketEdges.size - 1);
+        boolean greater = edges.weights[index] > bucketEdges.weights[bucket];
+        if (edges.weights[index] == bucketEdges.weights[bucket] && forest.hasOrderedIds()) {
+          greater = edges.compareEdges(index, bucketEdges, bucket) > 0;
+        }
+        undecidedIndexes[undecidedCount] = index;
+        undecidedCount += greater ? 0 : 1;
+      }
+      return undecidedCount;
     }
-    Edge maximum = forest.edges().get(maximumIndex);
-    int order = edge.compareTo(maximum);
-    // String ids have no order here, so any forest of minimum weight is valid for them.
-    if (order < 0 && (forest.vertexNames().isEmpty() || weight < maximum.weight())) {
-      throw new InvalidResultException(
-          "The forest is not minimum in (weight, lower id, higher id) order: input edge %s should replace %s"
-              .formatted(forest.describeEdge(edge), forest.describeEdge(maximum)));
+
+    private void findPathMaxima(int undecidedCount) {
+      int[] linkValues = layout.links();
+      // Reading the end links first overlaps the cache misses of the scans.
+      for (int undecided = 0; undecided < undecidedCount; undecided++) {
+        int index = undecidedIndexes[undecided];
+        linkIndexes[undecided] =
+            Math.max(
+                linkValues[sourceStates[index]], linkValues[Math.max(0, targetStates[index] - 1)]);
+      }
+      for (int undecided = 0; undecided < undecidedCount; undecided++) {
+        int index = undecidedIndexes[undecided];
+        linkIndexes[undecided] =
+            Math.max(
+                linkIndexes[undecided], links.getMaximum(sourceStates[index], targetStates[index]));
+      }
+      EdgeList forestEdges = forest.getEdges();
+      for (int undecided = 0; undecided < undecidedCount; undecided++) {
+        int linkIndex = linkIndexes[undecided];
+        if (linkIndex != ForestLayout.NO_LINK) {
+          pathMaxima.sources[undecided] = forestEdges.sources[linkIndex];
+          pathMaxima.targets[undecided] = forestEdges.targets[linkIndex];
+          pathMaxima.weights[undecided] = forestEdges.weights[linkIndex];
+        }
+      }
     }
-    if (order == 0) {
-      foundInInput[maximumIndex] = true;
+
+    private void checkEdge(int index, int undecided) {
+      if (linkIndexes[undecided] == ForestLayout.NO_LINK) {
+        throw new InvalidResultException(
+            "The forest is not spanning: it does not connect the endpoints of input edge "
+                + forest.describeEdge(edges.getEdge(index)));
+      }
+      int order = edges.compareEdges(index, pathMaxima, undecided);
+      if (order == 0) {
+        foundInInput[linkIndexes[undecided]] = true;
+      } else if (order < 0 && forest.compareWithResult(edges, index, linkIndexes[undecided]) < 0) {
+        throw new InvalidResultException(
+            "The forest is not minimum in (weight, lower id, higher id) order: input edge %s should replace %s"
+                .formatted(
+                    forest.describeEdge(edges.getEdge(index)),
+                    forest.describeEdge(linkIndexes[undecided])));
+      }
     }
   }
 }

@@ -1,71 +1,184 @@
 package com.bilwater.winnow.reference;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Checks that a result is a maximal matching: its pairs are disjoint, each is an input edge with
  * the lightest weight of its duplicates, and every input edge has a matched endpoint.
  *
+ * <p>A matching is greedy by weight up to its least skipped edge, which is an input edge with no
+ * endpoint in a pair that precedes or equals it. For K = max(4n, 65,536), weight order promises no
+ * skipped edge in an input of at most K rows, and otherwise none among about K/2 lightest edges.
+ * This check uses the matched vertices for n, and requires K/5 edges, which a valid job misses with
+ * a probability below 1e-17.
+ *
  * <p>For m input edges and n matched vertices: one pass, O(m + n) expected time and O(n) memory.
  */
-public final class MatchingChecker {
+public final class MatchingChecker implements Checker {
   /** Statistics of a valid matching. */
   public record Report(long inputEdgeCount, long pairCount, double totalWeight) {}
 
-  private final GraphResult matching;
+  static final double SLOTS_PER_PAIR = 5;
 
-  /** The endpoints of pair i have the indexes 2i and 2i + 1, because the pairs are disjoint. */
+  private static final int UNMATCHED = -1;
+  private static final int MAX_BUCKET_COUNT = 4096;
+
+  /** The index in {@link Evidence#counts} of the first bucket's number of light edges. */
+  private static final int FIRST_BUCKET_INDEX = EdgeScan.EDGE_COUNT_INDEX + 1;
+
+  private final GraphResult matching;
+  private final WeightRange range;
+  private final boolean weightOrder;
   private final VertexIndex vertices;
 
-  /** Threads only write true, and the end of the scan publishes their writes. */
-  private final boolean[] foundInInput;
+  /** By vertex slot. */
+  private final int[] pairIndexes;
 
-  private MatchingChecker(GraphResult matching) {
+  /** A sorted sample of the pairs' weights, which divides input edges into buckets. */
+  private final double[] bucketWeights;
+
+  MatchingChecker(GraphResult matching, WeightRange range, boolean weightOrder) {
     this.matching = matching;
-    vertices = new VertexIndex(matching.edges());
-    foundInInput = new boolean[matching.edges().size()];
+    this.range = range;
+    this.weightOrder = weightOrder;
+    EdgeList pairs = matching.getEdges();
+    vertices = new VertexIndex(pairs, SLOTS_PER_PAIR);
+    pairIndexes = new int[vertices.getSlotCount()];
+    Arrays.fill(pairIndexes, UNMATCHED);
+    assignPairs(vertices.listSlots(pairs.sources, pairs.size));
+    assignPairs(vertices.listSlots(pairs.targets, pairs.size));
+    int step = pairs.size / MAX_BUCKET_COUNT + 1;
+    bucketWeights =
+        IntStream.range(0, pairs.size / step)
+            .mapToDouble(index -> pairs.weights[index * step])
+            .sorted()
+            .distinct()
+            .toArray();
   }
 
-  /** Returns the statistics of {@code result}, or throws {@link InvalidResultException}. */
-  public static Report checkMatching(RecordSource<EdgeConsumer> input, GraphResult result) {
-    MatchingChecker checker = new MatchingChecker(result);
-    checker.requireDisjointPairs();
-    long inputEdgeCount = EdgeScan.scanEdges(input, checker::checkInputEdge);
-    result.requireEdgesFound(checker.foundInInput);
-    return new Report(
-        inputEdgeCount,
-        result.edges().size(),
-        result.edges().stream().mapToDouble(Edge::weight).sum());
-  }
-
-  private void requireDisjointPairs() {
-    for (int index = 0; index < matching.edges().size(); index++) {
-      Edge pair = matching.edges().get(index);
-      if (vertices.getIndex(pair.lowerId()) != 2 * index
-          || vertices.getIndex(pair.higherId()) != 2 * index + 1) {
+  private void assignPairs(int[] slots) {
+    for (int index = 0; index < slots.length; index++) {
+      if (pairIndexes[slots[index]] != UNMATCHED) {
         throw new InvalidResultException(
-            "Result edge " + matching.describeEdge(pair) + " has a vertex that is already matched");
+            "Result edge "
+                + matching.describeEdge(index)
+                + " has a vertex that is already matched");
+      }
+      pairIndexes[slots[index]] = index;
+    }
+  }
+
+  @Override
+  public Evidence scanInput(BatchInput input) {
+    boolean[] foundInInput = new boolean[matching.getEdges().size];
+    List<Scan> scans = ParallelScan.scanRecords(input, () -> new Scan(foundInInput));
+    return Evidence.combineAll(scans.stream().map(Scan::getEvidence)).withFlags(foundInInput);
+  }
+
+  @Override
+  public Report finishCheck(Evidence evidence) {
+    matching.requireEdgesFound(evidence);
+    if (weightOrder) {
+      checkWeightOrder(evidence);
+    }
+    EdgeList pairs = matching.getEdges();
+    return new Report(evidence.counts()[EdgeScan.EDGE_COUNT_INDEX], pairs.size, pairs.sumWeights());
+  }
+
+  private void checkWeightOrder(Evidence evidence) {
+    long greedyRowLimit = Math.max(65_536, 8L * matching.getEdges().size);
+    boolean entirelyGreedy = evidence.recordCount() <= greedyRowLimit;
+    Edge skippedEdge = evidence.leastEdge();
+    if (skippedEdge != null) {
+      long lightEdgeCount =
+          Arrays.stream(
+                  evidence.counts(), FIRST_BUCKET_INDEX, getCountIndex(skippedEdge.weight()) + 1)
+              .sum();
+      if (entirelyGreedy || lightEdgeCount < greedyRowLimit / 5) {
+        throw new InvalidResultException(
+            ("The matching is not in weight order: it skips input edge %s for later ones. If the"
+                    + " job used --edge-order random, give that option here too")
+                .formatted(matching.describeEdge(skippedEdge)));
       }
     }
+    if (entirelyGreedy) {
+      matching.requireSortedRows();
+    }
   }
 
-  private void checkInputEdge(long source, long target, double weight) {
-    int sourceIndex = vertices.getIndex(source);
-    int targetIndex = vertices.getIndex(target);
-    if (sourceIndex == VertexIndex.ABSENT && targetIndex == VertexIndex.ABSENT) {
-      throw new InvalidResultException(
-          "The matching is not maximal: both endpoints of input edge %s are unmatched"
-              .formatted(matching.describeEdge(new Edge(source, target, weight))));
+  private int getCountIndex(double weight) {
+    int position = Arrays.binarySearch(bucketWeights, weight);
+    return FIRST_BUCKET_INDEX + (position >= 0 ? position : -position - 1);
+  }
+
+  private final class Scan extends EdgeScan {
+    /** Threads only write true, and the end of the scan publishes their writes. */
+    private final boolean[] foundInInput;
+
+    /** The buckets count at least the edges that are no heavier than {@link #skippedEdge}. */
+    private final long[] counts = new long[FIRST_BUCKET_INDEX + bucketWeights.length + 1];
+
+    private @Nullable Edge skippedEdge;
+    private double skippedWeight = Double.POSITIVE_INFINITY;
+
+    Scan(boolean[] foundInInput) {
+      super(matching, range, vertices, pairIndexes);
+      this.foundInInput = foundInInput;
     }
-    if ((sourceIndex ^ targetIndex) != 1) {
-      return;
+
+    Evidence getEvidence() {
+      counts[EDGE_COUNT_INDEX] = edgeCount;
+      return new Evidence(
+          recordCount, counts, new double[0], new double[0], new long[0], skippedEdge);
     }
-    Edge pair = matching.edges().get(sourceIndex / 2);
-    if (weight < pair.weight()) {
-      throw new InvalidResultException(
-          "Result edge %s has a lighter duplicate in the input, of weight %s"
-              .formatted(matching.describeEdge(pair), weight));
+
+    @Override
+    void checkEdges() {
+      for (int index = 0; index < edges.size; index++) {
+        if (sourceStates[index] == targetStates[index]) {
+          checkPair(index, sourceStates[index]);
+        }
+      }
+      for (int index = 0; weightOrder && index < edges.size; index++) {
+        if (edges.weights[index] <= skippedWeight) {
+          checkLightEdge(index);
+        }
+      }
     }
-    if (weight == pair.weight()) {
-      foundInInput[sourceIndex / 2] = true;
+
+    private void checkPair(int index, int pairIndex) {
+      if (pairIndex == UNMATCHED) {
+        throw new InvalidResultException(
+            "The matching is not maximal: both endpoints of input edge %s are unmatched"
+                .formatted(matching.describeEdge(edges.getEdge(index))));
+      }
+      double pairWeight = matching.getEdges().weights[pairIndex];
+      if (edges.weights[index] < pairWeight) {
+        throw new InvalidResultException(
+            "Result edge %s has a lighter duplicate in the input, of weight %s"
+                .formatted(matching.describeEdge(pairIndex), edges.weights[index]));
+      }
+      if (edges.weights[index] == pairWeight) {
+        foundInInput[pairIndex] = true;
+      }
+    }
+
+    private void checkLightEdge(int index) {
+      counts[getCountIndex(edges.weights[index])]++;
+      if (precedesPair(index, sourceStates[index]) && precedesPair(index, targetStates[index])) {
+        Edge edge = edges.getEdge(index);
+        if (skippedEdge == null || edge.compareTo(skippedEdge) < 0) {
+          skippedEdge = edge;
+          skippedWeight = edge.weight();
+        }
+      }
+    }
+
+    private boolean precedesPair(int index, int pairIndex) {
+      return pairIndex == UNMATCHED || matching.compareWithResult(edges, index, pairIndex) < 0;
     }
   }
 }

@@ -1,37 +1,35 @@
 package com.bilwater.winnow.reference;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import com.bilwater.winnow.core.data.RecordWriter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
-/** One pass over a source, with a consumer per thread so that consumers need no locks. */
+/** One pass over an input, with a writer per thread so that writers need no locks. */
 final class ParallelScan {
   private ParallelScan() {}
 
-  /** Returns the consumers, which together have received each record exactly once. */
-  static <C, T extends C> List<T> scanRecords(RecordSource<C> source, Supplier<T> consumerFactory) {
-    int splitCount = source.getSplitCount();
+  /** Returns at least one writer. Together they have received each record exactly once. */
+  static <T extends RecordWriter> List<T> scanRecords(BatchInput input, Supplier<T> writerFactory) {
+    int splitCount = input.getSplitCount();
     AtomicInteger nextSplitIndex = new AtomicInteger();
-    List<T> consumers =
-        Stream.generate(consumerFactory).limit(Runtime.getRuntime().availableProcessors()).toList();
-    consumers.parallelStream()
-        .forEach(
-            consumer -> {
+    return IntStream.range(0, Math.clamp(splitCount, 1, Runtime.getRuntime().availableProcessors()))
+        .parallel()
+        .mapToObj(
+            _ -> {
               try {
+                T writer = writerFactory.get();
                 int splitIndex;
                 while ((splitIndex = nextSplitIndex.getAndIncrement()) < splitCount) {
-                  source.readSplit(splitIndex, consumer);
+                  input.readSplit(splitIndex, writer);
                 }
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                return writer;
               } finally {
                 // After an exception, this stops the other threads at their next split.
                 nextSplitIndex.set(splitCount);
               }
-            });
-    return consumers;
+            })
+        .toList();
   }
 }

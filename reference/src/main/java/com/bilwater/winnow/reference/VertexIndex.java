@@ -1,51 +1,124 @@
 package com.bilwater.winnow.reference;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Numbers the endpoints of a list of edges from 0 in order of appearance, by open addressing. */
+/**
+ * Gives each endpoint of a list of edges a slot of its own, for arrays of vertex state. Any other
+ * id gets a slot that no endpoint has. A narrow range of ids is indexed directly, and a wide one by
+ * open addressing.
+ */
 final class VertexIndex {
-  static final int ABSENT = -1;
+  private static final VarHandle KEYS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int MAX_DIRECT_SLOTS_PER_EDGE = 6;
+  private static final int MAX_SLOT_COUNT = Integer.MAX_VALUE - 16;
 
-  private final long[] ids;
-  private final int[] indexes;
-  private int vertexCount;
+  private final long minId;
 
-  VertexIndex(List<Edge> edges) {
-    int capacity = Math.toIntExact(3L * edges.size() + 1);
-    ids = new long[capacity];
-    indexes = new int[capacity];
-    Arrays.fill(indexes, ABSENT);
-    for (Edge edge : edges) {
-      addVertex(edge.lowerId());
-      addVertex(edge.higherId());
+  /** The slot after the others. In a hash table it is that of id 0, which marks empty slots. */
+  private final int lastSlot;
+
+  /** Null for direct indexing. */
+  private final long @Nullable [] keys;
+
+  /**
+   * Indexes {@code edges}.
+   *
+   * @param slotsPerEdge the size of a hash table, above 2
+   */
+  VertexIndex(EdgeList edges, double slotsPerEdge) {
+    LongSummaryStatistics ids =
+        Arrays.stream(edges.sources, 0, edges.size).parallel().summaryStatistics();
+    ids.combine(Arrays.stream(edges.targets, 0, edges.size).parallel().summaryStatistics());
+    minId = ids.getMin();
+    long maxOffset = ids.getMax() - minId;
+    long maxDirectSlots = Math.min((long) MAX_DIRECT_SLOTS_PER_EDGE * edges.size, MAX_SLOT_COUNT);
+    if (Long.compareUnsigned(maxOffset, maxDirectSlots) < 0) {
+      lastSlot = (int) maxOffset + 1;
+      keys = null;
+      return;
+    }
+    lastSlot = Math.toIntExact((long) (slotsPerEdge * edges.size) + 1);
+    long[] table = new long[lastSlot + 1];
+    keys = table;
+    IntStream.range(0, edges.size)
+        .parallel()
+        .forEach(
+            index -> {
+              insertId(table, edges.sources[index]);
+              insertId(table, edges.targets[index]);
+            });
+  }
+
+  int getSlotCount() {
+    return lastSlot + 1;
+  }
+
+  /**
+   * Stores the slots of {@code count} ids from {@code start} on at the same indexes of {@code
+   * slots}.
+   */
+  void findSlots(long[] ids, int start, int count, int[] slots) {
+    int end = start + count;
+    if (keys == null) {
+      for (int index = start; index < end; index++) {
+        long offset = ids[index] - minId;
+        slots[index] = Long.compareUnsigned(offset, lastSlot) < 0 ? (int) offset : lastSlot;
+      }
+      return;
+    }
+    // This loop has no branch that depends on the table, so its cache misses overlap.
+    for (int index = start; index < end; index++) {
+      int slot = getHomeSlot(ids[index]);
+      long difference = keys[slot] ^ ids[index];
+      slots[index] = slot ^ (int) ((difference | -difference) >> 63);
+    }
+    for (int index = start; index < end; index++) {
+      if (slots[index] < 0) {
+        slots[index] = probeSlots(keys, ids[index], ~slots[index]);
+      }
     }
   }
 
-  int getVertexCount() {
-    return vertexCount;
+  /** Returns the slots of the first {@code count} ids, found on all cores. */
+  int[] listSlots(long[] ids, int count) {
+    int[] slots = new int[count];
+    int groupSize = 1024;
+    IntStream.range(0, Math.ceilDiv(count, groupSize))
+        .parallel()
+        .map(group -> group * groupSize)
+        .forEach(start -> findSlots(ids, start, Math.min(groupSize, count - start), slots));
+    return slots;
   }
 
-  /** Returns the index of {@code id}, or {@link #ABSENT}. */
-  int getIndex(long id) {
-    return indexes[findSlot(id)];
-  }
-
-  private void addVertex(long id) {
-    int slot = findSlot(id);
-    if (indexes[slot] == ABSENT) {
-      ids[slot] = id;
-      indexes[slot] = vertexCount++;
-    }
-  }
-
-  private int findSlot(long id) {
+  static long hashId(long id) {
     long hash = (id ^ (id >>> 32)) * 0xD6E8FEB86659FD93L;
-    hash = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
-    int slot = (int) Math.unsignedMultiplyHigh(hash, ids.length);
-    while (indexes[slot] != ABSENT && ids[slot] != id) {
-      slot = slot + 1 == ids.length ? 0 : slot + 1;
+    return (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
+  }
+
+  private int getHomeSlot(long id) {
+    return id == 0 ? lastSlot : (int) ((hashId(id) >>> 32) * lastSlot >>> 32);
+  }
+
+  /** Returns the first slot from {@code firstSlot} on that has {@code id} or is empty. */
+  private int probeSlots(long[] table, long id, int firstSlot) {
+    int slot = firstSlot;
+    while (table[slot] != id && table[slot] != 0) {
+      slot = slot + 1 == lastSlot ? 0 : slot + 1;
     }
     return slot;
+  }
+
+  private void insertId(long[] table, long id) {
+    int slot = getHomeSlot(id);
+    long previousId;
+    do {
+      slot = probeSlots(table, id, slot);
+      previousId = table[slot] == id ? id : (long) KEYS.compareAndExchange(table, slot, 0L, id);
+    } while (previousId != 0 && previousId != id);
   }
 }

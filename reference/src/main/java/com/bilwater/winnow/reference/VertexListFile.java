@@ -1,7 +1,10 @@
 package com.bilwater.winnow.reference;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
@@ -26,10 +29,9 @@ final class VertexListFile {
   }
 
   private static List<String> readParquet(InputStore store, Path file, ColumnType idType) {
-    // The reader produces edges, so the only field is selected as both endpoints.
     Column vertex = new Column("vertex", idType);
-    InputSchema schema = new InputSchema(List.of(vertex, vertex), false, false, 0);
-    ColumnSelection selection = new ColumnSelection(schema, List.of(0, 0), List.of("vertex"));
+    InputSchema schema = new InputSchema(List.of(vertex), false, false, 0);
+    ColumnSelection selection = new ColumnSelection(schema, List.of(0), List.of("vertex"));
     List<String> values = new ArrayList<>();
     new InputReader(store)
         .readFiles(
@@ -39,11 +41,15 @@ final class VertexListFile {
               for (int row = 0; row < batch.getRowCount(); row++) {
                 values.add(
                     idType == ColumnType.STRING
-                        ? GraphFiles.getName(batch, 0, row)
+                        ? getName(batch.getStrings(0), row)
                         : Long.toString(batch.getLongs(0)[row]));
               }
             });
     return values;
+  }
+
+  private static String getName(StringColumn values, int row) {
+    return new String(values.getBytes(), values.getOffset(row), values.getLength(row), UTF_8);
   }
 
   /** Returns the unquoted values after the header. */

@@ -2,33 +2,47 @@ package com.bilwater.winnow.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jgrapht.Graph;
 import org.jgrapht.alg.matching.GreedyMaximumCardinalityMatching;
+import org.jgrapht.alg.shortestpath.BFSShortestPath;
 import org.jgrapht.alg.spanning.KruskalMinimumSpanningTree;
 import org.jgrapht.graph.SimpleWeightedGraph;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GraphCheckerTest {
   private static final int SEED_COUNT = 40;
 
-  /** Has sparse and negative ids, self-loops, duplicates and many equal weights. */
-  private static List<Edge> generateEdges(int seed) {
+  /** Has self-loops, duplicates and equal weights. Odd seeds have sparse ids, and 0 among them. */
+  private static List<Edge> generateEdges(
+      int seed, int vertexCount, int edgeCount, int weightCount) {
     SplittableRandom random = new SplittableRandom(seed);
-    long[] ids = random.longs(2 + seed).toArray();
+    long[] ids = random.longs(vertexCount).toArray();
+    Arrays.setAll(ids, index -> seed % 2 == 0 ? index - 5 : Long.signum(index) * ids[index]);
     return Stream.generate(
             () ->
                 new Edge(
                     ids[random.nextInt(ids.length)],
                     ids[random.nextInt(ids.length)],
-                    random.nextInt(-2, 3)))
-        .limit(random.nextInt(100))
+                    random.nextInt(weightCount) - 2))
+        .limit(edgeCount)
         .toList();
+  }
+
+  private static List<Edge> generateEdges(int seed) {
+    return generateEdges(seed, 2 + seed, seed * 37 % 100, 5);
   }
 
   /** Keeps the lightest of each set of duplicates, weighted by its rank in the edge order. */
@@ -47,11 +61,47 @@ class GraphCheckerTest {
   }
 
   private static ForestChecker.Report checkForest(List<Edge> input, List<Edge> result) {
-    return ForestChecker.checkForest(ListSource.ofEdges(input), new GraphResult(result));
+    ForestChecker checker =
+        new ForestChecker(new GraphResult(ListInput.ofEdges(result)), WeightRange.ALL);
+    return checker.finishCheck(scanInTwoParts(checker, input));
   }
 
   private static MatchingChecker.Report checkMatching(List<Edge> input, List<Edge> result) {
-    return MatchingChecker.checkMatching(ListSource.ofEdges(input), new GraphResult(result));
+    return checkMatching(input, result, false);
+  }
+
+  private static MatchingChecker.Report checkMatching(
+      List<Edge> input, List<Edge> result, boolean weightOrder) {
+    MatchingChecker checker =
+        new MatchingChecker(
+            new GraphResult(ListInput.ofEdges(result)), WeightRange.ALL, weightOrder);
+    return checker.finishCheck(scanInTwoParts(checker, input));
+  }
+
+  private static Evidence scanInTwoParts(Checker checker, List<Edge> input) {
+    int middle = input.size() / 2;
+    return checker
+        .scanInput(ListInput.ofEdges(input.subList(0, middle)))
+        .combineWith(checker.scanInput(ListInput.ofEdges(input.subList(middle, input.size()))));
+  }
+
+  private static List<Edge> computeForest(Graph<Long, Edge> graph) {
+    return new KruskalMinimumSpanningTree<>(graph)
+        .getSpanningTree().getEdges().stream().sorted().toList();
+  }
+
+  /** Matches {@code edges} greedily in their order. */
+  private static List<Edge> computeMatching(List<Edge> edges) {
+    Set<Long> matchedIds = new HashSet<>();
+    List<Edge> pairs = new ArrayList<>();
+    for (Edge edge : edges) {
+      List<Long> ids = List.of(edge.lowerId(), edge.higherId());
+      if (edge.lowerId() != edge.higherId() && ids.stream().noneMatch(matchedIds::contains)) {
+        matchedIds.addAll(ids);
+        pairs.add(edge);
+      }
+    }
+    return pairs;
   }
 
   @Test
@@ -59,18 +109,50 @@ class GraphCheckerTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       List<Edge> input = generateEdges(seed);
       Graph<Long, Edge> graph = createRankedGraph(input);
-      List<Edge> forest =
-          List.copyOf(new KruskalMinimumSpanningTree<>(graph).getSpanningTree().getEdges());
+      List<Edge> forest = computeForest(graph);
       ForestChecker.Report report = checkForest(input, forest);
       assertThat(report.inputEdgeCount()).isEqualTo(input.size());
       assertThat(report.forestVertexCount()).isEqualTo(graph.vertexSet().size());
       for (int index = 0; index < input.size() && !forest.isEmpty(); index++) {
         List<Edge> modified = new ArrayList<>(forest);
         modified.set(index % forest.size(), input.get(index));
+        modified.sort(null);
         if (!modified.equals(forest)) {
           assertThatThrownBy(() -> checkForest(input, modified), "seed %d", seed)
               .isInstanceOf(InvalidResultException.class);
         }
+      }
+    }
+  }
+
+  /** The forest has several edges per bucket, and paths across many blocks of links. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 7", "2, 1000000", "3, 1000000"})
+  void acceptsOneMoreInputEdgeOnlyIfItExceedsThePathMaximum(int seed, int weightCount) {
+    List<Edge> input = generateEdges(seed, 12_000, 20_000, weightCount);
+    Graph<Long, Edge> graph = createRankedGraph(input);
+    List<Edge> forest = computeForest(graph);
+    assertThat(checkForest(input, forest).edgeCount()).isEqualTo(forest.size());
+    Checker checker =
+        new ForestChecker(new GraphResult(ListInput.ofEdges(forest)), WeightRange.ALL);
+    var paths =
+        new BFSShortestPath<>(createRankedGraph(forest))
+            .getPaths(forest.get(forest.size() / 2).lowerId());
+    for (Edge other : input.subList(0, 300)) {
+      long source = paths.getSourceVertex();
+      long target = other.higherId();
+      if (source == target || !graph.containsVertex(target)) {
+        continue;
+      }
+      var path = paths.getPath(target);
+      Edge maximum = path == null ? null : Collections.max(path.getEdgeList());
+      for (int offset = -1; offset <= 1; offset++) {
+        Edge edge = new Edge(source, target, maximum == null ? 1e9 : maximum.weight() + offset);
+        Throwable failure =
+            catchThrowable(() -> checker.scanInput(ListInput.ofEdges(List.of(edge))));
+        assertThat(failure instanceof InvalidResultException)
+            .as("%s against %s", edge, maximum)
+            .isEqualTo(maximum == null || edge.compareTo(maximum) < 0);
       }
     }
   }
@@ -81,14 +163,16 @@ class GraphCheckerTest {
     Edge second = new Edge(2, 3, 2);
     Edge third = new Edge(1, 3, 3);
     List<Edge> input = List.of(first, second, third);
-    assertThat(checkForest(input, List.of(second, first)))
+    assertThat(checkForest(input, List.of(first, second)))
         .isEqualTo(new ForestChecker.Report(3, 2, 3, 3, 1));
+    assertThatThrownBy(() -> checkForest(input, List.of(second, first)))
+        .hasMessageContaining("precedes");
     assertThatThrownBy(() -> checkForest(input, input)).hasMessageContaining("closes a cycle");
     assertThatThrownBy(() -> checkForest(input, List.of(first)))
         .hasMessageContaining("not spanning");
     assertThatThrownBy(() -> checkForest(input, List.of(first, third)))
         .hasMessageContaining("not minimum");
-    assertThatThrownBy(() -> checkForest(input, List.of(first, new Edge(2, 3, 0))))
+    assertThatThrownBy(() -> checkForest(input, List.of(new Edge(2, 3, 0), first)))
         .hasMessageContaining("not in the input");
   }
 
@@ -107,6 +191,35 @@ class GraphCheckerTest {
             .hasMessageContaining("not maximal");
       }
     }
+  }
+
+  @Test
+  void acceptsOnlyTheGreedyMatchingByWeightOfASmallInput() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      List<Edge> input = generateEdges(seed);
+      List<Edge> sortedEdges = input.stream().sorted().toList();
+      List<Edge> expected = computeMatching(sortedEdges);
+      assertThat(checkMatching(input, expected, true).pairCount()).isEqualTo(expected.size());
+      List<Edge> other =
+          computeMatching(List.copyOf(createRankedGraph(input).edgeSet()).reversed()).stream()
+              .sorted()
+              .toList();
+      if (!other.equals(expected)) {
+        assertThat(checkMatching(input, other, false).pairCount()).isEqualTo(other.size());
+        assertThatThrownBy(() -> checkMatching(input, other, true))
+            .hasMessageContaining("not in weight order");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "5000, false", "16384, true"})
+  void requiresAGreedyPrefixOfALargeInput(int prefixEdgeCount, boolean expectedValid) {
+    List<Edge> input = generateEdges(1, 8_000, 70_000, 1_000_000);
+    List<Edge> order = new ArrayList<>(createRankedGraph(input).edgeSet());
+    Collections.shuffle(order.subList(prefixEdgeCount, order.size()), new SplittableRandom(1));
+    Throwable failure = catchThrowable(() -> checkMatching(input, computeMatching(order), true));
+    assertThat(String.valueOf(failure)).contains(expectedValid ? "null" : "not in weight order");
   }
 
   @Test
