@@ -28,10 +28,9 @@ interface CenterSearch {
       return () -> new CenterScan(columns, indexes);
     }
     CenterSearch tree = new CenterTree(centers, indexes);
-    CenterSearch search =
+    return () ->
         dimensionCount > CenterGrid.MAX_DIMENSION_COUNT
             ? tree
             : new CenterGrid(centers, indexes, absoluteTolerance, tree);
-    return () -> search;
   }
 }

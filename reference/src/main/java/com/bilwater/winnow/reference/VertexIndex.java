@@ -101,7 +101,7 @@ final class VertexIndex {
   }
 
   private int getHomeSlot(long id) {
-    return id == 0 ? lastSlot : (int) ((hashId(id) >>> 32) * lastSlot >>> 32);
+    return id == 0 ? lastSlot : (int) (((hashId(id) >>> 32) * lastSlot) >>> 32);
   }
 
   /** Returns the first slot from {@code firstSlot} on that has {@code id} or is empty. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.health;
 
+import com.bilwater.winnow.core.io.DirectIo;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.ProbePlan;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -187,13 +187,8 @@ final class DiskProber implements AutoCloseable {
         Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     if (directIoSupported) {
       try {
-        Set<OpenOption> directOptions = new HashSet<>(options);
-        // A direct reference gives a compiler warning that cannot be suppressed.
-        directOptions.add(
-            (OpenOption)
-                Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null));
-        return FileChannel.open(file, directOptions);
-      } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+        return DirectIo.openFile(file, options);
+      } catch (IOException e) {
         FileChannel.open(file, options).close();
         LOG.info(
             "Disk probes read from the page cache, because {} has no direct I/O: {}",
