@@ -81,7 +81,7 @@ public sealed interface TaskWork {
   /**
    * Runs an algorithm's task.
    *
-   * @param broadcastRelays the worker's ancestors in the broadcast tree, parent first. The worker
+   * @param broadcastRelays the worker's ancestors in each broadcast tree, parent first. A block's id selects its tree. The worker
    *     caches each broadcast block, asking its parent, which does the same with the rest of the
    *     list; without a responsive relay it reads a replica.
    */
@@ -91,7 +91,7 @@ public sealed interface TaskWork {
       byte[] arguments,
       List<LocatedRun> inputs,
       List<LocatedRun> broadcast,
-      List<String> broadcastRelays)
+      List<List<String>> broadcastRelays)
       implements TaskWork {}
 
   /** Formats a table as CSV without storing it. The summary is a {@link TableDigest}. */

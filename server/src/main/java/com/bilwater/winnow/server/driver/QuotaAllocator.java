@@ -36,7 +36,9 @@ final class QuotaAllocator {
   private final QuotaTable quotas;
   private final Placement placement;
   private boolean deferred;
-  private boolean capacityShort;
+  
+/** The share for blocks at which capacity was last short. It grows during loading. */
+private long shortStoredRecords = -1;
 
   QuotaAllocator(QuotaTable quotas, Placement placement) {
     this.quotas = quotas;
@@ -50,9 +52,9 @@ final class QuotaAllocator {
     return wasDeferred;
   }
 
-  /** Grants one block at a time for the rest of the job. */
+  /** Grants one block at a time until the cap has grown by half. */
   void reportShortage() {
-    capacityShort = true;
+    shortStoredRecords = placement.getCap().storedRecords();
     quotas.revokeOpenCopies();
   }
 
@@ -84,8 +86,7 @@ final class QuotaAllocator {
             Math.min(expectedRecords, maxBlockRecords),
             Math.clamp(shareRecords, 0, blockCount * maxBlockRecords));
     QuotaSize size = QuotaSize.create(cap, blockCount, recordCount);
-    if (capacityShort
-        || blockCount < MIN_QUOTA_BLOCKS
+    if (cap.storedRecords() <= shortStoredRecords + shortStoredRecords / 2 || blockCount < MIN_QUOTA_BLOCKS
         || !placement.canWriteLocally(writer, recordCount)
         || !hasSpareCapacity(writer, size, 1)) {
       return null;

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver;
 
+import java.util.LinkedHashSet;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -9,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SequencedSet;
 
 /**
  * Brings every block to its target replication. This covers repairs, third replicas and what
@@ -37,6 +39,10 @@ final class Replicator {
   private final SurplusDeleter surplusDeleter;
   private final BitSet retainingWorkers = new BitSet();
   private final StoreLatency latency = new StoreLatency();
+
+/** The input blocks that lack only their third replica. A pass looks at few of them. */
+private final SequencedSet<Block> optionalBlocks = new LinkedHashSet<>();
+
   private int pendingRequestCount;
   private int reachableReplicaCount;
   private boolean shortOfCapacity;
@@ -74,7 +80,7 @@ final class Replicator {
   }
 
   int countUnderReplicatedBlocks() {
-    return blocks.getChangedBlocks().size();
+    return blocks.getChangedBlocks().size() + optionalBlocks.size();
   }
 
   void sendRequests() {
@@ -92,19 +98,37 @@ final class Replicator {
     if (workerLost || reachableReplicaCount > previousReplicaCount) {
       changedBlocks.addAll(blocks.getBlocks());
     }
-    changedBlocks.forEach(this::deleteUnneededCopies);
+    changedBlocks.forEach(optionalBlocks::remove); changedBlocks.forEach(this::deleteUnneededCopies);
     changedBlocks.removeIf(block -> !needsReplica(block));
     shortOfCapacity = false;
-    List<Block> redundantBlocks = new ArrayList<>();
-    for (Block block : changedBlocks) {
-      if (block.countConfirmedMachines() < MIN_DURABLE_REPLICAS) {
-        replicateBlock(block);
-      } else {
-        redundantBlocks.add(block);
-      }
+    changedBlocks.stream().filter(Replicator::isOptional).forEach(optionalBlocks::add); changedBlocks.removeIf(Replicator::isOptional);
+// Commits wait for the first group, and a further failure would lose blocks of the second.
+List<Block> repairedBlocks = new ArrayList<>();
+List<Block> redundantBlocks = new ArrayList<>();
+for (Block block : changedBlocks) {
+  if (block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS) { redundantBlocks.add(block); }
+  else if (block.accepted) { repairedBlocks.add(block); }
+  else { replicateBlock(block); }
+}
+repairedBlocks.forEach(this::replicateBlock);
+redundantBlocks.forEach(this::replicateBlock);
+replicateOptionalBlocks();
+}
+
+private static boolean isOptional(Block block) {
+  return block.accepted && block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS;
+}
+
+private void replicateOptionalBlocks() {
+  int requestLimit = Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY);
+  for (int count = Math.min(optionalBlocks.size(), 2 * requestLimit); count > 0 && pendingRequestCount < requestLimit; count--) {
+    Block block = optionalBlocks.removeFirst();
+    if (needsReplica(block) && isOptional(block)) {
+      replicateBlock(block);
+      optionalBlocks.add(block);
     }
-    redundantBlocks.forEach(this::replicateBlock);
   }
+}
 
   /** Deletes the copies whose reply was missed, once {@code block} has enough other replicas. */
   private void deleteUnneededCopies(Block block) {
@@ -126,14 +150,10 @@ final class Replicator {
         && !isReplicated(block);
   }
 
-  private int getRequestLimit(Block block) {
-    return block.accepted && block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS
-        ? Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY)
-        : context.settings.requestLimits().storeCount();
-  }
+
 
   private void replicateBlock(Block block) {
-    if (pendingRequestCount >= getRequestLimit(block)
+    if (pendingRequestCount >= context.settings.requestLimits().storeCount()
         || !block.isAvailable()
         || context.getTimeMillis() < block.nextCopyMillis) {
       return;

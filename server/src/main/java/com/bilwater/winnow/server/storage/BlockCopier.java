@@ -20,14 +20,14 @@ import java.util.function.Supplier;
  */
 final class BlockCopier implements AutoCloseable {
   private static final int BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
-  private static final int CACHE_THREAD_COUNT = 2;
+
 
   private final BlockStore store;
   private final Supplier<ReplicaClient> clientFactory;
   private final FairExecutor replicaThreads;
 
   /** Tasks wait for broadcast blocks, so those do not queue behind replication. */
-  private final FairExecutor cacheThreads = new FairExecutor("block-cache", CACHE_THREAD_COUNT);
+  private final FairExecutor cacheThreads;
 
   private final BufferPool buffers;
 
@@ -35,7 +35,7 @@ final class BlockCopier implements AutoCloseable {
     this.store = store;
     this.clientFactory = clientFactory;
     replicaThreads = new FairExecutor("block-copy", threadCount);
-    buffers = new BufferPool(BUFFER_BYTES, threadCount + CACHE_THREAD_COUNT);
+    cacheThreads = new FairExecutor("block-cache", threadCount / 2); buffers = new BufferPool(BUFFER_BYTES, threadCount + threadCount / 2);
   }
 
   /** Copies a block unless the store has it. The future fails only if the local disk does. */

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * of concurrent requests.
  */
 public final class ReadSession implements AutoCloseable {
-  private static final int MAX_CONCURRENT_BROADCAST_BLOCKS = 4;
+  private static final int MAX_CONCURRENT_BROADCAST_BLOCKS = 9;
   private static final int MAX_SMALL_FETCH_RECORDS = 16 * 1024;
   private static final int MIN_SHARING_PEER_COUNT = 4;
 
@@ -88,12 +88,12 @@ public final class ReadSession implements AutoCloseable {
   }
 
   /**
-   * Caches the blocks of {@code runs} through {@code relays}, and opens the runs. Blocks that could
+   * Caches the blocks of {@code runs} through the trees of {@code relays}, and opens the runs. Blocks that could
    * not be cached are read from their replicas, and so are capped records, since the driver does
    * not account for the cache.
    */
   public RecordReader openBroadcast(
-      JobLease lease, List<LocatedRun> runs, List<String> relays, MemorySegment buffer) {
+      JobLease lease, List<LocatedRun> runs, List<List<String>> relays, MemorySegment buffer) {
     Set<Long> blockIds = new HashSet<>();
     Deque<Future<StoreOutcome>> transfers = new ArrayDeque<>();
     for (LocatedRun run : runs) {
@@ -102,7 +102,7 @@ public final class ReadSession implements AutoCloseable {
           awaitTransfers(transfers, MAX_CONCURRENT_BROADCAST_BLOCKS - 1);
           transfers.addLast(
               broadcastCache.cacheBlock(
-                  new RelayBlock(lease, slice.blockId(), relays, slice.addresses())));
+                  new RelayBlock(lease, slice.blockId(), relays.get(Math.floorMod(slice.blockId(), relays.size())), slice.addresses())));
         }
       }
     }

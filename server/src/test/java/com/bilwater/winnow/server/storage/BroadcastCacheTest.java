@@ -85,7 +85,7 @@ class BroadcastCacheTest extends StorageFixture {
     try (ReadSession session = openSession(node)) {
       MemorySegment buffer = allocateBuffer(TaskContext.MIN_READ_BUFFER_BYTES);
       assertRecords(
-          session.openBroadcast(LEASE, List.of(run), getAddresses(relays), buffer),
+          session.openBroadcast(LEASE, List.of(run), List.of(getAddresses(relays)), buffer),
           List.of(run),
           1000);
       assertThat(session.getReplicaFailures()).isEmpty();
