@@ -28,8 +28,15 @@ public sealed interface BlockMessage extends Message {
   record StoreOutcome(boolean stored, List<ReplicaFailure> replicaFailures)
       implements BlockMessage {}
 
-  /** Deletes blocks, and aborts writes and copies of them that are in progress or arrive late. */
-  record DeleteBlocks(JobLease lease, List<Long> blockIds, long sequence) implements BlockMessage {}
+  /**
+   * Deletes blocks, and aborts writes and copies of them that are in progress or arrive late.
+   *
+   * @param irreplaceableIds the blocks without another replica. A file of one that could not be
+   *     read is kept, because the error may pass.
+   */
+  record DeleteBlocks(
+      JobLease lease, List<Long> blockIds, List<Long> irreplaceableIds, long sequence)
+      implements BlockMessage {}
 
   /** Stores a raw block of at most 8 MiB, without fsync. */
   record PutRawBlock(JobLease lease, long blockId, byte[] bytes) implements BlockMessage {}

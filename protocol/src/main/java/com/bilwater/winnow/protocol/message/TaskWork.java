@@ -81,9 +81,9 @@ public sealed interface TaskWork {
   /**
    * Runs an algorithm's task.
    *
-   * @param broadcastRelays the worker's ancestors in each broadcast tree, parent first. A block's id selects its tree. The worker
-   *     caches each broadcast block, asking its parent, which does the same with the rest of the
-   *     list; without a responsive relay it reads a replica.
+   * @param broadcastRelays the worker's ancestors in each broadcast tree, parent first. A block's
+   *     id selects its tree. The worker caches each broadcast block, asking its parent, which does
+   *     the same with the rest of the list; without a responsive relay it reads a replica.
    */
   record Compute(
       String type,

@@ -59,7 +59,7 @@ final class AttemptDispatcher {
     for (WorkerState worker : workers.getRing()) {
       boolean relevant =
           isActive(worker)
-              || (worker.suspect && worker.replicaCount > 0)
+              || (worker.suspect && !worker.degraded && worker.replicaCount > 0)
               || now < worker.unreadableUntilMillis;
       if (!relevant) {
         worker.lastPollMillis = now;
@@ -96,7 +96,7 @@ final class AttemptDispatcher {
    */
   private long getPollMillis(WorkerState worker, int activeWorkerCount) {
     boolean polled =
-        worker.suspect
+        (worker.suspect && !worker.degraded)
             || !worker.isResponsive()
             || context.hasRecentDiskFailure()
             || (!context.environment.getClusterView().idleWorkerIds().isEmpty()

@@ -60,6 +60,11 @@ final class Block {
     return info.recordCount() == 0 && info.byteCount() > 0;
   }
 
+  /** Returns whether the block is needed, cannot be recomputed, and has no confirmed replica. */
+  boolean isIrreplaceable() {
+    return durable && !retired && countConfirmedMachines() == 0;
+  }
+
   long getCappedRecords() {
     return info.capped() ? info.recordCount() : 0;
   }

@@ -190,6 +190,7 @@ final class BlockTable {
             && replica.sequence < requestId
             && replica.worker.info.address().equals(failure.address())) {
           if (failure.missing()) {
+            replica.worker.recordLostReplica(context.getTimeMillis());
             deleteReplica(block, replica);
           } else {
             unreachableWorkers.add(replica.worker);
@@ -242,7 +243,12 @@ final class BlockTable {
     worker.deletionPending = true;
     List<Long> blockIds = new ArrayList<>(batch.stream().map(Block::getId).toList());
     revoked.forEach(reservation -> blockIds.addAll(listUnplacedIds(reservation)));
-    Message request = new BlockMessage.DeleteBlocks(context.lease, blockIds, context.createId());
+    Message request =
+        new BlockMessage.DeleteBlocks(
+            context.lease,
+            blockIds,
+            batch.stream().filter(Block::isIrreplaceable).map(Block::getId).toList(),
+            context.createId());
     context.callWorker(
         worker,
         request,

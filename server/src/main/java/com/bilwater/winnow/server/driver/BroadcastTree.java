@@ -1,15 +1,17 @@
 package com.bilwater.winnow.server.driver;
 
-import java.util.List;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+
 /**
  * Arranges the workers of a round in trees of relays.
  *
- * <p>A worker's position is the order of its first task. Only a third of a tree's workers send, so a large broadcast to most of the
- * cluster uses three trees over the whole ring, in each of which another third sends.
+ * <p>A worker's position is the order of its first task. Only a third of a tree's workers send, so
+ * a large broadcast to most of the cluster uses three trees over the whole ring, in each of which
+ * another third sends.
  */
 final class BroadcastTree {
   private static final int MIN_FAN_OUT = 3;
@@ -26,21 +28,30 @@ final class BroadcastTree {
   /** Creates the trees for {@code taskCount} tasks on the workers of {@code ring}. */
   BroadcastTree(long broadcastBytes, int taskCount, List<WorkerState> ring) {
     fanOut = Math.clamp(TARGET_SENT_BYTES / Math.max(1, broadcastBytes), MIN_FAN_OUT, MAX_FAN_OUT);
-    boolean striped = broadcastBytes >= MIN_FAN_OUT * BlockQuota.BLOCK_BYTES && 4 * taskCount >= 3 * ring.size();
+    boolean striped =
+        broadcastBytes >= MIN_FAN_OUT * BlockQuota.BLOCK_BYTES && 4 * taskCount >= 3 * ring.size();
     treeCount = striped ? MIN_FAN_OUT : 1;
-    if (striped) { ring.stream().filter(WorkerState::isUsable).forEach(this::addMember); }
+    if (striped) {
+      ring.stream().filter(WorkerState::isUsable).forEach(this::addMember);
+    }
   }
 
-  /** Returns the addresses of the healthy ancestors of {@code worker} in each tree, parent first. */
+  /**
+   * Returns the addresses of the healthy ancestors of {@code worker} in each tree, parent first.
+   */
   List<List<String>> getRelays(WorkerState worker) {
     int index = addMember(worker);
     List<List<String>> trees = new ArrayList<>();
     for (int tree = 0; tree < treeCount; tree++) {
       int rootIndex = tree * members.size() / treeCount;
       List<String> relays = new ArrayList<>();
-      for (int parent = Math.floorMod(index - rootIndex, members.size()) / fanOut - 1; parent >= 0; parent = parent / fanOut - 1) {
+      for (int parent = Math.floorMod(index - rootIndex, members.size()) / fanOut - 1;
+          parent >= 0;
+          parent = parent / fanOut - 1) {
         WorkerState relay = members.get((rootIndex + parent) % members.size());
-        if (relay.isResponsive() && !relay.suspect) { relays.add(relay.info.address()); }
+        if (relay.isResponsive() && !relay.suspect) {
+          relays.add(relay.info.address());
+        }
       }
       trees.add(relays);
     }
@@ -49,7 +60,9 @@ final class BroadcastTree {
 
   private int addMember(WorkerState worker) {
     int index = indexes.computeIfAbsent(worker, _ -> members.size());
-    if (index == members.size()) { members.add(worker); }
+    if (index == members.size()) {
+      members.add(worker);
+    }
     return index;
   }
 }

@@ -28,10 +28,11 @@ final class Placement {
   /** About as many records as a reader's buffer holds. */
   private static final long MAX_PREFETCH_RECORDS = 1 << 18;
 
-  private static final int SLOW_PENALTY = 1;
-  private static final int SAME_RACK_PENALTY = 2;
+  private static final int SAME_RACK_PENALTY = 1;
+  private static final int SLOW_PENALTY = 2;
   private static final int FAILING_DISK_PENALTY = 4;
   private static final int FULL_DISK_PENALTY = 5;
+  private static final int UNREACHABLE_PENALTY = 6;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -119,7 +120,7 @@ final class Placement {
   }
 
   boolean canWriteLocally(WorkerState writer, long cappedRecords) {
-    return canStore(writer, cappedRecords) && hasDiskSpace(writer);
+    return canStore(writer, cappedRecords) && hasDiskSpace(writer) && !writer.degraded;
   }
 
   /**
@@ -137,7 +138,7 @@ final class Placement {
       WorkerState worker = ring.get((writer.ringIndex + step) % ring.size());
       if (canStore(worker, 0)
           && !machines.contains(worker.machine)
-          && getPenalty(worker, firstReplica) == 0) {
+          && getPenalty(writer, worker, firstReplica) == 0) {
         machines.add(worker.machine);
         successors.add(worker);
       }
@@ -178,6 +179,7 @@ final class Placement {
             && canStore(worker, cappedRecords)
             && hasDiskSpace(worker)
             && !worker.isStoringSlowly(context.getTimeMillis())
+            && workers.isReachable(origin, worker)
             && !sharesMachine(worker, replicas)
             && !isOnlyRack(worker, replicas)) {
           return worker;
@@ -205,7 +207,7 @@ final class Placement {
       if (!canStore(worker, cappedRecords) || sharesMachine(worker, replicas)) {
         continue;
       }
-      int penalty = getPenalty(worker, replicas);
+      int penalty = getPenalty(origin, worker, replicas);
       candidateCount += penalty == 0 ? 1 : 0;
       if (best == null
           || penalty < bestPenalty
@@ -221,7 +223,10 @@ final class Placement {
     return !worker.diskFailing && !worker.isDiskFull();
   }
 
-  private int getPenalty(WorkerState worker, List<Replica> replicas) {
+  private int getPenalty(WorkerState origin, WorkerState worker, List<Replica> replicas) {
+    if (!workers.isReachable(origin, worker)) {
+      return UNREACHABLE_PENALTY;
+    }
     if (!hasDiskSpace(worker)) {
       return worker.isDiskFull() ? FULL_DISK_PENALTY : FAILING_DISK_PENALTY;
     }

@@ -36,9 +36,9 @@ final class QuotaAllocator {
   private final QuotaTable quotas;
   private final Placement placement;
   private boolean deferred;
-  
-/** The share for blocks at which capacity was last short. It grows during loading. */
-private long shortStoredRecords = -1;
+
+  /** The share for blocks at which capacity was last short. It grows during loading. */
+  private long shortStoredRecords = -1;
 
   QuotaAllocator(QuotaTable quotas, Placement placement) {
     this.quotas = quotas;
@@ -86,7 +86,8 @@ private long shortStoredRecords = -1;
             Math.min(expectedRecords, maxBlockRecords),
             Math.clamp(shareRecords, 0, blockCount * maxBlockRecords));
     QuotaSize size = QuotaSize.create(cap, blockCount, recordCount);
-    if (cap.storedRecords() <= shortStoredRecords + shortStoredRecords / 2 || blockCount < MIN_QUOTA_BLOCKS
+    if (cap.storedRecords() <= shortStoredRecords + shortStoredRecords / 2
+        || blockCount < MIN_QUOTA_BLOCKS
         || !placement.canWriteLocally(writer, recordCount)
         || !hasSpareCapacity(writer, size, 1)) {
       return null;

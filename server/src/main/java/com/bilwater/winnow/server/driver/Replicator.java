@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver;
 
-import java.util.LinkedHashSet;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -8,9 +7,10 @@ import com.bilwater.winnow.server.storage.output.StoreLatency;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * Brings every block to its target replication. This covers repairs, third replicas and what
@@ -40,8 +40,8 @@ final class Replicator {
   private final BitSet retainingWorkers = new BitSet();
   private final StoreLatency latency = new StoreLatency();
 
-/** The input blocks that lack only their third replica. A pass looks at few of them. */
-private final SequencedSet<Block> optionalBlocks = new LinkedHashSet<>();
+  /** The input blocks that lack only their third replica. A pass looks at few of them. */
+  private final SequencedSet<Block> optionalBlocks = new LinkedHashSet<>();
 
   private int pendingRequestCount;
   private int reachableReplicaCount;
@@ -98,37 +98,45 @@ private final SequencedSet<Block> optionalBlocks = new LinkedHashSet<>();
     if (workerLost || reachableReplicaCount > previousReplicaCount) {
       changedBlocks.addAll(blocks.getBlocks());
     }
-    changedBlocks.forEach(optionalBlocks::remove); changedBlocks.forEach(this::deleteUnneededCopies);
+    changedBlocks.forEach(optionalBlocks::remove);
+    changedBlocks.forEach(this::deleteUnneededCopies);
     changedBlocks.removeIf(block -> !needsReplica(block));
     shortOfCapacity = false;
-    changedBlocks.stream().filter(Replicator::isOptional).forEach(optionalBlocks::add); changedBlocks.removeIf(Replicator::isOptional);
-// Commits wait for the first group, and a further failure would lose blocks of the second.
-List<Block> repairedBlocks = new ArrayList<>();
-List<Block> redundantBlocks = new ArrayList<>();
-for (Block block : changedBlocks) {
-  if (block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS) { redundantBlocks.add(block); }
-  else if (block.accepted) { repairedBlocks.add(block); }
-  else { replicateBlock(block); }
-}
-repairedBlocks.forEach(this::replicateBlock);
-redundantBlocks.forEach(this::replicateBlock);
-replicateOptionalBlocks();
-}
+    changedBlocks.stream().filter(Replicator::isOptional).forEach(optionalBlocks::add);
+    changedBlocks.removeIf(Replicator::isOptional);
+    // Commits wait for the first group, and a further failure would lose blocks of the second.
+    List<Block> repairedBlocks = new ArrayList<>();
+    List<Block> redundantBlocks = new ArrayList<>();
+    for (Block block : changedBlocks) {
+      if (block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS) {
+        redundantBlocks.add(block);
+      } else if (block.accepted) {
+        repairedBlocks.add(block);
+      } else {
+        replicateBlock(block);
+      }
+    }
+    repairedBlocks.forEach(this::replicateBlock);
+    redundantBlocks.forEach(this::replicateBlock);
+    replicateOptionalBlocks();
+  }
 
-private static boolean isOptional(Block block) {
-  return block.accepted && block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS;
-}
+  private static boolean isOptional(Block block) {
+    return block.accepted && block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS;
+  }
 
-private void replicateOptionalBlocks() {
-  int requestLimit = Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY);
-  for (int count = Math.min(optionalBlocks.size(), 2 * requestLimit); count > 0 && pendingRequestCount < requestLimit; count--) {
-    Block block = optionalBlocks.removeFirst();
-    if (needsReplica(block) && isOptional(block)) {
-      replicateBlock(block);
-      optionalBlocks.add(block);
+  private void replicateOptionalBlocks() {
+    int requestLimit = Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY);
+    for (int count = Math.min(optionalBlocks.size(), 2 * requestLimit);
+        count > 0 && pendingRequestCount < requestLimit;
+        count--) {
+      Block block = optionalBlocks.removeFirst();
+      if (needsReplica(block) && isOptional(block)) {
+        replicateBlock(block);
+        optionalBlocks.add(block);
+      }
     }
   }
-}
 
   /** Deletes the copies whose reply was missed, once {@code block} has enough other replicas. */
   private void deleteUnneededCopies(Block block) {
@@ -149,8 +157,6 @@ private void replicateOptionalBlocks() {
         && block.targetReplicaCount > 1
         && !isReplicated(block);
   }
-
-
 
   private void replicateBlock(Block block) {
     if (pendingRequestCount >= context.settings.requestLimits().storeCount()

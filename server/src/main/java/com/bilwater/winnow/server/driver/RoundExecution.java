@@ -46,7 +46,8 @@ final class RoundExecution implements CommitQueue.Commit {
     mapStage = new Stage(label + " (map)", Stage.Output.RECOMPUTABLE);
     reduceStage = new Stage(label + " (reduce)", Stage.Output.RECOMPUTABLE);
     broadcastBytes = engine.lineage.estimateBytes(plan.broadcast());
-    broadcastTree = new BroadcastTree(broadcastBytes, plan.mapTasks().size(), engine.workers.getRing());
+    broadcastTree =
+        new BroadcastTree(broadcastBytes, plan.mapTasks().size(), engine.workers.getRing());
     startMillis = engine.context.getTimeMillis();
     addTasks(mapStage, plan.mapTasks());
   }

@@ -216,8 +216,10 @@ final class Upload {
     candidates.stream()
         .filter(worker -> engine.placement.canStore(worker, 0))
         .filter(worker -> engine.placement.isAccounted(worker.machine))
-        .min(Comparator.comparingLong(worker -> worker.machine.rawBytes))
         .filter(worker -> worker.machine.rawBytes + chunk.length <= maxMachineBytes)
+        .min(
+            Comparator.<WorkerState, Boolean>comparing(worker -> worker.degraded)
+                .thenComparingLong(worker -> worker.machine.rawBytes))
         .ifPresent(
             worker -> {
               chunk.block = engine.blocks.allocateRawBlock(worker, capped ? chunk.length : 0);

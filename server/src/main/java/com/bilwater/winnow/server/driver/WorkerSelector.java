@@ -98,6 +98,16 @@ final class WorkerSelector {
     return locatedBytes;
   }
 
+  /**
+   * Returns false if {@code worker} needs remote input and has a broken path to one of its holders.
+   */
+  private boolean reachesInput(Task task, WorkerState worker) {
+    return !workers.hasBrokenPaths()
+        || getLocalBytes(task).getOrDefault(worker, 0L) >= task.getWorkBytes()
+        || getLocalBytes(task).keySet().stream()
+            .allMatch(holder -> workers.isReachable(worker, holder));
+  }
+
   private boolean isWideStage(Task task) {
     return 2 * task.stage.tasks.size() > workers.getRing().size();
   }
@@ -115,9 +125,10 @@ final class WorkerSelector {
    * Returns whether a task with {@code localBytes} of input on {@code worker} should run elsewhere.
    */
   boolean isSuspect(WorkerState worker, long localBytes) {
-    return worker.suspect
-        && context.getTimeMillis() - worker.suspectSinceMillis
-            >= worker.estimateTransferMillis(localBytes) / SUSPECT_GRACE_DIVISOR;
+    return worker.degraded
+        || (worker.suspect
+            && context.getTimeMillis() - worker.suspectSinceMillis
+                >= worker.estimateTransferMillis(localBytes) / SUSPECT_GRACE_DIVISOR);
   }
 
   private List<WorkerState> getCandidates(Task task) {
@@ -189,7 +200,8 @@ final class WorkerSelector {
       WorkerState worker = candidate.worker();
       if (candidate.usedSlotCount() == worker.usedSlotCount) {
         removedCandidates.add(candidate);
-        if (canLaunch(task, task.getResources().bufferedRecords(), worker)) {
+        if (canLaunch(task, task.getResources().bufferedRecords(), worker)
+            && reachesInput(task, worker)) {
           freeWorkers.add(worker);
         }
       } else if (hasFreeSlot(worker)) {
@@ -254,6 +266,7 @@ final class WorkerSelector {
           && now >= worker.reservedUntilMillis
           && !worker.suspect
           && worker.usedSlotCount < worker.info.slotCount()
+          && reachesInput(task, worker)
           && canLaunch(task, task.getResources().bufferedRecords(), worker)) {
         idleWorkers.add(worker);
       }
@@ -285,7 +298,9 @@ final class WorkerSelector {
           getLoadCost(worker, wideStage)
               - prefetchBonus * placement.getPrefetchShare(worker)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
-              + FAILED_COST * Collections.frequency(task.failedWorkers, worker);
+              + FAILED_COST
+                  * (Collections.frequency(task.failedWorkers, worker)
+                      + (reachesInput(task, worker) ? 0 : 1));
       if (localBytes.containsKey(worker)) {
         cost -= localityBonus * localBytes.getOrDefault(worker, 0L) / workBytes;
         cost -= wideStage && worker.index == task.inputLocalityGroup ? WRITER_BONUS : 0;

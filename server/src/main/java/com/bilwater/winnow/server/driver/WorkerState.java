@@ -10,6 +10,7 @@ import java.util.List;
 /** What one driver knows about one worker. */
 final class WorkerState {
   static final long DISK_FAILURE_BACKOFF_MILLIS = 2000;
+  private static final long MAX_FAULTY_DISK_BACKOFF_MILLIS = 30_000;
 
   private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
   private static final long NETWORK_BYTES_PER_MILLI = 80_000;
@@ -95,6 +96,15 @@ final class WorkerState {
    */
   boolean excluded;
 
+  /**
+   * Whether the leader finds its disk or link faulty, or it has just lost replicas. It is then also
+   * {@link #suspect}.
+   */
+  boolean degraded;
+
+  long faultyDiskUntilMillis = Long.MIN_VALUE;
+  private long faultyDiskBackoffMillis;
+
   /** Whether it recently had a core without work of any job; refreshed on each pass. */
   boolean idle;
 
@@ -134,6 +144,16 @@ final class WorkerState {
 
   void recordWriteFailure(long nowMillis) {
     unwritableUntilMillis = nowMillis + DISK_FAILURE_BACKOFF_MILLIS;
+  }
+
+  /** Avoids the worker for a time that doubles with each replica that it fails to read. */
+  void recordLostReplica(long nowMillis) {
+    faultyDiskBackoffMillis =
+        Math.clamp(
+            2 * faultyDiskBackoffMillis,
+            DISK_FAILURE_BACKOFF_MILLIS,
+            MAX_FAULTY_DISK_BACKOFF_MILLIS);
+    faultyDiskUntilMillis = nowMillis + faultyDiskBackoffMillis;
   }
 
   void recordSlowStore(long nowMillis) {

@@ -81,7 +81,8 @@ final class WorkerTable {
           view.suspectWorkerIds().contains(worker.info.id())
               || !view.isReachable(context.environment.getHost(), worker.info);
       boolean degraded = view.degradedWorkerIds().contains(worker.info.id());
-      worker.suspect = late || degraded;
+      worker.degraded = degraded || now < worker.faultyDiskUntilMillis;
+      worker.suspect = late || worker.degraded;
       worker.excluded = degraded && !degradedWorkersRequired;
       long limitMillis = late ? overdueMillis / 2 : 2 * overdueMillis;
       worker.overdue =
@@ -185,6 +186,16 @@ final class WorkerTable {
   /** Returns the worker whose index is the locality group {@code index}, if there is one. */
   @Nullable WorkerState findByIndex(int index) {
     return index >= 0 && index < workersByIndex.size() ? workersByIndex.get(index) : null;
+  }
+
+  /** Returns false if the leader knows that the two workers cannot reach each other. */
+  boolean isReachable(WorkerState worker, WorkerState other) {
+    return !hasBrokenPaths()
+        || context.environment.getClusterView().isReachable(worker.info, other.info);
+  }
+
+  boolean hasBrokenPaths() {
+    return !context.environment.getClusterView().brokenPaths().isEmpty();
   }
 
   int getUpMachineCount() {

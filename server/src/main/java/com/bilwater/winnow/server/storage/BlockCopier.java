@@ -21,7 +21,6 @@ import java.util.function.Supplier;
 final class BlockCopier implements AutoCloseable {
   private static final int BUFFER_BYTES = 2 * PageFormat.MAX_PAGE_BYTES;
 
-
   private final BlockStore store;
   private final Supplier<ReplicaClient> clientFactory;
   private final FairExecutor replicaThreads;
@@ -35,7 +34,8 @@ final class BlockCopier implements AutoCloseable {
     this.store = store;
     this.clientFactory = clientFactory;
     replicaThreads = new FairExecutor("block-copy", threadCount);
-    cacheThreads = new FairExecutor("block-cache", threadCount / 2); buffers = new BufferPool(BUFFER_BYTES, threadCount + threadCount / 2);
+    cacheThreads = new FairExecutor("block-cache", threadCount / 2);
+    buffers = new BufferPool(BUFFER_BYTES, threadCount + threadCount / 2);
   }
 
   /** Copies a block unless the store has it. The future fails only if the local disk does. */

@@ -32,7 +32,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -94,9 +93,9 @@ final class BlockRequestHandler {
         verifier.awaitRecovery(RECOVERY_TIMEOUT);
         yield new BlockList(store.listBlocks(lease));
       }
-      case DeleteBlocks(JobLease lease, List<Long> blockIds, long sequence) -> {
-        environment.checkLease(lease);
-        store.deleteBlocks(lease, new HashSet<>(blockIds), sequence);
+      case DeleteBlocks request -> {
+        environment.checkLease(request.lease());
+        store.deleteBlocks(request);
         yield new Ack();
       }
       case VerifyBlock(long jobId, long blockId) -> {

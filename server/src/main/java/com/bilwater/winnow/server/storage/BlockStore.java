@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.storage;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,6 +11,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,12 +131,12 @@ final class BlockStore {
   }
 
   /**
-   * Reports a damaged block, deletes it unless it is only unreadable, and returns the exception to
-   * throw.
+   * Reports a damaged block, deletes it unless it is durable and only unreadable, and returns the
+   * exception to throw.
    */
   MissingBlockException discardBlock(StoredBlock block, IOException cause) {
     BlockKey key = block.getKey();
-    boolean unreadable = cause instanceof UnreadableBlockException;
+    boolean unreadable = cause instanceof UnreadableBlockException && block.isPossiblyDurable();
     synchronized (this) {
       JobBlocks job = jobs.get(key.jobId());
       if (job == null || !job.blocks.remove(key.blockId(), block)) {
@@ -229,19 +231,28 @@ final class BlockStore {
     getJob(key.jobId()).requestOrder.recordStore(key.blockId(), sequence);
   }
 
-  void deleteBlocks(JobLease lease, Set<Long> blockIds, long sequence) {
+  void deleteBlocks(BlockMessage.DeleteBlocks request) {
+    JobLease lease = request.lease();
+    Set<Long> blockIds = new HashSet<>(request.blockIds());
     BlockRequestOrder order;
     synchronized (this) {
       order = getJob(lease.jobId()).requestOrder;
-      order.recordDeletions(blockIds, sequence);
+      order.recordDeletions(blockIds, request.sequence());
     }
-    deleteMatching(lease, blockId -> blockIds.contains(blockId) && order.isDeleted(blockId), false);
+    deleteMatching(
+        lease,
+        blockId -> blockIds.contains(blockId) && order.isDeleted(blockId),
+        request.irreplaceableIds(),
+        false);
   }
 
   /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */
   void retireJob(long jobId, Set<Long> retainedBlockIds) {
     deleteMatching(
-        new JobLease(jobId, Integer.MAX_VALUE), id -> !retainedBlockIds.contains(id), true);
+        new JobLease(jobId, Integer.MAX_VALUE),
+        id -> !retainedBlockIds.contains(id),
+        List.of(),
+        true);
   }
 
   synchronized Set<Long> getJobIds() {
@@ -282,7 +293,8 @@ final class BlockStore {
     }
   }
 
-  private void deleteMatching(JobLease lease, LongPredicate blockIds, boolean retiring) {
+  private void deleteMatching(
+      JobLease lease, LongPredicate blockIds, List<Long> irreplaceableIds, boolean retiring) {
     List<BlockWriter> writers;
     List<StoredBlock> blocks;
     synchronized (this) {
@@ -303,7 +315,9 @@ final class BlockStore {
       blocks.addAll(
           removeValues(
               job.unreadableBlocksByFileNumber,
-              block -> retiring && blockIds.test(block.getKey().blockId())));
+              block ->
+                  blockIds.test(block.getKey().blockId())
+                      && !irreplaceableIds.contains(block.getKey().blockId())));
       if (retiring
           && job.blocks.isEmpty()
           && job.unreadableBlocksByFileNumber.isEmpty()

@@ -88,9 +88,9 @@ public final class ReadSession implements AutoCloseable {
   }
 
   /**
-   * Caches the blocks of {@code runs} through the trees of {@code relays}, and opens the runs. Blocks that could
-   * not be cached are read from their replicas, and so are capped records, since the driver does
-   * not account for the cache.
+   * Caches the blocks of {@code runs} through the trees of {@code relays}, and opens the runs.
+   * Blocks that could not be cached are read from their replicas, and so are capped records, since
+   * the driver does not account for the cache.
    */
   public RecordReader openBroadcast(
       JobLease lease, List<LocatedRun> runs, List<List<String>> relays, MemorySegment buffer) {
@@ -102,7 +102,11 @@ public final class ReadSession implements AutoCloseable {
           awaitTransfers(transfers, MAX_CONCURRENT_BROADCAST_BLOCKS - 1);
           transfers.addLast(
               broadcastCache.cacheBlock(
-                  new RelayBlock(lease, slice.blockId(), relays.get(Math.floorMod(slice.blockId(), relays.size())), slice.addresses())));
+                  new RelayBlock(
+                      lease,
+                      slice.blockId(),
+                      relays.get(Math.floorMod(slice.blockId(), relays.size())),
+                      slice.addresses())));
         }
       }
     }

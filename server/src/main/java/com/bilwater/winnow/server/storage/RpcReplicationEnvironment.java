@@ -13,16 +13,16 @@ import java.util.function.Consumer;
 /** Runs a worker's {@link OutputReplicator} on a thread of its own. */
 final class RpcReplicationEnvironment implements ReplicationEnvironment, AutoCloseable {
   private final RpcClient<Message> client;
-  private final PeerHealth peerHealth;
+  private final StorageEnvironment environment;
   private final ScheduledThreadPoolExecutor eventLoop =
       new ScheduledThreadPoolExecutor(
           1,
           Thread.ofPlatform().daemon().name("output-replication").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  RpcReplicationEnvironment(RpcClient<Message> client, PeerHealth peerHealth) {
+  RpcReplicationEnvironment(RpcClient<Message> client, StorageEnvironment environment) {
     this.client = client;
-    this.peerHealth = peerHealth;
+    this.environment = environment;
     // A thread that a task started would inherit its low CPU priority.
     eventLoop.prestartCoreThread();
   }
@@ -49,7 +49,7 @@ final class RpcReplicationEnvironment implements ReplicationEnvironment, AutoClo
 
   @Override
   public boolean isSuspect(String address) {
-    return peerHealth.isSuspect(address);
+    return environment.isSuspect(address) || environment.isDegraded(address);
   }
 
   @Override

@@ -74,7 +74,7 @@ public final class StorageService implements AutoCloseable {
     syncer = new BlockSyncer(store, 2 * threadCount);
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
-    replicationEnvironment = new RpcReplicationEnvironment(rpcClient, peerHealth);
+    replicationEnvironment = new RpcReplicationEnvironment(rpcClient, environment);
     replicator = new OutputReplicator(replicationEnvironment);
     requestHandler =
         new BlockRequestHandler(

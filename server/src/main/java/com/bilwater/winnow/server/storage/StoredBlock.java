@@ -10,6 +10,7 @@ final class StoredBlock {
   private final long jobId;
   private final BlockInfo info;
   private final long fileNumber;
+  private final boolean recovered;
   private volatile boolean verified;
   private volatile boolean cacheOnly;
   private @Nullable CompletableFuture<?> sync;
@@ -19,6 +20,7 @@ final class StoredBlock {
     this.info = info;
     this.fileNumber = fileNumber;
     this.verified = verified;
+    recovered = !verified;
     this.cacheOnly = cacheOnly;
   }
 
@@ -58,6 +60,11 @@ final class StoredBlock {
       sync = startSync.get();
     }
     return sync;
+  }
+
+  /** Returns false if no process has fsynced the file, so that no commit can rely on it. */
+  synchronized boolean isPossiblyDurable() {
+    return recovered || sync != null;
   }
 
   /** Allows another fsync, after one that failed before it reached the file. */

@@ -31,6 +31,7 @@ final class SimulatedAttempt {
   private static final long MAX_BLOCK_RECORDS = (8 << 20) / STORED_RECORD_BYTES;
   private static final long WORK_BYTES_PER_MILLI = 100_000;
   private static final long DIGEST_BYTES_PER_MILLI = 1_000_000;
+  private static final long CHECKSUM_BYTES_PER_MILLI = 2_000_000;
   private static final long MAX_DRIVER_OUTAGE_MILLIS = 20_000;
   private static final long MAX_ALLOCATION_RETRY_MILLIS = 32;
 
@@ -109,9 +110,11 @@ final class SimulatedAttempt {
     worker.cluster.checker.addHeldRecords(
         job, worker.disk.machineId, attempt.bufferedRecords() + attempt.prefetchRecords());
     long bytesPerMilli =
-        attempt.work() instanceof TaskWork.DigestTable
-            ? DIGEST_BYTES_PER_MILLI
-            : WORK_BYTES_PER_MILLI;
+        switch (attempt.work()) {
+          case TaskWork.DigestTable _ -> DIGEST_BYTES_PER_MILLI;
+          case TaskWork.ChecksumSplits _ -> CHECKSUM_BYTES_PER_MILLI;
+          default -> WORK_BYTES_PER_MILLI;
+        };
     long workMillis =
         10
             + worker.loop.random.nextInt(30)

@@ -84,7 +84,7 @@ class BlockRequestTest extends StorageFixture {
     CompletableFuture<Message> reply = target.sendAsync(createStoreRequest(block, source));
     source.awaitPausedRequest();
 
-    assertThat(target.sendRequest(new DeleteBlocks(LEASE, List.of(block.blockId()), 0)))
+    assertThat(target.sendRequest(new DeleteBlocks(LEASE, List.of(block.blockId()), List.of(), 0)))
         .isEqualTo(new Ack());
     source.resumeRequests();
 
@@ -116,7 +116,7 @@ class BlockRequestTest extends StorageFixture {
     for (Message request :
         List.of(
             new ListBlocks(LEASE),
-            new DeleteBlocks(LEASE, List.of(blocks.getFirst().blockId()), 0),
+            new DeleteBlocks(LEASE, List.of(blocks.getFirst().blockId()), List.of(), 0),
             createStoreRequest(blocks.getFirst()),
             new PutRawBlock(LEASE, 1, new byte[1]),
             new WritePages(LEASE, 2, 0, BlockKind.UNCAPPED),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import java.io.IOException;
@@ -168,6 +169,21 @@ class CorruptionTest extends StorageFixture {
 
     Files.delete(entry);
     damaged.getStorage().retireJob(LEASE.jobId(), List.of());
+    assertReplicaDiscarded();
+  }
+
+  @Test
+  void deletesAnUnreadableFileUnlessItIsTheLastReplica() throws IOException {
+    Path file = damaged.listFiles().getFirst();
+    Files.delete(file);
+    Path entry = Files.createDirectories(file.resolve("x".repeat(100)));
+    readRun(damaged, locateStream(blocks, damaged, intact));
+    Files.delete(entry);
+    List<Long> blockIds = List.of(blocks.getFirst().blockId());
+
+    damaged.sendRequest(new BlockMessage.DeleteBlocks(LEASE, blockIds, blockIds, 1));
+    assertThat(file).exists();
+    damaged.sendRequest(new BlockMessage.DeleteBlocks(LEASE, blockIds, List.of(), 2));
     assertReplicaDiscarded();
   }
 

@@ -387,7 +387,7 @@ final class ResultRepair {
       deletedHolders.add(holder);
       callHolder(
           holder,
-          new BlockMessage.DeleteBlocks(lease, List.of(block.blockId()), ++lastSequence),
+          new BlockMessage.DeleteBlocks(lease, List.of(block.blockId()), List.of(), ++lastSequence),
           reply -> {
             if (reply instanceof Message.Ack) {
               holder.blocksById.remove(block.blockId());
