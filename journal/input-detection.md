@@ -8,7 +8,8 @@ The policy: skip a line only if it cannot be a record; if it can be both, refuse
 ## Decisions
 
 - **Delimiter.** A constant field count is not enough: Rocketfuel's `Perth,+WA Cairns,+QLD 7` has three
-  fields by comma and by space. The delimiter that yields the most bytes of numbers wins.
+  fields by comma and by space. The delimiter that yields the most bytes of numbers wins. This now ranks only
+  explicit delimiters; see [column-roles.md](column-roles.md).
 - **`n m` above unweighted edges.** Accepting it when the counts match was considered and rejected: a path
   written in descending order (`9 8`, `8 7`, ..., `1 0`) matches exactly.
 - **Line breaks in quotes** make a byte range ambiguous. Refusing only records that cross a split would make

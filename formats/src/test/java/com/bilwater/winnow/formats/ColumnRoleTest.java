@@ -106,6 +106,14 @@ class ColumnRoleTest {
   }
 
   @Test
+  void ignoresOnlyTextThatIsNamedAsAnAnnotation() {
+    assertThat(getColumns(createEdges("Source,Target,Type\n1,2,Directed\n")))
+        .isEqualTo("Source,Target");
+    createEdges("source,target,type\n1,2,3\n").assertRefused(INPUT_AMBIGUOUS, "--columns");
+    createEdges("source,target,fare\n1,2,$3\n").assertRefused(INPUT_AMBIGUOUS, "--columns");
+  }
+
+  @Test
   void quotesTheOptionForAShell() {
     createEdges(createTable("src,dst,it's big"))
         .assertRefused(INPUT_AMBIGUOUS, "--columns 'src,dst,it'\\''s big'");

@@ -36,12 +36,14 @@ class TextDialectTest {
   }
 
   @Test
-  void letsTheExtensionDecideBetweenCommaAndWhitespace() {
+  void letsTheExtensionDecideBetweenDelimiters() {
     String text = "Main Street 1,5\nMain Street 2,5\n";
     createEdges(text).assertRefused(INPUT_AMBIGUOUS, "--delimiter comma or --delimiter whitespace");
     assertThat(createEdges().addPart("roads.CSV", text).readRows())
         .startsWith(List.of("Main Street 1", "5"));
     createEdges().addPart("a.csv", "1 2 0,5\n").assertRefused(INPUT_AMBIGUOUS, "--delimiter");
+    assertThat(createEdges().addPart("a.tsv", "gi|10\tgi|20\t1\n").readRows())
+        .containsExactly(List.of("gi|10", "gi|20", 1.0));
     assertThat(createEdges().addPart("a.csv", "1 2 0.5\n").readRows())
         .containsExactly(List.of(1L, 2L, 0.5));
   }

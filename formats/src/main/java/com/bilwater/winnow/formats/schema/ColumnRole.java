@@ -26,6 +26,8 @@ public enum ColumnRole {
   ROW_NUMBER("(row|record|edge|link)(id|no|number|index)?|index|idx|unnamed0", ""),
   /** A key or a category, which is no coordinate. */
   IDENTIFIER("(point|viewer|user|customer|client|item)id|label|class|cluster", "id|uuid|idx|key"),
+  /** A description of the row, which is no weight. */
+  ANNOTATION("(note|comment|remark|description|label|type|kind|name)s?", ""),
   TIMESTAMP("time", "timestamp|ts|date|datetime|epoch");
 
   private static final Pattern WORD_BOUNDARY =

@@ -154,7 +154,8 @@ final class EdgeResolver {
   /** Returns the weight, or no field if the file has no further data. */
   private List<Integer> inferWeight(List<Integer> endpoints) {
     List<Integer> stored = excludeFields(storedFields, endpoints);
-    List<Integer> data = table.filterFields(stored, SourceField::isData);
+    List<Integer> data =
+        table.filterFields(stored, field -> field.isData() && !isAnnotation(field));
     List<Integer> partitions =
         table.filterFields(excludeFields(partitionFields, endpoints), EdgeResolver::mayBeWeight);
     // Of the partition keys only "weight" counts: length=10 may describe a run, not each edge.
@@ -177,6 +178,10 @@ final class EdgeResolver {
     }
     throw table.createAmbiguity(
         "the names do not identify one weight column", listReadings(endpoints));
+  }
+
+  private static boolean isAnnotation(SourceField field) {
+    return field.kind() == SourceField.Kind.TEXT && ColumnRole.ANNOTATION.matchesName(field.name());
   }
 
   private static boolean mayBeWeight(SourceField field) {

@@ -25,8 +25,10 @@ final class DialectDetector {
    */
   private static final String EXPLICIT_DELIMITERS = "\u0001\t;|,";
 
+  private static final String FILE_NAME = "(?is).*\\.(%s)(\\.(gz|gzip|zst|zstd))?";
   private static final Pattern DELIMITED_FILE_NAME =
-      Pattern.compile("(?is).*\\.(csv|tsv|psv)(\\.(gz|gzip|zst|zstd))?");
+      Pattern.compile(FILE_NAME.formatted("csv|tsv|psv"));
+  private static final Pattern TAB_FILE_NAME = Pattern.compile(FILE_NAME.formatted("tsv"));
 
   private static final Map<String, String> DELIMITER_NAMES =
       Map.of(
@@ -127,8 +129,8 @@ final class DialectDetector {
   }
 
   /**
-   * Returns the delimiter that an option, the format or a spreadsheet's {@code sep=} line sets.
-   * Otherwise returns the best explicit delimiter, unless {@link #prefersWhitespace}.
+   * Returns the delimiter that an option, the format, a spreadsheet's {@code sep=} line or a .tsv
+   * name sets. Otherwise returns the best explicit delimiter, unless {@link #prefersWhitespace}.
    */
   private static int detectDelimiter(
       TextFile text, TextSample sample, IntFunction<TextDialect> dialects, InputRequest request) {
@@ -146,6 +148,10 @@ final class DialectDetector {
     String firstLine = sample.lines().isEmpty() ? "" : sample.lines().getFirst().getText();
     if (firstLine.startsWith("sep=") && VALID_DELIMITER.matcher(firstLine.substring(4)).matches()) {
       return firstLine.charAt(4);
+    }
+    if (TAB_FILE_NAME.matcher(text.file().getLocation()).matches()
+        && holdsForMost(sample.splitRows(dialects.apply('\t')), row -> row.getWidth() > 1)) {
+      return '\t';
     }
     TextDialect explicit = dialects.apply(',');
     long explicitScore = 0;
