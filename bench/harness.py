@@ -115,19 +115,23 @@ class Cluster:
 
 @contextmanager
 def start_cluster(
-    directory: Path, worker_count: int = 16, tls: bool = False, checkout: Path = REPOSITORY
+    directory: Path,
+    worker_count: int = 16,
+    tls: bool = False,
+    checkout: Path = REPOSITORY,
+    memory_mib: int = MEMORY_MIB,
 ) -> Iterator[Cluster]:
-    """Yields a new cluster. Afterwards, exits if a node is down or its VmHWM exceeded MEMORY_MIB."""
+    """Yields a new cluster. Afterwards, exits if a node is down or its VmHWM exceeded `memory_mib`."""
     cluster = Cluster(directory, checkout)
-    options = ["--workers", worker_count, "--memory", f"{MEMORY_MIB}m", *(["--tls"] if tls else [])]
+    options = ["--workers", worker_count, "--memory", f"{memory_mib}m", *(["--tls"] if tls else [])]
     try:
         cluster.run_winnow("cluster", "up", directory, *options)
         node_count = len(cluster.list_nodes())
         yield cluster
         if (down_count := node_count - len(cluster.list_nodes())) > 0:
             sys.exit(f"{down_count} of {node_count} nodes stopped during the benchmark")
-        if cluster.measure_peak_mib() > MEMORY_MIB:
-            sys.exit(f"A node in {directory} has VmHWM {cluster.peak_mib:.0f} MiB; the limit is {MEMORY_MIB} MiB")
+        if cluster.measure_peak_mib() > memory_mib:
+            sys.exit(f"A node in {directory} has VmHWM {cluster.peak_mib:.0f} MiB; the limit is {memory_mib} MiB")
     finally:
         if (directory / "cluster.json").exists():
             cluster.run_winnow("cluster", "down", directory)
