@@ -1,6 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -30,8 +30,6 @@ public enum ColumnRole {
   ANNOTATION("(note|comment|remark|description|label|type|kind|name)s?", ""),
   TIMESTAMP("time", "timestamp|ts|date|datetime|epoch");
 
-  private static final Pattern WORD_BOUNDARY =
-      Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{L})(?=\\p{N})");
   private static final Pattern DEGREES = Pattern.compile(Words.DEGREES);
 
   private final Pattern namePattern;
@@ -97,11 +95,25 @@ public enum ColumnRole {
     return splitWords(name).stream().filter(DEGREES.asMatchPredicate().negate()).toList();
   }
 
+  /** Splits at punctuation, before a capital after a small letter, and before digits. */
   private static List<String> splitWords(String name) {
-    return Arrays.stream(WORD_BOUNDARY.split(name))
-        .filter(word -> !word.isEmpty())
-        .map(word -> word.toLowerCase(Locale.ROOT))
-        .toList();
+    List<String> words = new ArrayList<>();
+    int start = 0;
+    for (int end = 0; end <= name.length(); end++) {
+      boolean separator = end == name.length() || !Character.isLetterOrDigit(name.charAt(end));
+      if (end > start && (separator || startsWord(name.charAt(end - 1), name.charAt(end)))) {
+        words.add(name.substring(start, end).toLowerCase(Locale.ROOT));
+        start = end;
+      }
+      start = separator ? end + 1 : start;
+    }
+    return words;
+  }
+
+  private static boolean startsWord(char previous, char current) {
+    return Character.isDigit(current)
+        ? Character.isLetter(previous)
+        : Character.isUpperCase(current) && Character.isLowerCase(previous);
   }
 
   String getCanonicalName() {
