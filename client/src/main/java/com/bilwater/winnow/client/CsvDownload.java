@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.api.ResultPartList.Part;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Downloads the row ranges of a table from several workers at once, and writes them in order. */
 final class CsvDownload implements PartFetch.Source {
-  /** Enough connections to fill a link, and threads to format faster than SHA-256 runs. */
+  /** One connection may carry only a fraction of a link's rate, and is idle between requests. */
   private static final int MAX_CONCURRENT_PARTS = 24;
 
   /** A smaller table arrives as CSV before this process could load and compile the page decoder. */
@@ -42,6 +43,13 @@ final class CsvDownload implements PartFetch.Source {
       Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 1024, 1, Integer.MAX_VALUE);
 
   private static final Semaphore TEXT_PERMITS = new Semaphore(TEXT_BUDGET_KIB, true);
+
+  /**
+   * Four threads format faster than SHA-256 runs. Until the formatter is compiled, more would only
+   * contend for its profile counters and delay the compiler.
+   */
+  private static final Semaphore FORMAT_PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), true);
 
   private final CoordinatorConnection coordinators;
   private final HttpTransport transport;
@@ -118,21 +126,32 @@ final class CsvDownload implements PartFetch.Source {
   }
 
   @Override
-  public void readPart(Part part, String workerUrl, int timeoutMillis, OutputStream output)
+  public boolean readPart(Part part, String workerUrl, int timeoutMillis, OutputStream body)
       throws IOException {
     long startNanos = System.nanoTime();
     String range = "&first_row=" + part.firstRow() + "&row_count=" + part.rowCount();
     String pageVersion = usesPageStreams ? "&page_version=" + PageFormat.VERSION : "";
     URI url = URI.create(workerUrl + jobPath + "/result" + tableQuery + range + pageVersion);
     HttpURLConnection connection = transport.createRequest("GET", url, timeoutMillis);
-    try (InputStream body = HttpTransport.openResponse(connection)) {
-      if (PageStream.CONTENT_TYPE.equals(connection.getContentType())) {
-        PageStream.convertToCsv(body, output, part.firstRow() == 0);
-      } else {
-        body.transferTo(output);
-      }
+    try (InputStream input = HttpTransport.openResponse(connection)) {
+      input.transferTo(body);
     }
     recordRequestTime(System.nanoTime() - startNanos);
+    return PageStream.CONTENT_TYPE.equals(connection.getContentType());
+  }
+
+  @Override
+  public ByteArrayOutputStream formatPages(Part part, ByteArrayOutputStream pages)
+      throws IOException {
+    FORMAT_PERMITS.acquireUninterruptibly();
+    try {
+      ByteArrayOutputStream text = acquireTextBuffer();
+      PageStream.convertToCsv(
+          new ByteArrayInputStream(pages.toByteArray()), text, part.firstRow() == 0);
+      return text;
+    } finally {
+      FORMAT_PERMITS.release();
+    }
   }
 
   private synchronized void recordRequestTime(long nanos) {
@@ -159,6 +178,10 @@ final class CsvDownload implements PartFetch.Source {
 
   @Override
   public ByteArrayOutputStream acquireBuffer() {
+    return usesPageStreams ? new ByteArrayOutputStream(partBytes / 3) : acquireTextBuffer();
+  }
+
+  private ByteArrayOutputStream acquireTextBuffer() {
     return Objects.requireNonNullElseGet(
         freeBuffers.poll(), () -> new ByteArrayOutputStream(partBytes));
   }

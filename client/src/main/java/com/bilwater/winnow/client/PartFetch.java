@@ -23,9 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class PartFetch implements AutoCloseable {
   /** The requests and buffers of a table. Its methods are called from several threads. */
   interface Source {
-    /** Writes the CSV text of {@code part} to {@code output}. */
-    void readPart(Part part, String workerUrl, int timeoutMillis, OutputStream output)
+    /**
+     * Copies the response for {@code part} to {@code body}; returns whether it is a page stream.
+     */
+    boolean readPart(Part part, String workerUrl, int timeoutMillis, OutputStream body)
         throws IOException;
+
+    /** Returns the CSV text of a page stream. */
+    ByteArrayOutputStream formatPages(Part part, ByteArrayOutputStream pages) throws IOException;
 
     /** Asks the leader for the current workers of {@code part}. */
     List<String> listWorkerUrls(Part part) throws InterruptedException;
@@ -35,6 +40,7 @@ final class PartFetch implements AutoCloseable {
 
     Duration getRetryTimeout();
 
+    /** Returns an empty buffer for a response. */
     ByteArrayOutputStream acquireBuffer();
   }
 
@@ -52,6 +58,9 @@ final class PartFetch implements AutoCloseable {
   private long requestStartNanos;
   private volatile boolean closed;
 
+  /** Whether a complete response is being formatted, which no other worker could speed up. */
+  private volatile boolean received;
+
   /** Starts the first request. */
   PartFetch(Part part, Source source, WorkerRanking ranking) {
     this.part = part;
@@ -66,12 +75,14 @@ final class PartFetch implements AutoCloseable {
     while (true) {
       long remainingNanos = requestStartNanos + source.getSlowRequestNanos() - System.nanoTime();
       Outcome outcome =
-          unusedUrls.isEmpty()
+          unusedUrls.isEmpty() || received
               ? outcomes.take()
               : outcomes.poll(remainingNanos, TimeUnit.NANOSECONDS);
       if (outcome == null) {
-        ranking.recordFailure(activeUrls.getLast());
-        startRequest();
+        if (!received) {
+          ranking.recordFailure(activeUrls.getLast());
+          startRequest();
+        }
         continue;
       }
       activeUrls.remove(outcome.workerUrl());
@@ -87,6 +98,7 @@ final class PartFetch implements AutoCloseable {
   }
 
   private void retryRequest(IOException failure) throws InterruptedException {
+    received = false;
     if (unusedUrls.isEmpty()) {
       schedule.awaitRetry(
           failure, source.getRetryTimeout(), "The download from row " + part.firstRow());
@@ -109,9 +121,11 @@ final class PartFetch implements AutoCloseable {
 
   private Outcome runRequest(String workerUrl, int timeoutMillis) {
     try {
-      ByteArrayOutputStream text = source.acquireBuffer();
-      source.readPart(part, workerUrl, timeoutMillis, createCancellableStream(text));
-      return new Outcome(workerUrl, text, null);
+      ByteArrayOutputStream body = source.acquireBuffer();
+      boolean pageStream =
+          source.readPart(part, workerUrl, timeoutMillis, createCancellableStream(body));
+      received = true;
+      return new Outcome(workerUrl, pageStream ? source.formatPages(part, body) : body, null);
     } catch (IOException e) {
       ranking.recordFailure(workerUrl);
       return new Outcome(workerUrl, null, e);
@@ -120,8 +134,8 @@ final class PartFetch implements AutoCloseable {
     }
   }
 
-  private OutputStream createCancellableStream(OutputStream text) {
-    return new FilterOutputStream(text) {
+  private OutputStream createCancellableStream(OutputStream body) {
+    return new FilterOutputStream(body) {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         if (closed) {

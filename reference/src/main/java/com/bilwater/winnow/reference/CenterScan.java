@@ -1,74 +1,91 @@
 package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
- * Computes the distance to every center, in loops over the centers that the compiler vectorizes.
+ * Computes the distance to every center. Each step is a short loop over the points, because the
+ * compiler vectorizes no long loop body.
  */
-final class CenterScan implements CenterSearch {
+final class CenterScan implements CenterFilter {
   /** With more than this many centers per 2^d, a k-d tree prunes enough to be faster. */
   static final double MAX_CENTERS_PER_ORTHANT = 32;
 
-  private final double[][] columns;
+  private final double[][] centers;
   private final int[] indexes;
-  private final double[] squaredDistances;
+  private final double[] sums = new double[PointBatch.CAPACITY];
+  private final long[] keys = new long[PointBatch.CAPACITY];
+  private final long[] leastKeys = new long[PointBatch.CAPACITY];
+  private final long[] secondKeys = new long[PointBatch.CAPACITY];
 
-  /** Creates one thread's search of the centers that {@link #transposeCenters} returned. */
-  CenterScan(double[][] columns, int[] indexes) {
-    this.columns = columns;
+  /** A key is the bits of a squared distance, with a position in {@link #indexes} in these bits. */
+  private final long positionMask;
+
+  private int rowCount;
+
+  CenterScan(double[][] centers, int[] indexes) {
+    this.centers = centers;
     this.indexes = indexes;
-    squaredDistances = new double[indexes.length];
-  }
-
-  static double[][] transposeCenters(double[][] centers, int[] indexes) {
-    return IntStream.range(0, centers[0].length)
-        .mapToObj(
-            axis -> Arrays.stream(indexes).mapToDouble(index -> centers[index][axis]).toArray())
-        .toArray(double[][]::new);
+    positionMask = 2L * Integer.highestOneBit(indexes.length) - 1;
   }
 
   @Override
-  public void offerCenters(double[] point, NearestCenters nearest) {
-    Arrays.fill(squaredDistances, 0);
-    int axis = 0;
-    for (; axis + 4 <= point.length; axis += 4) {
-      addFourAxes(point, axis);
-    }
-    for (; axis < point.length; axis++) {
-      addAxis(point[axis], columns[axis]);
-    }
+  public void findNearestCenters(PointBatch points) {
+    rowCount = points.size;
+    Arrays.fill(leastKeys, Long.MAX_VALUE);
+    Arrays.fill(secondKeys, Double.doubleToRawLongBits(Double.POSITIVE_INFINITY));
+    double[][] columns = points.columns;
     for (int position = 0; position < indexes.length; position++) {
-      if (squaredDistances[position] <= nearest.getSquaredTieRadius()) {
-        nearest.offerDistance(indexes[position], squaredDistances[position]);
+      double[] center = centers[indexes[position]];
+      Arrays.fill(sums, 0, rowCount, 0);
+      for (int axis = 0; axis + 1 < center.length; axis += 2) {
+        addTwoAxes(columns[axis], center[axis], columns[axis + 1], center[axis + 1]);
       }
+      if (center.length % 2 == 1) {
+        addAxis(columns[center.length - 1], center[center.length - 1]);
+      }
+      computeKeys(position);
+      keepLeastKeys();
+    }
+    for (int row = 0; row < points.size; row++) {
+      int nearest = indexes[(int) (leastKeys[row] & positionMask)];
+      double squaredDistance = 0;
+      for (int axis = 0; axis < columns.length; axis++) {
+        double offset = columns[axis][row] - centers[nearest][axis];
+        squaredDistance += offset * offset;
+      }
+      points.nearestCenters[row] = nearest;
+      points.squaredDistances[row] = squaredDistance;
+      // Clearing the position rounds down, which can only report a tie that does not exist.
+      points.secondSquaredDistances[row] = Double.longBitsToDouble(secondKeys[row] & ~positionMask);
     }
   }
 
-  private void addFourAxes(double[] point, int axis) {
-    double[] column0 = columns[axis];
-    double[] column1 = columns[axis + 1];
-    double[] column2 = columns[axis + 2];
-    double[] column3 = columns[axis + 3];
-    double value0 = point[axis];
-    double value1 = point[axis + 1];
-    double value2 = point[axis + 2];
-    double value3 = point[axis + 3];
-    double[] sums = squaredDistances;
-    for (int position = 0; position < sums.length; position++) {
-      double offset0 = column0[position] - value0;
-      double offset1 = column1[position] - value1;
-      double offset2 = column2[position] - value2;
-      double offset3 = column3[position] - value3;
-      sums[position] +=
-          (offset0 * offset0 + offset1 * offset1) + (offset2 * offset2 + offset3 * offset3);
+  private void addTwoAxes(
+      double[] firstColumn, double first, double[] secondColumn, double second) {
+    for (int row = 0; row < rowCount; row++) {
+      double firstOffset = firstColumn[row] - first;
+      double secondOffset = secondColumn[row] - second;
+      sums[row] += firstOffset * firstOffset + secondOffset * secondOffset;
     }
   }
 
-  private void addAxis(double value, double[] column) {
-    double[] sums = squaredDistances;
-    for (int position = 0; position < sums.length; position++) {
-      sums[position] += (column[position] - value) * (column[position] - value);
+  private void addAxis(double[] column, double value) {
+    for (int row = 0; row < rowCount; row++) {
+      sums[row] += (column[row] - value) * (column[row] - value);
+    }
+  }
+
+  private void computeKeys(long position) {
+    long distanceMask = ~positionMask;
+    for (int row = 0; row < rowCount; row++) {
+      keys[row] = (Double.doubleToRawLongBits(sums[row]) & distanceMask) | position;
+    }
+  }
+
+  private void keepLeastKeys() {
+    for (int row = 0; row < rowCount; row++) {
+      secondKeys[row] = Math.min(secondKeys[row], Math.max(leastKeys[row], keys[row]));
+      leastKeys[row] = Math.min(leastKeys[row], keys[row]);
     }
   }
 }

@@ -7,7 +7,7 @@ import java.util.Comparator;
  * An implicit k-d tree: the median of a range of {@code order} splits it along the widest axis. A
  * query visits O(log k) centers in low dimensions and all k in the worst case. Thread-safe.
  */
-final class CenterTree implements CenterSearch {
+final class CenterTree {
   private final double[][] centers;
   private final int[] order;
   private final int[] axes;
@@ -51,8 +51,8 @@ final class CenterTree implements CenterSearch {
     return widestAxis;
   }
 
-  @Override
-  public void offerCenters(double[] point, NearestCenters nearest) {
+  /** Offers at least every center that is nearest to {@code point} or tied with the nearest. */
+  void offerCenters(double[] point, NearestCenters nearest) {
     searchSubtree(point, 0, order.length, nearest);
   }
 

@@ -4,7 +4,8 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.InputSchema;
 import java.util.Arrays;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -39,7 +40,11 @@ public final class ClusteringChecker implements Checker {
 
   private final double tolerance;
   private final double[][] centers;
-  private final Supplier<CenterSearch> searchFactory;
+
+  /** The first of each set of identical centers, because ties go to the lowest index. */
+  private final int[] distinctCenters;
+
+  private final CenterTree tree;
 
   ClusteringChecker(CenterTable table, long k, InputSchema schema) {
     this.table = table;
@@ -62,7 +67,10 @@ public final class ClusteringChecker implements Checker {
     tolerance = schema.geographic() ? GEOGRAPHIC_TOLERANCE_KM : UNDERFLOW_TOLERANCE;
     centers =
         IntStream.range(0, centerCount).mapToObj(this::convertCenter).toArray(double[][]::new);
-    searchFactory = CenterSearch.createFactory(centers, tolerance);
+    Set<double[]> positions = new TreeSet<>(Arrays::compare);
+    distinctCenters =
+        IntStream.range(0, centerCount).filter(index -> positions.add(centers[index])).toArray();
+    tree = new CenterTree(centers, distinctCenters);
   }
 
   private double[] convertCenter(int center) {
@@ -158,7 +166,8 @@ public final class ClusteringChecker implements Checker {
 
   /** The totals of one thread. */
   private final class Scan implements RecordWriter {
-    private final CenterSearch search = searchFactory.get();
+    private final CenterFilter filter = CenterFilter.create(centers, distinctCenters, tolerance);
+    private final PointBatch points = new PointBatch(centers[0].length);
     private final NearestCenters nearest = new NearestCenters(centers, tolerance);
     private final double[] point = new double[centers[0].length];
     private final double[][] columns = new double[schema.columns().size()][];
@@ -174,25 +183,51 @@ public final class ClusteringChecker implements Checker {
     @Override
     public void writeBatch(RecordBatch batch) {
       Arrays.setAll(columns, batch::getDoubles);
-      double cost = 0;
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        convertPoint(columns, row, point);
-        nearest.clearCenters();
-        search.offerCenters(point, nearest);
-        double weight = schema.weighted() ? columns[columns.length - 1][row] : 1;
-        for (int index = 0; index < nearest.getTiedCount(); index++) {
-          addPoint(getGroup(nearest.getTiedCenter(index), nearest.getTiedCount() > 1), weight);
+      for (int firstRow = 0; firstRow < batch.getRowCount(); firstRow += PointBatch.CAPACITY) {
+        points.size = Math.min(PointBatch.CAPACITY, batch.getRowCount() - firstRow);
+        for (int row = 0; row < points.size; row++) {
+          convertPoint(columns, firstRow + row, point);
+          for (int axis = 0; axis < point.length; axis++) {
+            points.columns[axis][row] = point[axis];
+          }
         }
-        cost += weight == 0 ? 0 : weight * nearest.getSquaredDistance();
+        filter.findNearestCenters(points);
+        assignPoints(firstRow);
       }
-      sums[sums.length - 1] += cost;
       recordCount += batch.getRowCount();
     }
 
-    private void addPoint(int group, double weight) {
+    private void assignPoints(int firstRow) {
+      double cost = 0;
+      for (int row = 0; row < points.size; row++) {
+        double weight = schema.weighted() ? columns[columns.length - 1][firstRow + row] : 1;
+        double squaredDistance = points.squaredDistances[row];
+        if (nearest.mayBeTied(squaredDistance, points.secondSquaredDistances[row])) {
+          squaredDistance = assignWithTree(firstRow + row, weight);
+        } else {
+          addPoint(getGroup(points.nearestCenters[row], false), weight, squaredDistance);
+        }
+        cost += weight == 0 ? 0 : weight * squaredDistance;
+      }
+      sums[sums.length - 1] += cost;
+    }
+
+    /** Returns the squared distance. */
+    private double assignWithTree(int row, double weight) {
+      convertPoint(columns, row, point);
+      nearest.clearCenters();
+      tree.offerCenters(point, nearest);
+      for (int index = 0; index < nearest.getTiedCount(); index++) {
+        int group = getGroup(nearest.getTiedCenter(index), nearest.getTiedCount() > 1);
+        addPoint(group, weight, nearest.getSquaredDistance());
+      }
+      return nearest.getSquaredDistance();
+    }
+
+    private void addPoint(int group, double weight, double squaredDistance) {
       counts[group]++;
       if (maxima.length > 0) {
-        double distance = Math.sqrt(nearest.getSquaredDistance());
+        double distance = Math.sqrt(squaredDistance);
         distance = schema.geographic() ? EarthCoordinates.convertChordToArc(distance) : distance;
         maxima[group] = Math.max(maxima[group], distance);
         sums[2 * group] += weight;

@@ -11,6 +11,7 @@ final class NearestCenters {
 
   private final double[][] centers;
   private final double absoluteTolerance;
+  private final double squaredTieMargin;
   private int[] tiedCenters = new int[8];
   private double[] tiedSquaredDistances = new double[8];
   private int tiedCount;
@@ -21,15 +22,23 @@ final class NearestCenters {
   NearestCenters(double[][] centers, double absoluteTolerance) {
     this.centers = centers;
     this.absoluteTolerance = absoluteTolerance;
+    squaredTieMargin = 2 * absoluteTolerance * absoluteTolerance / RELATIVE_TOLERANCE;
   }
 
-  static double computeSquaredDistance(double[] first, double[] second) {
+  private static double computeSquaredDistance(double[] first, double[] second) {
     double squaredDistance = 0;
     for (int axis = 0; axis < first.length; axis++) {
       double offset = first[axis] - second[axis];
       squaredDistance += offset * offset;
     }
     return squaredDistance;
+  }
+
+  /** Returns false only if the second of two squared distances is not tied with the first. */
+  boolean mayBeTied(double squaredDistance, double secondSquaredDistance) {
+    // (a + t)^2 is at most a^2 (1 + e) + t^2 (1 + 1/e), which needs no square root.
+    return secondSquaredDistance
+        <= squaredDistance * (1 + 4 * RELATIVE_TOLERANCE) + squaredTieMargin;
   }
 
   void clearCenters() {
@@ -39,10 +48,7 @@ final class NearestCenters {
   }
 
   void offerCenter(double[] point, int centerIndex) {
-    offerDistance(centerIndex, computeSquaredDistance(point, centers[centerIndex]));
-  }
-
-  void offerDistance(int centerIndex, double squaredDistance) {
+    double squaredDistance = computeSquaredDistance(point, centers[centerIndex]);
     if (squaredDistance > squaredTieRadius) {
       return;
     }

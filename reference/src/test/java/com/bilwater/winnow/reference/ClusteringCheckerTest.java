@@ -21,8 +21,9 @@ class ClusteringCheckerTest {
   private static ClusteringChecker.Report checkCenters(
       BatchInput input, List<double[]> centers, int k, long[] counts, double[]... distances) {
     double[][] coordinates =
-        CenterScan.transposeCenters(
-            centers.toArray(double[][]::new), IntStream.range(0, centers.size()).toArray());
+        IntStream.range(0, centers.getFirst().length)
+            .mapToObj(axis -> centers.stream().mapToDouble(center -> center[axis]).toArray())
+            .toArray(double[][]::new);
     ClusteringChecker checker =
         new ClusteringChecker(
             new CenterTable(coordinates, counts, distances), k, input.getSchema());

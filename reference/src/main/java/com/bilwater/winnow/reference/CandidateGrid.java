@@ -8,7 +8,7 @@ import java.util.DoubleSummaryStatistics;
  * to one of their points. A cell with many candidates is divided once enough points have fallen
  * into it, so the grids follow the density of the input and stay small enough for the CPU cache.
  */
-final class CenterGrid implements CenterSearch {
+final class CandidateGrid implements CenterFilter {
   static final int MAX_DIMENSION_COUNT = 3;
 
   /** The resolution of an axis. */
@@ -20,7 +20,7 @@ final class CenterGrid implements CenterSearch {
   private static final int MAX_UNDIVIDED_CANDIDATES = 6;
   private static final int DIVISION_POINT_COUNT = 32;
 
-  /** Points of a cell with more candidates use {@link #fallback}. */
+  /** Points of a cell with more candidates are left to the tree. */
   private static final int MAX_SCANNED_CANDIDATES = 64;
 
   /** No cell is divided once {@link #cells} is this long. */
@@ -37,7 +37,6 @@ final class CenterGrid implements CenterSearch {
   private final double[] coordinates;
 
   private final double absoluteTolerance;
-  private final CenterSearch fallback;
   private final int dimensionCount;
   private final double[] origin = new double[MAX_DIMENSION_COUNT];
   private final double unitsPerLength;
@@ -51,12 +50,19 @@ final class CenterGrid implements CenterSearch {
 
   private int tableLength = 1;
 
+  /** By row of the current batch. */
+  private final int[][] units = new int[MAX_DIMENSION_COUNT][PointBatch.CAPACITY];
+
+  private final int[] references = new int[PointBatch.CAPACITY];
+  private final int[] candidateCounts = new int[PointBatch.CAPACITY];
+  private final int[] descendingRows = new int[PointBatch.CAPACITY];
+  private final double[] zeros = new double[PointBatch.CAPACITY];
+
   /**
-   * The grid is a cube around the centers at {@code indexes}; other points use {@code fallback}.
+   * The grid is a cube around the centers at {@code indexes}; other points are left to the tree.
    */
-  CenterGrid(double[][] centers, int[] indexes, double absoluteTolerance, CenterSearch fallback) {
+  CandidateGrid(double[][] centers, int[] indexes, double absoluteTolerance) {
     this.absoluteTolerance = absoluteTolerance;
-    this.fallback = fallback;
     dimensionCount = centers[0].length;
     coordinates = new double[MAX_DIMENSION_COUNT * centers.length];
     double width = 0;
@@ -78,21 +84,67 @@ final class CenterGrid implements CenterSearch {
   }
 
   @Override
-  public void offerCenters(double[] point, NearestCenters nearest) {
-    double x = point[0];
-    double y = dimensionCount > 1 ? point[1] : 0;
-    double z = dimensionCount > 2 ? point[2] : 0;
-    int unitsX = convertToUnits(x, 0);
-    int unitsY = convertToUnits(y, 1);
-    int unitsZ = convertToUnits(z, 2);
-    int cell = (unitsX | unitsY | unitsZ) < 0 ? -1 : findCell(unitsX, unitsY, unitsZ);
-    if (cell < 0 || cells[cell] > MAX_SCANNED_CANDIDATES) {
-      fallback.offerCenters(point, nearest);
-      return;
+  public void findNearestCenters(PointBatch points) {
+    double[] xs = points.columns[0];
+    double[] ys = dimensionCount > 1 ? points.columns[1] : zeros;
+    double[] zs = dimensionCount > 2 ? points.columns[2] : zeros;
+    for (int axis = 0; axis < dimensionCount; axis++) {
+      convertToUnits(points.columns[axis], points.size, axis);
     }
-    // The bits of squared distances have their order, and compile to code without branches.
-    long least = Long.MAX_VALUE;
-    long secondLeast = Long.MAX_VALUE;
+    descendLevels(points.size);
+    for (int row = 0; row < points.size; row++) {
+      int cell = -references[row];
+      int candidateCount = candidateCounts[row];
+      if ((units[0][row] | units[1][row] | units[2][row]) < 0) {
+        candidateCount = Integer.MAX_VALUE;
+      } else if (cell == 0 || candidateCount > MAX_UNDIVIDED_CANDIDATES) {
+        cell = refineCell(row);
+        candidateCount = cells[cell];
+      }
+      if (candidateCount > MAX_SCANNED_CANDIDATES) {
+        points.secondSquaredDistances[row] = 0;
+      } else {
+        scanCandidates(cell, xs[row], ys[row], zs[row], points, row);
+      }
+    }
+  }
+
+  /**
+   * Moves all points down one level at a time and without branches, so that cache misses overlap.
+   */
+  private void descendLevels(int rowCount) {
+    int descendingCount = cells[ROOT_REFERENCE_INDEX] > 0 ? rowCount : 0;
+    Arrays.fill(references, cells[ROOT_REFERENCE_INDEX]);
+    Arrays.setAll(descendingRows, row -> row);
+    for (int shift = AXIS_BITS - LEVEL_BITS; descendingCount > 0; shift -= LEVEL_BITS) {
+      int remainingCount = 0;
+      for (int index = 0; index < descendingCount; index++) {
+        int row = descendingRows[index];
+        references[row] = cells[references[row] + getChildIndex(row, shift)];
+      }
+      for (int index = 0; index < descendingCount; index++) {
+        int row = descendingRows[index];
+        descendingRows[remainingCount] = row;
+        remainingCount += -references[row] >>> 31;
+      }
+      descendingCount = remainingCount;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      candidateCounts[row] = cells[-references[row]];
+    }
+  }
+
+  private int getChildIndex(int row, int shift) {
+    int mask = (1 << LEVEL_BITS) - 1;
+    return ((units[0][row] >> shift) & mask)
+        | (((units[1][row] >> shift) & mask) << LEVEL_BITS)
+        | (((units[2][row] >> shift) & mask) << (2 * LEVEL_BITS));
+  }
+
+  private void scanCandidates(int cell, double x, double y, double z, PointBatch points, int row) {
+    // The bits of squared distances have their order, and allow code without branches.
+    long least = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+    long secondLeast = least;
     int nearestCenter = 0;
     int start = cell + CELL_HEADER_LENGTH;
     int end = start + cells[cell];
@@ -104,13 +156,9 @@ final class CenterGrid implements CenterSearch {
       least ^= (least ^ bits) & lessMask;
       nearestCenter ^= (nearestCenter ^ cells[index]) & (int) lessMask;
     }
-    nearest.offerDistance(nearestCenter, Double.longBitsToDouble(least));
-    if (Double.longBitsToDouble(secondLeast) <= nearest.getSquaredTieRadius()) {
-      nearest.clearCenters();
-      for (int index = start; index < end; index++) {
-        nearest.offerCenter(point, cells[index]);
-      }
-    }
+    points.nearestCenters[row] = nearestCenter;
+    points.squaredDistances[row] = Double.longBitsToDouble(least);
+    points.secondSquaredDistances[row] = Double.longBitsToDouble(secondLeast);
   }
 
   private double computeSquaredDistance(int center, double x, double y, double z) {
@@ -120,28 +168,26 @@ final class CenterGrid implements CenterSearch {
     return offsetX * offsetX + offsetY * offsetY + offsetZ * offsetZ;
   }
 
-  /** Returns -1 outside the grid. */
-  private int convertToUnits(double value, int axis) {
-    double units = (value - origin[axis]) * unitsPerLength;
-    return units >= 0 && units < 1 << AXIS_BITS ? (int) units : -1;
+  /** A value outside the grid becomes -1. */
+  private void convertToUnits(double[] values, int rowCount, int axis) {
+    for (int row = 0; row < rowCount; row++) {
+      double offset = (values[row] - origin[axis]) * unitsPerLength;
+      units[axis][row] = offset >= 0 && offset < 1 << AXIS_BITS ? (int) offset : -1;
+    }
   }
 
-  private int findCell(int x, int y, int z) {
-    int mask = (1 << LEVEL_BITS) - 1;
+  /** Returns the cell of a point, which this creates if necessary, and divides if it is due. */
+  private int refineCell(int row) {
     int shift = AXIS_BITS;
     int referenceIndex = ROOT_REFERENCE_INDEX;
     int children = 0;
     while (cells[referenceIndex] > 0) {
       children = cells[referenceIndex];
       shift -= LEVEL_BITS;
-      referenceIndex =
-          children
-              + ((x >> shift) & mask)
-              + (((y >> shift) & mask) << LEVEL_BITS)
-              + (((z >> shift) & mask) << (2 * LEVEL_BITS));
+      referenceIndex = children + getChildIndex(row, shift);
     }
     if (cells[referenceIndex] == 0) {
-      int child = createChild(-cells[children - 1], new int[] {x, y, z}, shift);
+      int child = createChild(-cells[children - 1], row, shift);
       cells[referenceIndex] = -child;
     }
     int cell = -cells[referenceIndex];
@@ -157,17 +203,17 @@ final class CenterGrid implements CenterSearch {
   }
 
   /**
-   * Adds the cell of 2^{@code shift} units per side that contains {@code units}. It drops each
-   * candidate that is, everywhere in the cell, clearly farther than the one nearest to the
-   * midpoint. The difference of two squared distances is linear, so it is least at a corner.
+   * Adds the cell of 2^{@code shift} units per side that contains a point. It drops each candidate
+   * that is, everywhere in the cell, clearly farther than the one nearest to the midpoint. The
+   * difference of two squared distances is linear, so it is least at a corner.
    */
-  private int createChild(int parent, int[] units, int shift) {
+  private int createChild(int parent, int row, int shift) {
     double[] midpoint = new double[MAX_DIMENSION_COUNT];
     // The margins cover the rounding of convertToUnits and of the midpoint.
     double halfSide = ((1 << shift) / 2.0 + 1) / unitsPerLength;
     for (int axis = 0; axis < dimensionCount; axis++) {
       midpoint[axis] =
-          origin[axis] + ((units[axis] >> shift) + 0.5) * (1 << shift) / unitsPerLength;
+          origin[axis] + ((units[axis][row] >> shift) + 0.5) * (1 << shift) / unitsPerLength;
       halfSide += Math.ulp(midpoint[axis]);
     }
     int start = parent + CELL_HEADER_LENGTH;
