@@ -49,7 +49,9 @@ class Client:
         """
         location = str(input_location)
         if "://" not in location:
-            location = str(Path(location).absolute())
+            # A trailing slash restricts a glob to directories.
+            slash = "/" if location.endswith(("*/", "?/", "]/", "}/")) else ""
+            location = str(Path(location).absolute()) + slash
         spec: dict[str, object] = {
             "name": name or job_type,
             "type": job_type,
