@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Injects faults, each of which ends after a random time unless it destroys a worker. */
@@ -59,6 +60,26 @@ final class FaultInjector {
           loop.random.nextInt(windowMillis),
           () -> injectFault(loop.drawElement(kinds), drawWorker(), durationMillis));
     }
+  }
+
+  /** Degrades {@code worker} for {@code durationMillis}, or until it restarts. */
+  void degradeWorker(WorkerFault fault, SimulatedWorker worker, int durationMillis) {
+    loop.logEvent("injects", List.of(fault, worker.address, durationMillis));
+    fault.injectInto(worker.health);
+    scheduleAction(durationMillis, worker.health::removeFaults);
+  }
+
+  void separateRacks(String rack, String otherRack, int durationMillis) {
+    loop.logEvent("separates", List.of(rack, otherRack, durationMillis));
+    addPartition(listAddresses(rack), listAddresses(otherRack), durationMillis);
+    addPartition(listAddresses(otherRack), listAddresses(rack), durationMillis);
+  }
+
+  private Set<String> listAddresses(String rack) {
+    return cluster.getWorkers().stream()
+        .filter(worker -> worker.info.rack().equals(rack))
+        .map(worker -> worker.address)
+        .collect(Collectors.toSet());
   }
 
   /** Returns a random worker, with a bias toward the hosts of drivers. */

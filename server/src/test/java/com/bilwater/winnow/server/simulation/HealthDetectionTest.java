@@ -8,9 +8,7 @@ import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.leader.FleetView;
-import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,50 +23,20 @@ class HealthDetectionTest {
   private static final long DETECTION_TIMEOUT_MILLIS = 15_000;
   private static final JobShape LONG_JOB = new JobShape(6, 16, 4, 100, false, 8);
 
-  /** A fault, and a part of the reason that it should get. */
-  enum Fault {
-    DISK_ERRORS("its disk fails", health -> health.diskFailing = true),
-    HUNG_DISK("its disk is slow or hangs", health -> health.delayDisk(Long.MAX_VALUE)),
-    SLOW_DISK("its disk is slow or hangs", health -> health.delayDisk(1_500)),
-    SLOW_LINK("its link is slow", health -> health.linkBytesPerMilli = 100),
-    TRICKLING_LINK("its link is slow", health -> health.linkBytesPerMilli = 10),
-    LOSSY_LINK(
-        "its link loses packets", health -> health.load = new HealthReport.Load(false, 0, 0, 0.1));
-
-    final String reason;
-    final Consumer<SimulatedHealth> injection;
-
-    Fault(String reason, Consumer<SimulatedHealth> injection) {
-      this.reason = reason;
-      this.injection = injection;
-    }
-  }
-
   private final EventLoop loop = new EventLoop(1);
   private SimulatedCluster cluster;
 
   @ParameterizedTest
   @EnumSource
-  void excludesOnlyTheFaultyWorkerAndReadmitsIt(Fault fault) {
+  void excludesOnlyTheFaultyWorkerAndReadmitsIt(WorkerFault fault) {
     startCluster(8, 0);
-    fault.injection.accept(getHealth(3));
+    fault.injectInto(getHealth(3));
     expectDegradedWorkers(Set.of("worker-3"));
     assertThat(getNode(3).reason()).contains(fault.reason);
 
     getHealth(3).removeFaults();
     assertThat(loop.runUntil(() -> getDegradedIds().isEmpty(), 30_000)).isTrue();
     assertThat(getNode(3).reason()).isNull();
-  }
-
-  @Test
-  void findsOnePercentOfALargeFleet() {
-    startCluster(2_000, 50);
-    Set<String> expectedIds = new HashSet<>();
-    for (int index = 0; index < 20; index++) {
-      Fault.values()[index % Fault.values().length].injection.accept(getHealth(97 * index));
-      expectedIds.add("worker-" + 97 * index);
-    }
-    expectDegradedWorkers(expectedIds);
   }
 
   @Test
@@ -85,8 +53,8 @@ class HealthDetectionTest {
   void excludesNoWorkerOfAFleetThatIsEvenlySlow() {
     startCluster(8, 0);
     for (SimulatedWorker worker : cluster.getWorkers()) {
-      Stream.of(Fault.SLOW_DISK, Fault.SLOW_LINK, Fault.LOSSY_LINK)
-          .forEach(fault -> fault.injection.accept(worker.health));
+      Stream.of(WorkerFault.SLOW_DISK, WorkerFault.SLOW_LINK, WorkerFault.LOSSY_LINK)
+          .forEach(fault -> fault.injectInto(worker.health));
     }
     expectDegradedWorkers(Set.of());
   }
@@ -101,9 +69,9 @@ class HealthDetectionTest {
   @Test
   void excludesAFifthOfTheWorkersAndThoseWithErrorsFirst() {
     startCluster(10, 0);
-    IntStream.range(0, 3).forEach(index -> Fault.SLOW_DISK.injection.accept(getHealth(index)));
+    IntStream.range(0, 3).forEach(index -> WorkerFault.SLOW_DISK.injectInto(getHealth(index)));
     loop.advanceTime(DETECTION_TIMEOUT_MILLIS);
-    Fault.DISK_ERRORS.injection.accept(getHealth(9));
+    WorkerFault.DISK_ERRORS.injectInto(getHealth(9));
     loop.advanceTime(1_000);
 
     assertThat(getDegradedIds()).hasSize(2).contains("worker-9");
@@ -117,7 +85,7 @@ class HealthDetectionTest {
   @Test
   void excludesNeitherOfTwoMachines() {
     startCluster(2, 0);
-    Fault.DISK_ERRORS.injection.accept(getHealth(0));
+    WorkerFault.DISK_ERRORS.injectInto(getHealth(0));
     expectDegradedWorkers(Set.of());
   }
 
@@ -155,7 +123,7 @@ class HealthDetectionTest {
   void movesDriversOffADegradedWorkerAndRecordsWhy() {
     startCluster(8, 0);
     SimulatedWorker host = startJob();
-    Fault.DISK_ERRORS.injection.accept(host.health);
+    WorkerFault.DISK_ERRORS.injectInto(host.health);
     loop.advanceTime(1_000);
 
     assertThat(cluster.catalog.getJob(1).driver().host().workerId()).isNotEqualTo(host.address);

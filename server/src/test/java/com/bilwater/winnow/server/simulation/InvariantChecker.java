@@ -28,7 +28,7 @@ final class InvariantChecker {
 
   private final SimulatedCluster cluster;
 
-  /** A result may be published on 2 machines only if no third one was up at some time. */
+  /** A result may be published on 2 machines only if no third one was usable at some time. */
   private long minUpMachineCount = Long.MAX_VALUE;
 
   InvariantChecker(SimulatedCluster cluster) {
@@ -97,7 +97,7 @@ final class InvariantChecker {
       }
       if (record instanceof CatalogRecord.MarkWorkerDown
           || record instanceof CatalogRecord.SetWorkerMode) {
-        minUpMachineCount = Math.min(minUpMachineCount, countUpMachines());
+        recordUsableMachines(List.of());
       }
       return rejection;
     }
@@ -222,8 +222,14 @@ final class InvariantChecker {
         expected);
   }
 
-  private long countUpMachines() {
+  /** Records the machines that are up, except those that the leader tells drivers to avoid. */
+  void recordUsableMachines(List<String> avoidedWorkerIds) {
+    minUpMachineCount = Math.min(minUpMachineCount, countUpMachines(avoidedWorkerIds));
+  }
+
+  private long countUpMachines(List<String> avoidedWorkerIds) {
     return cluster.catalog.getWorkers().getEntries().stream()
+        .filter(worker -> !avoidedWorkerIds.contains(worker.getId()))
         .filter(worker -> worker.getState() == WorkerInfo.State.UP)
         .map(worker -> worker.getInfo().machineId())
         .distinct()

@@ -1,9 +1,11 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.server.worker.health.PeerProber;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The real {@link PeerProber} of a simulated worker, and a model of its disk probe and its link.
@@ -11,6 +13,9 @@ import java.util.function.Consumer;
 final class SimulatedHealth implements PeerProber.Environment {
   static final long HEALTHY_LINK_BYTES_PER_MILLI = 400_000;
   private static final long HEALTHY_PROBE_MILLIS = 5;
+  private static final long MAX_READ_STALL_MILLIS = 8_000;
+  private static final long MAX_READ_DELAY_MILLIS = 60_000;
+  private static final long PAGE_BYTES = 256 << 10;
 
   final PeerProber prober = new PeerProber(this);
   long linkBytesPerMilli = HEALTHY_LINK_BYTES_PER_MILLI;
@@ -25,6 +30,10 @@ final class SimulatedHealth implements PeerProber.Environment {
   private final SimulatedWorker worker;
   private final Runnable heartbeatRequest;
   private long diskFaultMillis;
+  private List<String> avoidedAddresses = List.of();
+
+  /** What the reads since the last piece of work have lost to slow peers. */
+  private long readDelayMillis;
 
   SimulatedHealth(SimulatedWorker worker, Runnable heartbeatRequest) {
     this.worker = worker;
@@ -37,11 +46,70 @@ final class SimulatedHealth implements PeerProber.Environment {
     diskFaultMillis = getTimeMillis();
   }
 
+  boolean hasFault() {
+    return diskFailing
+        || diskDelayMillis != HEALTHY_PROBE_MILLIS
+        || linkBytesPerMilli != HEALTHY_LINK_BYTES_PER_MILLI;
+  }
+
   void removeFaults() {
     linkBytesPerMilli = HEALTHY_LINK_BYTES_PER_MILLI;
     load = HealthReport.EMPTY.load();
     diskDelayMillis = HEALTHY_PROBE_MILLIS;
     diskFailing = false;
+  }
+
+  void applyReply(MembershipMessage.HeartbeatReply reply) {
+    prober.applyPlan(reply.probePlan(), reply.suspectAddresses());
+    avoidedAddresses =
+        Stream.concat(reply.degradedAddresses().stream(), reply.unreachableAddresses().stream())
+            .toList();
+  }
+
+  boolean isAvoided(String address) {
+    return avoidedAddresses.contains(address);
+  }
+
+  /**
+   * Returns whether a read from {@code source} ends in time, and charges its delay to the next
+   * work.
+   */
+  boolean readBytes(SimulatedHealth source, long byteCount) {
+    long bytesPerMilli =
+        source.equals(this)
+            ? HEALTHY_LINK_BYTES_PER_MILLI
+            : Math.min(linkBytesPerMilli, source.linkBytesPerMilli);
+    if (source.diskDelayMillis > MAX_READ_STALL_MILLIS && !source.equals(this)
+        || PAGE_BYTES / bytesPerMilli > MAX_READ_STALL_MILLIS) {
+      return false;
+    }
+    long transferMillis = byteCount / bytesPerMilli - byteCount / HEALTHY_LINK_BYTES_PER_MILLI;
+    readDelayMillis =
+        Math.max(
+            readDelayMillis,
+            transferMillis
+                + (source.equals(this) ? 0 : source.diskDelayMillis - HEALTHY_PROBE_MILLIS));
+    return true;
+  }
+
+  /** Runs {@code action} after the delays of the faults, or when the disk's fault ends. */
+  void runAfterDelays(Runnable action) {
+    long delayMillis = readDelayMillis;
+    readDelayMillis = 0;
+    if (delayMillis == 0 && diskDelayMillis == HEALTHY_PROBE_MILLIS) {
+      action.run();
+    } else {
+      long startMillis = getTimeMillis() + Math.min(delayMillis, MAX_READ_DELAY_MILLIS);
+      scheduleAction(startMillis - getTimeMillis(), () -> waitForDisk(startMillis, action));
+    }
+  }
+
+  private void waitForDisk(long startMillis, Runnable action) {
+    if (getTimeMillis() - startMillis >= diskDelayMillis) {
+      action.run();
+    } else {
+      scheduleAction(100, () -> waitForDisk(startMillis, action));
+    }
   }
 
   HealthReport createReport() {

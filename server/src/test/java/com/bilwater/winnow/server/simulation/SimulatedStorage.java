@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.server.storage.BlockRequestOrder;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -148,9 +149,14 @@ final class SimulatedStorage {
    */
   boolean readBlock(
       SimulatedJob job, long blockId, List<String> addresses, Set<ReplicaFailure> failures) {
-    for (String address : addresses) {
-      boolean reachable = cluster.network.canTransfer(worker.address, address);
-      if (reachable && cluster.getWorker(address).storage.verifyReplica(job.blocks.get(blockId))) {
+    SimulatedBlock block = job.blocks.get(blockId);
+    for (String address :
+        addresses.stream().sorted(Comparator.comparing(worker.health::isAvoided)).toList()) {
+      boolean reachable =
+          cluster.network.canTransfer(worker.address, address)
+              && worker.health.readBytes(
+                  cluster.getWorker(address).health, block == null ? 0 : block.info.byteCount());
+      if (reachable && cluster.getWorker(address).storage.verifyReplica(block)) {
         return true;
       }
       failures.add(new ReplicaFailure(blockId, address, reachable));
@@ -172,6 +178,9 @@ final class SimulatedStorage {
   /** Returns whether this worker has an intact replica, and discards a corrupt one. */
   private boolean verifyReplica(@Nullable SimulatedBlock block) {
     SimulatedBlock.Replica replica = block == null ? null : block.replicas.get(disk);
+    if (replica != null && worker.health.diskFailing) {
+      block.corruptReplica(disk);
+    }
     if (replica != null && replica.corrupt) {
       disk.removeReplica(block);
       damagedJobIds.add(block.job.id);

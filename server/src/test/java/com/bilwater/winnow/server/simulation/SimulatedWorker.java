@@ -77,7 +77,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
 
   /** Runs {@code action} after work that takes {@code durationMillis} on a healthy worker. */
   void scheduleWork(long durationMillis, Runnable action) {
-    scheduleAction(durationMillis * slowdownFactor, action);
+    health.runAfterDelays(() -> scheduleAction(durationMillis * slowdownFactor, action));
   }
 
   /** Throws {@code STALE_EPOCH} if the real fences reject {@code lease}. */
@@ -99,7 +99,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
 
   @Override
   public boolean isSuspect(String peerAddress) {
-    return suspectAddresses.contains(peerAddress);
+    return suspectAddresses.contains(peerAddress) || health.isAvoided(peerAddress);
   }
 
   void callCoordinator(Message request, Consumer<Message> onReply) {
@@ -202,9 +202,12 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
           if (message instanceof MembershipMessage.HeartbeatReply reply) {
             if (reply.view() != null) {
               view = view.applyUpdate(reply.view());
+              if (!reply.view().degradedWorkerIds().isEmpty()) {
+                cluster.checker.recordUsableMachines(reply.view().degradedWorkerIds());
+              }
             }
             suspectAddresses = reply.suspectAddresses();
-            health.prober.applyPlan(reply.probePlan(), reply.suspectAddresses());
+            health.applyReply(reply);
             damagedJobIds.forEach(storage.damagedJobIds::remove);
             reply
                 .revokedLeases()

@@ -29,7 +29,11 @@ final class Simulation {
     /**
      * Jobs that reserve nearly all disk space while workers fail and return. No seed selects it.
      */
-    FULL_DISKS;
+    FULL_DISKS,
+    /**
+     * Jobs while workers are degraded or racks are cut, beside other faults. No seed selects it.
+     */
+    DEGRADED_WORKERS;
 
     static Scenario selectScenario(long seed) {
       return switch (Math.floorMod(seed, 20)) {
@@ -70,6 +74,7 @@ final class Simulation {
           case WIDE_CLUSTER -> loop.drawLogUniform(72, 100);
           case ROUND_FOUR_FAILURE, SMALL_DISKS -> loop.drawLogUniform(4, 16);
           case FULL_DISKS -> loop.drawLogUniform(3, 10);
+          case DEGRADED_WORKERS -> loop.drawLogUniform(4, 24);
           default -> loop.drawLogUniform(2, 20);
         };
     SimulatedCluster.Topology topology =
@@ -103,6 +108,7 @@ final class Simulation {
       case RANDOM_FAULTS -> simulation.runRandomFaults();
       case WIDE_CLUSTER -> simulation.runWideCluster();
       case FULL_DISKS -> simulation.runFullDisks();
+      case DEGRADED_WORKERS -> simulation.runDegradedWorkers();
     }
     return new Outcome(
         simulation.cluster.catalog.getJobs().stream()
@@ -264,6 +270,27 @@ final class Simulation {
         }
       }
     }
+    awaitTermination();
+  }
+
+  private void runDegradedWorkers() {
+    submitRandomJobs(0);
+    for (int count = loop.drawLogUniform(1, 3); count > 0; count--) {
+      int durationMillis = loop.drawLogUniform(1000, 90_000);
+      faults.scheduleAction(
+          loop.drawLogUniform(1, 3000),
+          () -> {
+            if (cluster.topology.rackCount() > 1 && loop.drawBoolean(0.3)) {
+              faults.separateRacks("rack-0", "rack-1", durationMillis);
+            } else {
+              faults.degradeWorker(
+                  loop.drawElement(List.of(WorkerFault.values())),
+                  faults.drawWorker(),
+                  durationMillis);
+            }
+          });
+    }
+    faults.scheduleRandomFaults(loop.random.nextInt(3), 20_000);
     awaitTermination();
   }
 

@@ -34,6 +34,11 @@ class SimulationTest {
     checkSeeds(200, _ -> Simulation.Scenario.FULL_DISKS);
   }
 
+  @Test
+  void degradedWorkersKeepInvariants() throws InterruptedException {
+    checkSeeds(50, _ -> Simulation.Scenario.DEGRADED_WORKERS);
+  }
+
   private static void checkSeeds(
       int defaultSeedCount, LongFunction<Simulation.Scenario> scenarioBySeed)
       throws InterruptedException {
