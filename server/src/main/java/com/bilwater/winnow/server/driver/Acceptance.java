@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
 final class Acceptance implements CommitQueue.Commit {
-  private final Engine engine;
-  private final Algorithm algorithm;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final InputReloader reloader;
+
   private final Stage loadStage;
-  private final List<Manifest.Source> sources;
+  private final List<LoadedSource> sources;
   private final int fileCount;
   private final long uploadBytes;
   private final List<String> columns;
@@ -36,14 +40,21 @@ final class Acceptance implements CommitQueue.Commit {
    * @throws WinnowException if the job is refused
    */
   Acceptance(
-      Engine engine,
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      InputReloader reloader,
       Algorithm algorithm,
       Stage loadStage,
       List<SourceLoader> loaders,
       InputStatisticsCollector collector,
       int machineCount) {
-    this.engine = engine;
-    this.algorithm = algorithm;
+    this.context = context;
+    this.workers = workers;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.reloader = reloader;
 
     this.loadStage = loadStage;
     SourceLoader loader = loaders.getFirst();
@@ -52,21 +63,21 @@ final class Acceptance implements CommitQueue.Commit {
     fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
     statistics = collector.getStatistics(loader.getSources().countBytes());
-    JobSpec spec = engine.context.assignment.spec();
+    JobSpec spec = context.assignment.spec();
     if (statistics.recordCount() < spec.minRecords()) {
       throw new WinnowException(
           ErrorCode.INPUT_INCOMPLETE,
           "%s has %d records in %d files, but --min-records is %d"
               .formatted(spec.input(), statistics.recordCount(), fileCount, spec.minRecords()));
     }
-    engine.context.logEvent("loaded " + statistics.recordCount() + " records");
+    context.logEvent("loaded " + statistics.recordCount() + " records");
     // Worker parts are loaded where they are; with fewer tasks, each round would read them
     // remotely.
     int writerCount =
         (int) loadStage.tasks.stream().mapToInt(task -> task.localityGroup).distinct().count();
     int maxSlotCount = Math.max(writerCount, loader.getMaxSlotCount());
     List<ClusterLimits> candidates = new ArrayList<>();
-    for (ClusterLimits tier : engine.workers.listMemoryTiers()) {
+    for (ClusterLimits tier : workers.listMemoryTiers()) {
       ClusterLimits fullLimits =
           new ClusterLimits(
               tier.workerCount(),
@@ -96,20 +107,20 @@ final class Acceptance implements CommitQueue.Commit {
   /** Returns the job's peak disk use, either in its rounds or while its upload is still stored. */
   long getPlannedDiskBytes() {
     return Math.max(
-        plan.diskBytes(), uploadBytes + Replicator.MIN_DURABLE_REPLICAS * countLoadedBytes());
+        plan.diskBytes(), uploadBytes + ReplicaCounts.MIN_DURABLE_REPLICAS * countLoadedBytes());
   }
 
-  Phase createComputePhase() {
-    return new ComputePhase(engine, algorithm, loadStage, statistics, limits, plan);
+  Phase createComputePhase(ComputePhase.Factory factory) {
+    return factory.createPhase(loadStage, statistics, limits, plan);
   }
 
   @Override
   public @Nullable Manifest prepareManifest() {
-    if (!engine.lineage.ensureReplicated(loadStage)) {
+    if (!lineage.ensureReplicated(loadStage)) {
       return null;
     }
     for (Task task : loadStage.tasks) {
-      engine.scheduler.withdrawTask(task);
+      scheduler.withdrawTask(task);
       task.rerunnable = false;
     }
     return new Manifest.Input(statistics, limits, loadStage.createRecords(), sources);
@@ -125,21 +136,16 @@ final class Acceptance implements CommitQueue.Commit {
             statistics.recordCount(),
             statistics.schema().getMetricName());
     return new CatalogMessage.AcceptJob(
-        engine.context.lease,
-        manifest,
-        report,
-        plan,
-        limits.taskMemoryBytes(),
-        engine.context.getCounters());
+        context.lease, manifest, report, plan, limits.taskMemoryBytes(), context.getCounters());
   }
 
   @Override
   public void finishCommit() {
     loadStage.discardRunTables();
-    loadStage.getBlocks(_ -> true).forEach(block -> block.accepted = true);
+    loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
     loadStage.tasks.forEach(task -> ((SourceTask) task).discardSource());
-    engine.context.environment.getListingBudget().releaseReservation(engine.context.lease);
-    engine.reloader.enableReloads(sources);
+    context.environment.getListingBudget().releaseReservation(context.lease);
+    reloader.enableReloads(sources);
   }
 
   @Override

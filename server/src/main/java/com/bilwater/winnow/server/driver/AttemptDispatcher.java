@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Sends each worker one batched message with the attempts to start, cancel and report on. The same
@@ -26,16 +27,24 @@ final class AttemptDispatcher {
 
   private final DriverContext context;
   private final WorkerTable workers;
-  private final TaskScheduler scheduler;
+  private final JobStorage storage;
+  private final WorkerMap<WorkerLoad> loads;
+  private final Consumer<AttemptStatus> statusConsumer;
   private long inputBytes;
 
-  AttemptDispatcher(DriverContext context, WorkerTable workers, TaskScheduler scheduler) {
+  AttemptDispatcher(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      WorkerMap<WorkerLoad> loads,
+      Consumer<AttemptStatus> statusConsumer) {
     this.context = context;
     this.workers = workers;
-    this.scheduler = scheduler;
+    this.storage = storage;
+    this.loads = loads;
+    this.statusConsumer = statusConsumer;
   }
 
-  /** Sets the size of the job. Larger jobs have longer critical paths and run first. */
   void setInputBytes(long inputBytes) {
     this.inputBytes = inputBytes;
   }
@@ -48,32 +57,33 @@ final class AttemptDispatcher {
     int updateCount = 0;
     for (WorkerState worker : workers.getRing()) {
       activeWorkerCount += isActive(worker) ? 1 : 0;
-      boolean pending = worker.updateSentMillis >= 0 && worker.isResponsive() && !worker.suspect;
-      runCount += pending ? worker.updateRunCount : 0;
-      updateCount +=
-          worker.updateSentMillis >= 0 && !worker.suspect && !worker.unreachable && !worker.isDown()
-              ? 1
-              : 0;
+      if (worker.isUpdatePending() && worker.isHealthy()) {
+        runCount += loads.getValue(worker).updateRunCount;
+        updateCount++;
+      }
     }
     List<WorkerState> dueWorkers = new ArrayList<>();
     for (WorkerState worker : workers.getRing()) {
       boolean relevant =
           isActive(worker)
-              || (worker.suspect && !worker.degraded && worker.replicaCount > 0)
-              || now < worker.unreadableUntilMillis;
+              || (worker.getHealth() == WorkerHealth.LATE && worker.disk.hasReplicas())
+              || worker.isUnreadable(now);
       if (!relevant) {
-        worker.lastPollMillis = now;
+        loads.getValue(worker).lastPollMillis = now;
       } else if (!worker.isDown()
-          && worker.updateSentMillis < 0
-          && (worker.updateRequired
-              || now - worker.lastPollMillis >= getPollMillis(worker, activeWorkerCount))
+          && !worker.isUpdatePending()
+          && (loads.getValue(worker).updateRequired
+              || now - loads.getValue(worker).lastPollMillis
+                  >= getPollMillis(worker, activeWorkerCount))
           && updateCount < limits.updateCount()) {
         dueWorkers.add(worker);
       }
     }
     dueWorkers.sort(
         Comparator.comparingLong(
-            worker -> worker.lastPollMillis + (worker.updateRequired ? 0 : UPDATE_TIMEOUT_MILLIS)));
+            worker ->
+                loads.getValue(worker).lastPollMillis
+                    + (loads.getValue(worker).updateRequired ? 0 : UPDATE_TIMEOUT_MILLIS)));
     for (WorkerState worker : dueWorkers) {
       if (runCount < limits.getRunCount() && updateCount++ < limits.updateCount()) {
         runCount += sendUpdate(worker, now);
@@ -82,11 +92,10 @@ final class AttemptDispatcher {
   }
 
   private boolean isActive(WorkerState worker) {
-    return !worker.attempts.isEmpty()
-        || worker.pendingStoreCount > 0
-        || worker.copyingQuotaCount > 0
-        || worker.isDiskFull()
-        || (worker.replicaCount > 0 && context.hasRecentDiskFailure());
+    return !loads.getValue(worker).attempts.isEmpty()
+        || storage.isWaitingFor(worker)
+        || worker.disk.isFull()
+        || (worker.disk.hasReplicas() && context.hasRecentDiskFailure());
   }
 
   /**
@@ -96,24 +105,14 @@ final class AttemptDispatcher {
    */
   private long getPollMillis(WorkerState worker, int activeWorkerCount) {
     boolean polled =
-        (worker.suspect && !worker.degraded)
-            || !worker.isResponsive()
+        !(worker.isHealthy() || worker.isDegraded())
             || context.hasRecentDiskFailure()
             || (!context.environment.getClusterView().idleWorkerIds().isEmpty()
-                && hasQueuedAttempt(worker));
+                && loads.getValue(worker).hasQueuedAttempt());
     return polled
         ? Math.clamp(POLL_MILLIS_PER_WORKER * activeWorkerCount, MIN_POLL_MILLIS, MAX_POLL_MILLIS)
         : Math.clamp(
             KEEPALIVE_MILLIS_PER_WORKER * activeWorkerCount, MIN_KEEPALIVE_MILLIS, MAX_POLL_MILLIS);
-  }
-
-  private static boolean hasQueuedAttempt(WorkerState worker) {
-    for (TaskAttempt attempt : worker.attempts) {
-      if (attempt.state == AttemptStatus.State.QUEUED) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private int sendUpdate(WorkerState worker, long now) {
@@ -122,7 +121,7 @@ final class AttemptDispatcher {
     List<Long> dequeuedIds = new ArrayList<>();
     List<Long> queriedIds = new ArrayList<>();
     int runCount = 0;
-    for (TaskAttempt attempt : worker.attempts) {
+    for (TaskAttempt attempt : loads.getValue(worker).attempts) {
       if (attempt.cancelled) {
         cancelledIds.add(attempt.id);
       } else if (attempt.state == AttemptStatus.State.UNKNOWN) {
@@ -137,10 +136,11 @@ final class AttemptDispatcher {
         queriedIds.add(attempt.id);
       }
     }
-    worker.updateSentMillis = now;
-    worker.updateRunCount = runCount;
-    worker.lastPollMillis = now;
-    worker.updateRequired = false;
+    boolean healthy = worker.isHealthy();
+    worker.recordUpdateSent(now);
+    loads.getValue(worker).updateRunCount = runCount;
+    loads.getValue(worker).lastPollMillis = now;
+    loads.getValue(worker).updateRequired = false;
     Message request =
         new TaskMessage.UpdateAttempts(
             context.lease,
@@ -154,15 +154,15 @@ final class AttemptDispatcher {
         request,
         UPDATE_TIMEOUT_MILLIS,
         reply -> {
-          worker.updateSentMillis = -1;
+          worker.recordUpdateEnded();
           if (reply instanceof TaskMessage.AttemptStatuses statuses) {
-            if (!worker.suspect) {
+            if (healthy) {
               workers.recordLatency(context.getTimeMillis() - now);
             }
-            statuses.statuses().forEach(scheduler::applyStatus);
-            worker.recordFreeDiskBytes(statuses.freeDiskBytes());
+            statuses.statuses().forEach(statusConsumer);
+            worker.disk.recordFreeBytes(statuses.freeDiskBytes());
           } else {
-            worker.recordReply(new Message.Unreachable(false));
+            worker.recordReachability(false);
           }
         });
     return runCount;

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,5 +41,19 @@ final class AttemptOutput {
       }
     }
     return null;
+  }
+
+  /** Returns the worker on which the attempt may be writing the block with {@code blockId}. */
+  @Nullable WorkerState findTarget(long blockId) {
+    Quota quota = findQuota(blockId);
+    return quota == null ? null : quota.target.worker;
+  }
+
+  int countBlocks() {
+    return blocksById.size();
+  }
+
+  Block getBlock(long blockId) {
+    return requireNonNull(blocksById.get(blockId));
   }
 }

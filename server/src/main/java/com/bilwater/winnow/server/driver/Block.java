@@ -3,7 +3,9 @@ package com.bilwater.winnow.server.driver;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A block of the job, its replicas, and how many it should have. */
@@ -65,6 +67,34 @@ final class Block {
     return durable && !retired && countConfirmedMachines() == 0;
   }
 
+  /** Lowers the block's replication, which makes its further replicas surplus. */
+  void limitReplicas(int maxCount) {
+    targetReplicaCount = Math.min(targetReplicaCount, maxCount);
+  }
+
+  void markAccepted() {
+    accepted = true;
+  }
+
+  /** Returns the worker that stores, or is about to store, the first replica. */
+  WorkerState getFirstWorker() {
+    return replicas.getFirst().worker;
+  }
+
+  /** Returns the workers with a replica in any state. */
+  List<WorkerState> listWorkers() {
+    return replicas.stream().map(replica -> replica.worker).toList();
+  }
+
+  /** Returns one worker with a confirmed replica per machine. */
+  List<WorkerState> listConfirmedWorkers() {
+    Set<MachineLedger> machines = new HashSet<>();
+    return replicas.stream()
+        .filter(replica -> isConfirmed(replica) && machines.add(replica.worker.machine))
+        .map(replica -> replica.worker)
+        .toList();
+  }
+
   long getCappedRecords() {
     return info.capped() ? info.recordCount() : 0;
   }
@@ -95,8 +125,7 @@ final class Block {
     for (Replica replica : replicas) {
       WorkerState worker = replica.worker;
       if (replica.state == Replica.State.PRESENT && !worker.isDown()) {
-        holders.add(
-            worker.isResponsive() && !worker.suspect ? healthyCount++ : holders.size(), worker);
+        holders.add(worker.isHealthy() ? healthyCount++ : holders.size(), worker);
       }
     }
     return holders;
@@ -105,7 +134,7 @@ final class Block {
   List<String> getAddresses() {
     List<String> addresses = new ArrayList<>(replicas.size());
     for (WorkerState holder : getHolders()) {
-      addresses.add(holder.info.address());
+      addresses.add(holder.getInfo().address());
     }
     return addresses;
   }
@@ -116,8 +145,8 @@ final class Block {
    */
   List<String> getCopySources() {
     return getHolders().reversed().stream()
-        .sorted(Comparator.comparing(holder -> holder.suspect || !holder.isResponsive()))
-        .map(holder -> holder.info.address())
+        .sorted(Comparator.comparing(holder -> !holder.isHealthy()))
+        .map(holder -> holder.getInfo().address())
         .toList();
   }
 

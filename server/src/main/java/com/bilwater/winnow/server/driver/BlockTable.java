@@ -30,11 +30,12 @@ final class BlockTable {
    * Whether the job has room to leave a wide stage's small retired blocks to the collection after
    * its end, which saves a request per worker and round.
    */
-  boolean deletionDeferrable;
+  private boolean deletionDeferrable;
 
   private final DriverContext context;
   private final Map<Long, Block> blocks = new LinkedHashMap<>();
   private final Set<Block> changedBlocks = new LinkedHashSet<>();
+  private final Set<WorkerState> deletingWorkers = new HashSet<>();
   private final Map<WorkerState, Deletions> deletions = new LinkedHashMap<>();
 
   /** The unreleased reservations of each worker, under which it may hold unknown blocks. */
@@ -113,7 +114,7 @@ final class BlockTable {
     block.complete = true;
     replica.state = Replica.State.PRESENT;
     chargeMachine(block, replica, 1);
-    replica.worker.recordWriteSuccess();
+    replica.worker.disk.recordWriteSuccess();
     changedBlocks.add(block);
   }
 
@@ -134,15 +135,15 @@ final class BlockTable {
   Replica addReplica(Block block, WorkerState worker, Replica.State state) {
     Replica replica = new Replica(worker, state, context.createId());
     block.replicas.add(replica);
-    worker.replicaCount++;
+
     chargeMachine(block, replica, 1);
     return replica;
   }
 
   private void chargeMachine(Block block, Replica replica, int sign) {
-    replica.worker.storedBytes += sign * block.info.byteCount();
+    replica.worker.disk.addReplicas(sign, sign * block.info.byteCount());
     MachineLedger machine = replica.worker.machine;
-    machine.rawBytes += block.isRaw() ? sign * block.info.byteCount() : 0;
+    machine.addRawBytes(block.isRaw() ? sign * block.info.byteCount() : 0);
     machine.addStoredRecords(sign * block.getCappedRecords());
     context.recordHeldRecords(machine);
   }
@@ -163,8 +164,7 @@ final class BlockTable {
     if (replica.state != Replica.State.DELETING) {
       replica.state = Replica.State.DELETING;
       if (block.isRaw()) {
-        replica.worker.machine.unaccountedWorkers.add(replica.worker);
-        replica.worker.machine.unaccountedMillis = context.getTimeMillis();
+        replica.worker.machine.addUnaccountedWorker(replica.worker, context.getTimeMillis());
       }
       getDeletions(replica.worker).blocks().add(block);
       changedBlocks.add(block);
@@ -188,7 +188,7 @@ final class BlockTable {
       for (Replica replica : block.replicas) {
         if (replica.state == Replica.State.PRESENT
             && replica.sequence < requestId
-            && replica.worker.info.address().equals(failure.address())) {
+            && replica.worker.getInfo().address().equals(failure.address())) {
           if (failure.missing()) {
             replica.worker.recordLostReplica(context.getTimeMillis());
             deleteReplica(block, replica);
@@ -201,22 +201,30 @@ final class BlockTable {
     return unreachableWorkers;
   }
 
+  void setDeletionDeferrable(boolean deferrable) {
+    deletionDeferrable = deferrable;
+  }
+
+  boolean isDeletionPending(WorkerState worker) {
+    return deletingWorkers.contains(worker);
+  }
+
   /** Sends each reachable worker one request for its queued deletions. */
   void sendDeletions() {
     deletions.entrySet().removeIf(entry -> entry.getValue().isEmpty());
     long pendingCount =
         deletions.keySet().stream()
-            .filter(worker -> worker.deletionPending && worker.isResponsive() && !worker.suspect)
+            .filter(worker -> isDeletionPending(worker) && worker.isHealthy())
             .count();
     boolean deferring = deletionDeferrable && deletions.size() >= MIN_DEFERRING_WORKERS;
     for (Map.Entry<WorkerState, Deletions> entry : deletions.entrySet()) {
       WorkerState worker = entry.getKey();
       if (pendingCount < context.settings.requestLimits().getDeletionCount()
-          && !worker.deletionPending
+          && !isDeletionPending(worker)
           && worker.isResponsive()
           && !(deferring && isNegligible(entry.getValue()))) {
         sendDeletions(worker, entry.getValue());
-        pendingCount += worker.deletionPending ? 1 : 0;
+        pendingCount += isDeletionPending(worker) ? 1 : 0;
       }
     }
   }
@@ -240,7 +248,7 @@ final class BlockTable {
     if (batch.isEmpty() && revoked.isEmpty()) {
       return;
     }
-    worker.deletionPending = true;
+    deletingWorkers.add(worker);
     List<Long> blockIds = new ArrayList<>(batch.stream().map(Block::getId).toList());
     revoked.forEach(reservation -> blockIds.addAll(listUnplacedIds(reservation)));
     Message request =
@@ -255,13 +263,13 @@ final class BlockTable {
         DELETE_TIMEOUT_MILLIS,
         reply -> {
           if (reply instanceof Message.Ack) {
-            worker.deletionPending = false;
+            deletingWorkers.remove(worker);
             queue.blocks().removeAll(batch);
             queue.reservations().subList(0, revoked.size()).clear();
             revoked.forEach(this::releaseReservation);
             batch.forEach(block -> removeReplica(block, worker));
           } else {
-            context.scheduleAction(JobDriver.TICK_MILLIS, () -> worker.deletionPending = false);
+            context.scheduleAction(DriverContext.TICK_MILLIS, () -> deletingWorkers.remove(worker));
           }
         });
   }
@@ -281,9 +289,9 @@ final class BlockTable {
   private void removeReplica(Block block, WorkerState worker) {
     Replica replica = Objects.requireNonNull(block.findReplica(worker));
     block.replicas.remove(replica);
-    worker.replicaCount--;
+
     if (block.isRaw()) {
-      worker.machine.unaccountedWorkers.remove(worker);
+      worker.machine.removeUnaccountedWorker(worker);
     }
     chargeMachine(block, replica, -1);
     if (block.retired && block.replicas.isEmpty()) {

@@ -49,8 +49,8 @@ final class BroadcastTree {
           parent >= 0;
           parent = parent / fanOut - 1) {
         WorkerState relay = members.get((rootIndex + parent) % members.size());
-        if (relay.isResponsive() && !relay.suspect) {
-          relays.add(relay.info.address());
+        if (relay.isHealthy()) {
+          relays.add(relay.getInfo().address());
         }
       }
       trees.add(relays);

@@ -177,7 +177,7 @@ final class CommitQueue {
       return;
     }
     Block block = blocks.allocateRawBlock(worker, 0);
-    blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true);
+    blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true);
     manifestParts.put(offset, block);
     putPending = true;
     context.callWorker(
@@ -189,7 +189,7 @@ final class CommitQueue {
           if (reply instanceof Message.Ack) {
             blocks.completeBlock(block, new BlockInfo(block.getId(), 0, bytes.length, false));
           } else {
-            worker.recordWriteFailure(context.getTimeMillis());
+            worker.disk.recordWriteFailure(context.getTimeMillis());
           }
         });
   }

@@ -19,7 +19,18 @@ import org.jspecify.annotations.Nullable;
 final class ComputePhase implements Phase {
   private static final long MAX_SMALL_RESULT_RECORDS = 1 << 16;
 
-  private final Engine engine;
+  /** Creates the phase of a job whose {@code loadStage} has finished. */
+  interface Factory {
+    ComputePhase createPhase(
+        Stage loadStage, InputStatistics statistics, ClusterLimits limits, JobPlan plan);
+  }
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final CommitQueue commits;
   private final Stage loadStage;
   private final JobProgram program;
   private final long startMillis;
@@ -39,24 +50,34 @@ final class ComputePhase implements Phase {
 
   /** Creates the program for the finished {@code loadStage}. */
   ComputePhase(
-      Engine engine,
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      CommitQueue commits,
       Algorithm algorithm,
       Stage loadStage,
       InputStatistics statistics,
       ClusterLimits limits,
       JobPlan plan) {
-    this.engine = engine;
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.commits = commits;
     this.loadStage = loadStage;
     lastRound = plan.rounds().getLast();
-    startMillis = engine.context.getTimeMillis();
+    startMillis = context.getTimeMillis();
     cap = limits.getRecordCap(statistics.recordCount());
-    engine.dispatcher.setInputBytes(statistics.byteCount());
+    scheduler.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);
-    StageOutput input = engine.lineage.addStage(loadStage);
+    StageOutput input = lineage.addStage(loadStage);
     program =
         algorithm.createProgram(
-            engine.context.assignment.spec(),
+            context.assignment.spec(),
             statistics,
             limits,
             input.getRuns(OutputKind.ROUND_RECORDS),
@@ -66,10 +87,11 @@ final class ComputePhase implements Phase {
     maxRoundRecords =
         plan.rounds().stream()
             .mapToLong(
-                bound -> bound.shuffleRecords() + Replicator.FULL_REPLICAS * bound.outputRecords())
+                bound ->
+                    bound.shuffleRecords() + ReplicaCounts.FULL_REPLICAS * bound.outputRecords())
             .max()
             .orElseThrow();
-    writtenRecords = Replicator.MIN_DURABLE_REPLICAS * statistics.recordCount();
+    writtenRecords = ReplicaCounts.MIN_DURABLE_REPLICAS * statistics.recordCount();
     thirdReplicaPending =
         plan.storedRecords() + 2 * statistics.recordCount() <= cap.clusterStoredRecords();
     if (thirdReplicaPending) {
@@ -89,10 +111,11 @@ final class ComputePhase implements Phase {
 
   /** Replays a round that an earlier driver committed, and returns the blocks that outlive it. */
   Set<Block> replayRound(Manifest.Round manifest) {
-    RoundExecution replayed = new RoundExecution(engine, roundCount++, (Step.Round) step);
-    replayed.getCurrentStage().restoreOutputs(manifest.mapTasks(), engine.blocks);
+    RoundExecution replayed =
+        new RoundExecution(context, workers, storage, lineage, roundCount++, (Step.Round) step);
+    replayed.getCurrentStage().restoreOutputs(manifest.mapTasks(), storage.blocks);
     replayed.finishMapStage(program);
-    replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), engine.blocks);
+    replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), storage.blocks);
     step = replayed.finishReduceStage(program);
     writtenRecords += replayed.countCappedReplicaRecords();
     replayed.retireOutputs();
@@ -101,31 +124,31 @@ final class ComputePhase implements Phase {
 
   @Override
   public Phase advancePhase() {
-    engine.placement.setCap(cap);
+    storage.placement.setCap(cap);
     if (thirdReplicaPending
-        && engine.commits.isEmpty()
-        && engine.context.getTimeMillis() - startMillis
-            > engine.context.settings.thirdReplicaDelayMillis()) {
+        && commits.isEmpty()
+        && context.getTimeMillis() - startMillis > context.settings.thirdReplicaDelayMillis()) {
       thirdReplicaPending = false;
       loadStage
           .getBlocks(_ -> true)
-          .forEach(block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
+          .forEach(
+              block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
     }
     while (round == null
-        ? hasCapacityForRound() || engine.commits.isEmpty()
+        ? hasCapacityForRound() || commits.isEmpty()
         : round.getCurrentStage().checkFinished()) {
       if (round == null) {
         if (step instanceof Step.Finish finish) {
-          return new PublishPhase(engine, finish);
+          return new PublishPhase(context, storage, scheduler, lineage, commits, finish);
         }
         startRound((Step.Round) step);
       } else if (round.isMapping()) {
         round.finishMapStage(program);
-        engine.scheduler.submitStage(round.getCurrentStage());
+        scheduler.submitStage(round.getCurrentStage());
       } else {
         step = round.finishReduceStage(program);
         writtenRecords += round.countCappedReplicaRecords();
-        engine.commits.addCommit(round);
+        commits.addCommit(round);
         round = null;
       }
     }
@@ -138,7 +161,7 @@ final class ComputePhase implements Phase {
   }
 
   private void startRound(Step.Round plan) {
-    int maxRounds = engine.context.assignment.spec().maxRounds();
+    int maxRounds = context.assignment.spec().maxRounds();
     if (roundCount == maxRounds) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED,
@@ -147,15 +170,15 @@ final class ComputePhase implements Phase {
     if (plan.name().equals(lastRound.name())
         && lastRound.outputRecords() <= MAX_SMALL_RESULT_RECORDS) {
       // Almost no serial work follows, so this round can wait for cores that other jobs leave idle.
-      engine.dispatcher.setInputBytes(0);
+      scheduler.setInputBytes(0);
     }
-    engine.blocks.deletionDeferrable = hasCapacityForRound();
-    round = new RoundExecution(engine, roundCount++, plan);
-    engine.scheduler.submitStage(round.getCurrentStage());
+    storage.blocks.setDeletionDeferrable(hasCapacityForRound());
+    round = new RoundExecution(context, workers, storage, lineage, roundCount++, plan);
+    scheduler.submitStage(round.getCurrentStage());
   }
 
   @Override
   public Stage getCurrentStage() {
-    return round == null ? engine.lineage.getStages().getLast() : round.getCurrentStage();
+    return round == null ? lineage.getStages().getLast() : round.getCurrentStage();
   }
 }

@@ -15,12 +15,12 @@ final class CopyComparison {
   /** Ranges that the same workers hold, and one task per holder. */
   private record Group(List<SourceSet.FileRange> ranges, List<Task> tasks) {}
 
-  private final Engine engine;
+  private final TaskScheduler scheduler;
   private final List<Group> pendingGroups = new ArrayList<>();
 
   /** Starts the comparison; {@code progressStage} receives its tasks. */
-  CopyComparison(Engine engine, Stage progressStage, SourceSet sources) {
-    this.engine = engine;
+  CopyComparison(TaskScheduler scheduler, Stage progressStage, SourceSet sources) {
+    this.scheduler = scheduler;
     // Row order is irrelevant here, so all parts with the same holders are read together.
     Map<List<WorkerState>, List<SourcePart>> partsByHolders = new LinkedHashMap<>();
     for (SourcePart part : sources.parts()) {
@@ -45,13 +45,12 @@ final class CopyComparison {
     Task task =
         new SourceTask(
             stage,
-            engine.placement,
             new SourceTask.Source(
                 SourceSet.countBytes(ranges), ranges, List.of(holder), null, null),
             worker -> new TaskWork.ChecksumSplits(SourceSet.locateSplits(ranges, worker, null)),
             null);
     stage.tasks.add(task);
-    engine.scheduler.submitStage(stage);
+    scheduler.submitStage(stage);
     return task;
   }
 
@@ -93,8 +92,8 @@ final class CopyComparison {
             "%s has different content on %s and %s"
                 .formatted(
                     group.ranges().get(rangeIndex).part().file().location(),
-                    getHolder(first).info.id(),
-                    getHolder(other).info.id()));
+                    getHolder(first).getInfo().id(),
+                    getHolder(other).getInfo().id()));
       }
     }
     return finishedTasks.size() == group.tasks().size();

@@ -15,45 +15,50 @@ import org.jspecify.annotations.Nullable;
 final class DiskRebalancer {
   private record Move(Block block, Replica source, Replica target) {}
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private final Replicator replicator;
   private final List<Move> moves = new ArrayList<>();
   private long nextStartMillis;
 
-  DiskRebalancer(Engine engine) {
-    this.engine = engine;
+  DiskRebalancer(
+      DriverContext context, WorkerTable workers, BlockTable blocks, Replicator replicator) {
+    this.context = context;
+    this.workers = workers;
+    this.blocks = blocks;
+    this.replicator = replicator;
   }
 
   /** Starts a batch of moves, unless the disks that the last one freed have yet to be retried. */
   void startMoves() {
-    long now = engine.context.getTimeMillis();
+    long now = context.getTimeMillis();
     if (now < nextStartMillis) {
       return;
     }
-    List<Block> unplaceable = engine.replicator.findUnplaceableBlocks();
+    List<Block> unplaceable = replicator.findUnplaceableBlocks();
     if (unplaceable.isEmpty()) {
-      nextStartMillis = now + JobDriver.TICK_MILLIS;
+      nextStartMillis = now + DriverContext.TICK_MILLIS;
       return;
     }
-    nextStartMillis = now + WorkerState.DISK_FAILURE_BACKOFF_MILLIS;
+    nextStartMillis = now + WorkerDisk.FAILURE_BACKOFF_MILLIS;
     List<MachineLedger> targetMachines =
         unplaceable.getFirst().getHolders().stream().map(holder -> holder.machine).toList();
     List<WorkerState> targets =
-        engine.workers.getRing().stream()
+        workers.getRing().stream()
             .filter(worker -> targetMachines.contains(worker.machine))
-            .sorted(Comparator.comparingLong(WorkerState::estimateFreeDiskBytes).reversed())
+            .sorted(Comparator.comparingLong(worker -> -worker.disk.estimateFreeBytes()))
             .toList();
     long remainingBytes = Block.countBytes(unplaceable);
     for (WorkerState target : targets) {
-      for (Block block : engine.blocks.getBlocks()) {
+      for (Block block : blocks.getBlocks()) {
         if (remainingBytes <= 0) {
           return;
         }
         Replica source =
-            engine.replicator.canCopyBlock(block, target)
-                ? findSource(block, targetMachines)
-                : null;
+            replicator.canCopyBlock(block, target) ? findSource(block, targetMachines) : null;
         if (source != null) {
-          moves.add(new Move(block, source, engine.replicator.copyBlock(block, target)));
+          moves.add(new Move(block, source, replicator.copyBlock(block, target)));
           remainingBytes -= block.info.byteCount();
         }
       }
@@ -63,12 +68,12 @@ final class DiskRebalancer {
   /** Returns a movable replica of {@code block} on a full disk outside {@code targetMachines}. */
   private @Nullable Replica findSource(Block block, List<MachineLedger> targetMachines) {
     // The cap counts uploaded chunks on the machines that the upload chose.
-    boolean pinned = block.isRaw() && engine.context.assignment.maxInputFraction() < 1;
+    boolean pinned = block.isRaw() && context.assignment.maxInputFraction() < 1;
     if (block.retired || pinned || !isSettled(block, block.targetReplicaCount)) {
       return null;
     }
     return block.replicas.stream()
-        .filter(replica -> isUsable(block, replica) && replica.worker.isDiskFull())
+        .filter(replica -> isUsable(block, replica) && replica.worker.disk.isFull())
         .filter(replica -> !targetMachines.contains(replica.worker.machine))
         .findFirst()
         .orElse(null);
@@ -79,7 +84,7 @@ final class DiskRebalancer {
     for (Move move : moves) {
       Block block = move.block();
       if (!move.target().requestPending && isSettled(block, block.targetReplicaCount + 1)) {
-        engine.replicator.deleteSurplus(block, List.of(move.source()));
+        replicator.deleteSurplus(block, List.of(move.source()));
       }
     }
     moves.removeIf(move -> !move.target().requestPending);

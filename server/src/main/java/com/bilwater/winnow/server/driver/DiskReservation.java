@@ -25,20 +25,19 @@ final class DiskReservation {
    *
    * @throws WinnowException if {@code requiredBytes} exceeds the cluster's disks
    */
-  DiskReservation(Engine engine, long requiredBytes, long diskBytes) {
-    context = engine.context;
+  DiskReservation(DriverContext context, WorkerTable workers, long requiredBytes, long diskBytes) {
+    this.context = context;
     request = new CatalogMessage.ReserveDisk(context.lease, requiredBytes, diskBytes);
-    long capacityBytes = requireCapacity(engine, requiredBytes);
-    if (diskBytes <= capacityBytes / engine.workers.getRing().size() / SMALL_JOB_DIVISOR) {
+    long capacityBytes = requireCapacity(workers.getRing(), requiredBytes);
+    if (diskBytes <= capacityBytes / workers.getRing().size() / SMALL_JOB_DIVISOR) {
       lastReply = new Message.Ack();
     }
   }
 
   /** Returns the cluster's disk space for jobs, or refuses a job that needs more. */
-  static long requireCapacity(Engine engine, long requiredBytes) {
-    List<WorkerState> workers = engine.workers.getRing();
+  static long requireCapacity(List<WorkerState> workers, long requiredBytes) {
     long capacityBytes =
-        workers.stream().mapToLong(worker -> worker.info.getReservableDiskBytes()).sum();
+        workers.stream().mapToLong(worker -> worker.getInfo().getReservableDiskBytes()).sum();
     if (requiredBytes > capacityBytes) {
       throw createRefusal(requiredBytes, capacityBytes);
     }

@@ -19,7 +19,10 @@ import org.slf4j.LoggerFactory;
 
 /** What all parts of a driver share: the job, the environment, the counters and the timeouts. */
 final class DriverContext {
-  private static final Logger LOG = LoggerFactory.getLogger(JobDriver.class);
+  /** The interval between two passes without an event. */
+  static final long TICK_MILLIS = 50;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DriverContext.class);
   private static final long COORDINATOR_RETRY_MILLIS = 50;
 
   /** A driver that reaches no coordinator for this long stops; the next leader replaces it. */
@@ -30,15 +33,15 @@ final class DriverContext {
   final DriverEnvironment environment;
   final DriverSettings settings;
   final SplittableRandom random;
-  long taskCount;
-  long rerunTaskCount;
-  long speculativeTaskCount;
+  private long taskCount;
+  private long rerunTaskCount;
+  private long speculativeTaskCount;
 
   /** The writes that full disks have failed since disk space was last reclaimed. */
-  int diskFailureCount;
+  private int diskFailureCount;
 
   /** How long events accumulate before a pass. */
-  long advanceDelayMillis;
+  private long advanceDelayMillis;
 
   private final Runnable advanceAction;
   private final long originMillis;
@@ -104,17 +107,28 @@ final class DriverContext {
   }
 
   /** Logs where a successful attempt spent its time, at debug level. */
-  void logAttempt(TaskAttempt attempt, long runMillis) {
-    if (LOG.isDebugEnabled()) {
-      LOG.debug(
-          "job={} epoch={} {} ran {} ms on {} and waited {} ms",
-          lease.jobId(),
-          lease.epoch(),
-          attempt.task.getLabel(),
-          runMillis,
-          attempt.worker.info.id(),
-          getTimeMillis() - attempt.launchMillis - runMillis);
-    }
+  void logAttempt(String label, WorkerState worker, long runMillis, long waitMillis) {
+    LOG.debug(
+        "job={} epoch={} {} ran {} ms on {} and waited {} ms",
+        lease.jobId(),
+        lease.epoch(),
+        label,
+        runMillis,
+        worker.getInfo().id(),
+        waitMillis);
+  }
+
+  void countTasks(int count) {
+    taskCount += count;
+  }
+
+  void countRerun(boolean speculative) {
+    rerunTaskCount++;
+    speculativeTaskCount += speculative ? 1 : 0;
+  }
+
+  void setAdvanceDelayMillis(long delayMillis) {
+    advanceDelayMillis = delayMillis;
   }
 
   /** Schedules one pass over the driver's state, after the events that are already queued. */
@@ -213,9 +227,9 @@ final class DriverContext {
   /** Calls {@code worker} and records whether it answered. */
   void callWorker(
       WorkerState worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
-    long incarnation = worker.info.incarnation();
+    long incarnation = worker.getInfo().incarnation();
     environment.callWorker(
-        worker.info,
+        worker.getInfo(),
         request,
         timeoutMillis,
         reply ->
@@ -228,10 +242,10 @@ final class DriverContext {
                   // What an earlier incarnation confirmed says nothing about the worker's present
                   // disk.
                   Message currentReply =
-                      incarnation == worker.info.incarnation()
+                      incarnation == worker.getInfo().incarnation()
                           ? reply
                           : new Message.Unreachable(false);
-                  worker.recordReply(currentReply);
+                  worker.recordReachability(!(currentReply instanceof Message.Unreachable));
                   if (hasCode(currentReply, ErrorCode.INSUFFICIENT_DISK)) {
                     recordDiskFailure(worker);
                   }
@@ -289,7 +303,7 @@ final class DriverContext {
 
   /** Records a write that failed because the disk of {@code worker} is full. */
   void recordDiskFailure(WorkerState worker) {
-    worker.recordDiskFailure(getTimeMillis());
+    worker.disk.recordLackOfSpace(getTimeMillis());
     diskFailureCount++;
     lastDiskFailureMillis = getTimeMillis();
     if (firstDiskFailureMillis < 0) {
@@ -297,10 +311,19 @@ final class DriverContext {
     }
   }
 
+  /**
+   * Returns whether {@code minCount} writes have failed on full disks since the last true result.
+   */
+  boolean pollDiskFailures(int minCount) {
+    boolean reached = diskFailureCount >= minCount;
+    diskFailureCount = reached ? 0 : diskFailureCount;
+    return reached;
+  }
+
   /** Returns whether a worker is still avoided because its disk was full. */
   boolean hasRecentDiskFailure() {
     return lastDiskFailureMillis >= 0
-        && getTimeMillis() < lastDiskFailureMillis + WorkerState.DISK_FAILURE_BACKOFF_MILLIS;
+        && getTimeMillis() < lastDiskFailureMillis + WorkerDisk.FAILURE_BACKOFF_MILLIS;
   }
 
   /** Returns for how long full disks have been failing writes without any progress of the job. */

@@ -21,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  * only if it reproduces the digest of the accepted task. It is a disposable copy: the log still
  * names the accepted blocks, and after any difficulty the job waits for those.
  */
-final class InputReloader {
+final class InputReloader implements InputRecovery {
   /** The source of an accepted load task. */
-  private record TaskSource(Manifest.Source source, SourceExtent extent) {}
+  private record TaskSource(LoadedSource source, SourceExtent extent) {}
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
   private final Map<Task, Task> reloadsByTask = new LinkedHashMap<>();
 
   /** The tasks that wait for a listing of their source. */
@@ -42,11 +45,15 @@ final class InputReloader {
 
   private @Nullable SourceLocator locator;
 
-  InputReloader(Engine engine) {
-    this.engine = engine;
+  InputReloader(
+      DriverContext context, WorkerTable workers, JobStorage storage, TaskScheduler scheduler) {
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
   }
 
-  void enableReloads(List<Manifest.Source> sources) {
+  void enableReloads(List<LoadedSource> sources) {
     taskSources =
         sources.stream()
             .flatMap(
@@ -63,14 +70,14 @@ final class InputReloader {
     stopListing();
   }
 
-  /** Starts a reload of {@code task}, unless one is running, has a usable output or has failed. */
-  void requestReload(Task task) {
+  @Override
+  public void requestReload(Task task) {
     if (!taskSources.isEmpty()
         && getLocation(task) != null
         && !reloadsByTask.containsKey(task)
         && !abandonedTasks.contains(task)
         && requestedTasks.add(task)) {
-      engine.context.requestAdvance();
+      context.requestAdvance();
     }
   }
 
@@ -78,8 +85,8 @@ final class InputReloader {
     return taskSources.get(task.index).source().location();
   }
 
-  /** Returns the task whose blocks readers of {@code task} should use. */
-  Task selectProducer(Task task) {
+  @Override
+  public Task selectProducer(Task task) {
     Task reload = reloadsByTask.get(task);
     return reload != null && isUsable(reload, task) && !task.isOutputAvailable() ? reload : task;
   }
@@ -88,7 +95,7 @@ final class InputReloader {
    * Starts the requested reloads, and discards those that have failed, are lost or are unneeded.
    */
   void checkReloads() {
-    if (unlistedWorkers.removeIf(Predicate.not(WorkerPartListing::isSilent))) {
+    if (unlistedWorkers.removeIf(WorkerState::isHealthy)) {
       abandonedTasks.clear();
     }
     requestedTasks.removeIf(Task::isOutputAvailable);
@@ -122,13 +129,14 @@ final class InputReloader {
   private void advanceListing() {
     if (locator == null) {
       String location = Objects.requireNonNull(getLocation(requestedTasks.iterator().next()));
-      locator = new SourceLocator(engine, location, ListingPurpose.RELOAD);
+      locator =
+          new SourceLocator(context, workers, storage, scheduler, location, ListingPurpose.RELOAD);
     }
     SourceSet sources;
     try {
       sources = locator.findSources();
     } catch (WinnowException failure) {
-      engine.context.logEvent("cannot list its source for a reload: " + failure.getMessage());
+      context.logEvent("cannot list its source for a reload: " + failure.getMessage());
       sources = SourceSet.createShared(List.of(), null);
     }
     if (sources == null) {
@@ -147,13 +155,13 @@ final class InputReloader {
       }
     }
     locator.getSkippedWorkers().stream()
-        .filter(WorkerPartListing::isSilent)
+        .filter(Predicate.not(WorkerState::isHealthy))
         .forEach(unlistedWorkers::add);
     stopListing();
   }
 
   private void startReload(
-      Task task, Manifest.Source source, List<SourceSet.FileRange> ranges, SourceAccess access) {
+      Task task, LoadedSource source, List<SourceSet.FileRange> ranges, SourceAccess access) {
     if (ranges.isEmpty()) {
       abandonedTasks.add(task);
       return;
@@ -165,31 +173,30 @@ final class InputReloader {
       abandonedTasks.add(task);
       return;
     }
-    engine.context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
+    context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
     Stage stage = new Stage("reloading", Stage.Output.RECOMPUTABLE);
     Task reload =
         new SourceTask(
             stage,
-            engine.placement,
             readSource,
             worker ->
                 new TaskWork.LoadInput(
                     source.inspection(),
                     SourceSet.locateSplits(ranges, worker, null),
                     source.kind(),
-                    engine.context.assignment.spec().seed()),
+                    context.assignment.spec().seed()),
             _ -> {});
     reload.baseOffset = task.baseOffset;
     stage.tasks.add(reload);
     reloadsByTask.put(task, reload);
-    engine.scheduler.submitRepetition(reload);
+    scheduler.submitRepetition(reload);
   }
 
   private void stopListing() {
     if (locator != null) {
       locator.discardListing();
       locator = null;
-      engine.context.environment.getListingBudget().releaseReservation(engine.context.lease);
+      context.environment.getListingBudget().releaseReservation(context.lease);
     }
   }
 
@@ -203,7 +210,7 @@ final class InputReloader {
   }
 
   private void discardReload(Task reload) {
-    engine.scheduler.withdrawTask(reload);
-    reload.stage.getBlocks(_ -> true).forEach(engine.blocks::retireBlock);
+    scheduler.withdrawTask(reload);
+    reload.stage.getBlocks(_ -> true).forEach(storage.blocks::retireBlock);
   }
 }

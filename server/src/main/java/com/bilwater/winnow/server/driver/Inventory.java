@@ -17,6 +17,12 @@ final class Inventory {
   private static final long TIMEOUT_MILLIS = 5000;
   private static final long RETRY_MILLIS = 200;
 
+  private static final class RequestState {
+    boolean pending;
+    long nextMillis;
+  }
+
+  private final WorkerMap<RequestState> requests = new WorkerMap<>(RequestState::new);
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
@@ -41,20 +47,20 @@ final class Inventory {
   /** Returns whether every healthy worker has reported its blocks. */
   boolean isComplete() {
     return workers.getRing().stream()
-        .allMatch(worker -> worker.inventoried || worker.suspect || !worker.isResponsive());
+        .allMatch(worker -> worker.isInventoried() || !worker.isHealthy());
   }
 
   void sendRequests() {
     long requestCount =
         workers.getRing().stream()
-            .filter(worker -> worker.inventoryPending && worker.isResponsive() && !worker.suspect)
+            .filter(worker -> requests.getValue(worker).pending && worker.isHealthy())
             .count();
     long now = context.getTimeMillis();
     for (WorkerState worker : workers.getRing()) {
-      if (!worker.inventoried
-          && !worker.inventoryPending
+      if (!worker.isInventoried()
+          && !requests.getValue(worker).pending
           && !worker.isDown()
-          && now >= worker.nextInventoryMillis
+          && now >= requests.getValue(worker).nextMillis
           && requestCount++ < context.settings.requestLimits().getInventoryCount()) {
         sendRequest(worker);
       }
@@ -62,11 +68,11 @@ final class Inventory {
   }
 
   private void sendRequest(WorkerState worker) {
-    worker.inventoryPending = true;
+    requests.getValue(worker).pending = true;
     // A replica that is added or removed while the request is in flight is newer than the reply.
     Map<Long, Replica> knownReplicas = new HashMap<>();
     Set<Block> expectedBlocks = new LinkedHashSet<>();
-    if (worker.replicaCount > 0) {
+    if (worker.disk.hasReplicas()) {
       for (Block block : blocks.getBlocks()) {
         Replica replica = block.findReplica(worker);
         if (replica != null) {
@@ -85,14 +91,10 @@ final class Inventory {
         new BlockMessage.ListBlocks(context.lease),
         TIMEOUT_MILLIS,
         reply -> {
-          worker.inventoryPending = false;
-          worker.nextInventoryMillis = context.getTimeMillis() + RETRY_MILLIS;
+          requests.getValue(worker).pending = false;
+          requests.getValue(worker).nextMillis = context.getTimeMillis() + RETRY_MILLIS;
           if (reply instanceof BlockMessage.BlockList list) {
-            worker.inventoried = true;
-            if (worker.firstInventoryMissing) {
-              worker.firstInventoryMissing = false;
-              worker.machine.unaccountedWorkers.remove(worker);
-            }
+            worker.recordInventory();
             for (BlockInfo info : list.blocks()) {
               if (knownReplicas.containsKey(info.blockId())) {
                 expectedBlocks.remove(blocks.findBlock(info.blockId()));
@@ -109,7 +111,7 @@ final class Inventory {
               blocks.deleteReplica(block, Objects.requireNonNull(knownReplicas.get(block.getId())));
             }
           } else {
-            worker.unreachable = true;
+            worker.recordReachability(false);
           }
         });
   }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * no state that a successor cannot rebuild from the log and the workers.
  */
 public final class JobDriver {
-  static final long TICK_MILLIS = 50;
 
   /**
    * A pass scans the workers, the started tasks and the blocks of a commit, so larger jobs make
@@ -36,7 +35,13 @@ public final class JobDriver {
 
   private final DriverContext context;
   private final AlgorithmRegistry algorithms;
-  private final Engine engine;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
+  private final InputReloader reloader;
+  private final Lineage lineage;
+  private final CommitQueue commits;
+  private final CapacityReclaimer reclaimer;
   private @Nullable Phase phase;
 
   /** Empty once the load phase owns it. */
@@ -57,7 +62,15 @@ public final class JobDriver {
     offer = Objects.requireNonNullElse(assignment.upload(), UploadOffer.EMPTY);
     context =
         new DriverContext(assignment.withoutUpload(), environment, settings, this::advanceJob);
-    engine = new Engine(context);
+    workers = new WorkerTable(context);
+    storage = new JobStorage(context, workers);
+    scheduler = new TaskScheduler(context, workers, storage);
+    reloader = new InputReloader(context, workers, storage, scheduler);
+    lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
+    commits =
+        new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
+    reclaimer =
+        new CapacityReclaimer(context, workers, storage, scheduler, lineage, commits, reloader);
   }
 
   /** Starts the job. Like every other method, it must be called on the driver's thread. */
@@ -66,12 +79,11 @@ public final class JobDriver {
   }
 
   private void runTick() {
-    if (context.getWaitMillis() > MAX_ISOLATED_WAIT_MILLIS
-        && engine.workers.isMajorityUnreachable()) {
+    if (context.getWaitMillis() > MAX_ISOLATED_WAIT_MILLIS && workers.isMajorityUnreachable()) {
       context.stopDriver("losing contact with most healthy workers");
       return;
     }
-    context.scheduleAction(TICK_MILLIS, this::runTick);
+    context.scheduleAction(DriverContext.TICK_MILLIS, this::runTick);
     context.requestAdvance();
     Stage stage =
         phase == null ? new Stage("starting", Stage.Output.NONE) : phase.getCurrentStage();
@@ -83,22 +95,22 @@ public final class JobDriver {
             stage.tasks.size(),
             context.getWaitSubject(),
             !getUploads().stream().allMatch(Upload::isComplete),
-            engine.replicator.countUnderReplicatedBlocks(),
+            storage.replicator.countUnderReplicatedBlocks(),
             context.getCounters()));
   }
 
   private void advanceJob() {
-    engine.workers.refreshWorkers();
-    context.advanceDelayMillis =
+    workers.refreshWorkers();
+    context.setAdvanceDelayMillis(
         Math.min(
             MAX_ADVANCE_DELAY_MILLIS,
-            (engine.workers.getRing().size()
-                    + (engine.commits.isEmpty()
-                            ? engine.blocks.getChangedBlocks()
-                            : engine.blocks.getBlocks())
+            (workers.getRing().size()
+                    + (commits.isEmpty()
+                            ? storage.blocks.getChangedBlocks()
+                            : storage.blocks.getBlocks())
                         .size()
-                    + engine.scheduler.countScannedTasks())
-                / SCANNED_ENTRIES_PER_MILLI);
+                    + scheduler.countScannedTasks())
+                / SCANNED_ENTRIES_PER_MILLI));
     Phase next = phase == null ? createFirstPhase() : phase;
     if (next == null) {
       return;
@@ -109,19 +121,35 @@ public final class JobDriver {
       next = phase.advancePhase();
     } while (!next.equals(phase));
     boolean replicaTargetsKnown = next.hasReplicaTargets();
-    context.runAction(
-        () -> {
-          engine.commits.advanceCommits();
-          engine.sendRequests(replicaTargetsKnown);
-        });
+    context.runAction(() -> sendRequests(replicaTargetsKnown));
+  }
+
+  /**
+   * Sends every request that the present state calls for. No replica is surplus unless {@code
+   * replicaTargetsKnown}.
+   */
+  private void sendRequests(boolean replicaTargetsKnown) {
+    commits.advanceCommits();
+    storage.inventory.sendRequests();
+    storage.quotas.checkWriters();
+    reloader.checkReloads();
+    scheduler.launchAttempts(reclaimer.getMaxLaunchStageIndex());
+    storage.replicator.sendRequests();
+    if (replicaTargetsKnown) {
+      reclaimer.reclaimDiskSpace();
+      if (scheduler.pollDeferral() || storage.replicator.isShortOfCapacity()) {
+        reclaimer.reclaimCapacity();
+      }
+    }
+    storage.blocks.sendDeletions();
   }
 
   private @Nullable Phase createFirstPhase() {
     JobAssignment job = context.assignment;
-    if (engine.workers.getUpMachineCount() < Replicator.MIN_DURABLE_REPLICAS) {
+    if (workers.getUpMachineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
-          "workers on at least 2 machines; " + engine.workers.getUpMachineCount() + " are up");
+          "workers on at least 2 machines; " + workers.getUpMachineCount() + " are up");
       return null;
     }
 
@@ -137,12 +165,36 @@ public final class JobDriver {
                   algorithm.getVersion()));
     }
     if (job.manifests().isEmpty()
-        && !engine.context.ensureVersionPinned(algorithm.getVersion(), () -> null)) {
+        && !context.ensureVersionPinned(algorithm.getVersion(), () -> null)) {
       return null;
     }
+    ComputePhase.Factory computeFactory =
+        (loadStage, statistics, limits, plan) ->
+            new ComputePhase(
+                context,
+                workers,
+                storage,
+                scheduler,
+                lineage,
+                commits,
+                algorithm,
+                loadStage,
+                statistics,
+                limits,
+                plan);
     return job.manifests().isEmpty()
-        ? new LoadPhase(engine, algorithm, offer, 0)
-        : new RecoveryPhase(engine, algorithm);
+        ? new LoadPhase(
+            context,
+            workers,
+            storage,
+            scheduler,
+            lineage,
+            commits,
+            reloader,
+            algorithm,
+            computeFactory,
+            offer)
+        : new RecoveryPhase(context, workers, storage, reloader, algorithm, computeFactory);
   }
 
   private List<Upload> getUploads() {
@@ -153,13 +205,13 @@ public final class JobDriver {
   public Message handleRequest(DriverMessage.Request request) {
     context.requestAdvance();
     return switch (request) {
-      case DriverMessage.RequestQuota quotaRequest -> engine.scheduler.requestQuota(quotaRequest);
+      case DriverMessage.RequestQuota quotaRequest -> scheduler.requestQuota(quotaRequest);
       case DriverMessage.QuotaReplicated report -> {
-        context.runAction(() -> engine.quotas.applyReport(report));
+        context.runAction(() -> storage.quotas.applyReport(report));
         yield new Message.Ack();
       }
       case DriverMessage.AttemptFinished finished -> {
-        context.runAction(() -> engine.scheduler.applyNotification(finished));
+        context.runAction(() -> scheduler.applyNotification(finished));
         yield new Message.Ack();
       }
       case DriverMessage.ListUploads listing ->

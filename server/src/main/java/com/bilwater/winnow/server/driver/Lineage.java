@@ -25,7 +25,7 @@ final class Lineage {
   private final BlockTable blocks;
   private final TaskScheduler scheduler;
   private final Replicator replicator;
-  private final InputReloader reloader;
+  private final InputRecovery reloader;
   private final List<Stage> stages = new ArrayList<>();
 
   private int lastRetiredStageIndex;
@@ -36,7 +36,7 @@ final class Lineage {
       BlockTable blocks,
       TaskScheduler scheduler,
       Replicator replicator,
-      InputReloader reloader) {
+      InputRecovery reloader) {
     this.context = context;
     this.blocks = blocks;
     this.scheduler = scheduler;
@@ -168,7 +168,7 @@ final class Lineage {
       scheduler.rerunTask(producer, block);
     } else {
       reloader.requestReload(producer);
-      List<String> ids = block.replicas.stream().map(replica -> replica.worker.info.id()).toList();
+      List<String> ids = block.listWorkers().stream().map(worker -> worker.getInfo().id()).toList();
       context.reportWait(
           ErrorCode.INPUT_LOST,
           "a replica of input block "

@@ -9,14 +9,26 @@ import org.jspecify.annotations.Nullable;
  * Keeps a load within the input-fraction cap, and refuses one that cannot fit the cap or the disks.
  */
 final class LoadCapacity {
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
   private final SourceLoader loader;
   private final int machineCount;
   private long provenRecordCount;
   private long loadedBytes;
 
-  LoadCapacity(Engine engine, SourceLoader loader, int machineCount) {
-    this.engine = engine;
+  LoadCapacity(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      SourceLoader loader,
+      int machineCount) {
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
     this.loader = loader;
     this.machineCount = machineCount;
   }
@@ -28,7 +40,7 @@ final class LoadCapacity {
   void updateCap(@Nullable Stage loadStage) {
     long loadedCount = loadStage == null ? 0 : loadStage.roundRecordCount;
     loadedBytes = loadStage == null ? 0 : loadStage.roundByteCount;
-    for (Task task : engine.scheduler.getStartedTasks()) {
+    for (Task task : scheduler.getStartedTasks()) {
       if (task.stage.equals(loadStage) && task.output == null) {
         long recordCount = 0;
         long byteCount = 0;
@@ -43,10 +55,9 @@ final class LoadCapacity {
     provenRecordCount =
         Math.max(provenRecordCount, Math.max(loadedCount, loader.getCountedRecords()));
     RecordCap cap =
-        RecordCap.create(
-            engine.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
+        RecordCap.create(context.assignment.maxInputFraction(), provenRecordCount, machineCount);
     Upload upload = loader.getUpload();
-    engine.placement.setCap(upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
+    storage.placement.setCap(upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
   }
 
   /**
@@ -54,31 +65,32 @@ final class LoadCapacity {
    * that can finish is left to admission, which names the exact remedy.
    */
   void checkCap() {
-    RecordCap cap = engine.placement.getCap();
+    RecordCap cap = storage.placement.getCap();
     boolean uploaded = loader.getUpload() != null;
     // Uploaded chunks reduce storedRecords only.
     boolean fits =
         uploaded
             ? UploadCap.holdsInput(cap.storedRecords(), machineCount, provenRecordCount)
-            : Replicator.MIN_DURABLE_REPLICAS * provenRecordCount <= cap.clusterStoredRecords();
-    if (engine.context.getWaitMillis() > 0 && !fits) {
+            : ReplicaCounts.MIN_DURABLE_REPLICAS * provenRecordCount <= cap.clusterStoredRecords();
+    if (context.getWaitMillis() > 0 && !fits) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
           ("%d machines cannot store %d replicas of the input%s at input fraction %s."
                   + " Raise --max-input-fraction or add machines; see 'winnow plan'")
               .formatted(
                   machineCount,
-                  Replicator.MIN_DURABLE_REPLICAS,
+                  ReplicaCounts.MIN_DURABLE_REPLICAS,
                   uploaded ? " and its uploaded files" : "",
-                  engine.context.assignment.maxInputFraction()));
+                  context.assignment.maxInputFraction()));
     }
   }
 
   /** Refuses a blocked job whose upload and loaded part already need more than all disks. */
   void checkDiskSpace() {
-    if (loadedBytes > 0 && engine.context.getWaitMillis() > 0) {
+    if (loadedBytes > 0 && context.getWaitMillis() > 0) {
       DiskReservation.requireCapacity(
-          engine, loader.getUploadBytes() + Replicator.MIN_DURABLE_REPLICAS * loadedBytes);
+          workers.getRing(),
+          loader.getUploadBytes() + ReplicaCounts.MIN_DURABLE_REPLICAS * loadedBytes);
     }
   }
 }

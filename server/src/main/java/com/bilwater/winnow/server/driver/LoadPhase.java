@@ -16,14 +16,24 @@ final class LoadPhase implements Phase {
   /** The disk space that a job reserves until it has a plan, per byte of its source files. */
   private static final int ESTIMATED_DISK_FACTOR = 3;
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final CommitQueue commits;
+  private final InputReloader reloader;
   private final Algorithm algorithm;
   private final JobSpec spec;
   private final UploadOffer offer;
-  private final int machineCount;
-  private final long minDiskBytes;
-  private final SourceLoader mainLoader;
-  private final LoadCapacity capacity;
+  private final ComputePhase.Factory computeFactory;
+  private int machineCount;
+
+  /** The disk space that must be reserved before loading starts. */
+  private long minDiskBytes;
+
+  private SourceLoader mainLoader;
+  private LoadCapacity capacity;
   private @Nullable SourceLoader sideLoader;
 
   /** The second listing, which waits for the workers that the first one skipped without a proof. */
@@ -36,40 +46,70 @@ final class LoadPhase implements Phase {
   private @Nullable Phase computePhase;
   private boolean loadAdmitted;
 
-  /** Starts loading, once at least {@code minDiskBytes} of disk space are reserved. */
-  LoadPhase(Engine engine, Algorithm algorithm, UploadOffer offer, long minDiskBytes) {
-    this(engine, algorithm, offer, minDiskBytes, null);
+  LoadPhase(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      CommitQueue commits,
+      InputReloader reloader,
+      Algorithm algorithm,
+      ComputePhase.Factory computeFactory,
+      UploadOffer offer) {
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.commits = commits;
+    this.reloader = reloader;
+    this.algorithm = algorithm;
+    this.computeFactory = computeFactory;
+    this.offer = offer;
+    spec = context.assignment.spec();
+    algorithm.validateSpec(spec);
+    resetLoad(null);
   }
 
-  private LoadPhase(
-      Engine engine,
-      Algorithm algorithm,
-      UploadOffer offer,
-      long minDiskBytes,
-      @Nullable SourceLocator finishedLocator) {
-    this.minDiskBytes = minDiskBytes;
-    this.engine = engine;
-    this.algorithm = algorithm;
-    spec = engine.context.assignment.spec();
-    algorithm.validateSpec(spec);
-    this.offer = offer;
-    machineCount = engine.workers.getClusterLimits().machineCount();
-    engine.inventory.retainOnly(Set.of());
+  /**
+   * Discards what has been loaded, and starts from {@code finishedLocator} or from a new listing.
+   */
+  private void resetLoad(@Nullable SourceLocator finishedLocator) {
+    machineCount = workers.getClusterLimits().machineCount();
+    storage.inventory.retainOnly(Set.of());
     mainLoader =
         new SourceLoader(
-            engine,
+            context,
+            workers,
+            scheduler,
+            lineage,
             algorithm.getInputShape(),
             finishedLocator != null
                 ? finishedLocator
                 : new SourceLocator(
-                    engine, spec.input(), offer.files(), offer.forced(), ListingPurpose.LOAD),
+                    context,
+                    workers,
+                    storage,
+                    scheduler,
+                    spec.input(),
+                    offer.files(),
+                    offer.forced(),
+                    ListingPurpose.LOAD),
             null);
-    capacity = new LoadCapacity(engine, mainLoader, machineCount);
+    capacity = new LoadCapacity(context, workers, storage, scheduler, mainLoader, machineCount);
+    sideLoader = null;
+    completeLocator = null;
+    loadStage = null;
+    acceptance = null;
+    reservation = null;
+    loadAdmitted = false;
+    context.requestAdvance();
   }
 
   /** Returns the uploads that the job still reads from. */
   List<Upload> getActiveUploads() {
-    boolean accepted = computePhase != null && engine.commits.isEmpty();
+    boolean accepted = computePhase != null && commits.isEmpty();
     return loadAdmitted && !accepted ? getUploads() : List.of();
   }
 
@@ -92,44 +132,53 @@ final class LoadPhase implements Phase {
       }
       if (!isProvenComplete()) {
         if (completeLocator == null) {
-          completeLocator = new SourceLocator(engine, spec.input(), ListingPurpose.LOAD_COMPLETE);
+          completeLocator =
+              new SourceLocator(
+                  context, workers, storage, scheduler, spec.input(), ListingPurpose.LOAD_COMPLETE);
         }
         if (completeLocator.findSources() == null) {
           return this;
         }
         if (!completeLocator.hasSameParts(mainLoader.getLocator())) {
-          engine.context.logEvent("loads again with the parts of the skipped workers");
-          return new LoadPhase(engine, algorithm, offer, minDiskBytes, completeLocator);
+          context.logEvent("loads again with the parts of the skipped workers");
+          resetLoad(completeLocator);
+          return this;
         }
       }
       acceptance =
           new Acceptance(
-              engine,
+              context,
+              workers,
+              scheduler,
+              lineage,
+              reloader,
               algorithm,
               loaded,
               sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader),
               Objects.requireNonNull(collector),
               machineCount);
       long plannedBytes = acceptance.getPlannedDiskBytes();
-      reservation = new DiskReservation(engine, plannedBytes, plannedBytes);
+      reservation = new DiskReservation(context, workers, plannedBytes, plannedBytes);
     }
     if (computePhase == null) {
       DiskReservation planned = Objects.requireNonNull(reservation);
       if (planned.isQueued()) {
-        engine.context.logEvent("discards its input until its planned disk space is free");
-        return new LoadPhase(engine, algorithm, offer, acceptance.getPlannedDiskBytes());
+        context.logEvent("discards its input until its planned disk space is free");
+        minDiskBytes = acceptance.getPlannedDiskBytes();
+        resetLoad(null);
+        return this;
       }
       if (!planned.ensureGranted()) {
         return this;
       }
-      computePhase = acceptance.createComputePhase();
-      engine.commits.addCommit(acceptance);
+      computePhase = acceptance.createComputePhase(computeFactory);
+      commits.addCommit(acceptance);
     }
     // Uploaded chunks use part of the cap, so the rounds wait until they are gone.
     List<Upload> uploads = getUploads();
     if (!uploads.isEmpty()
-        && !(engine.commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
-      if (!engine.commits.isEmpty()) {
+        && !(commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
+      if (!commits.isEmpty()) {
         capacity.checkCap();
       }
       return this;
@@ -157,8 +206,8 @@ final class LoadPhase implements Phase {
         throw failure;
       }
       if (loadStage != null) {
-        loadStage.tasks.forEach(engine.scheduler::withdrawTask);
-        loadStage.getBlocks(_ -> true).forEach(engine.blocks::retireBlock);
+        loadStage.tasks.forEach(scheduler::withdrawTask);
+        loadStage.getBlocks(_ -> true).forEach(storage.blocks::retireBlock);
         loadStage = null;
       }
       return null;
@@ -171,7 +220,8 @@ final class LoadPhase implements Phase {
       long estimatedBytes = ESTIMATED_DISK_FACTOR * mainLoader.getSources().countBytes();
       reservation =
           new DiskReservation(
-              engine,
+              context,
+              workers,
               Math.max(minDiskBytes, mainLoader.getUploadBytes()),
               Math.max(minDiskBytes, estimatedBytes));
     }
@@ -183,12 +233,17 @@ final class LoadPhase implements Phase {
     if (sideLoader == null && spec.sideInput() != null) {
       SourceLocator locator =
           new SourceLocator(
-              engine,
+              context,
+              workers,
+              storage,
+              scheduler,
               spec.sideInput(),
               offer.sideFiles(),
               offer.forced(),
               ListingPurpose.LOAD_COMPLETE);
-      sideLoader = new SourceLoader(engine, algorithm.getInputShape(), locator, mainLoader);
+      sideLoader =
+          new SourceLoader(
+              context, workers, scheduler, lineage, algorithm.getInputShape(), locator, mainLoader);
     }
     return sideLoader == null || sideLoader.prepareLoad();
   }
@@ -200,8 +255,8 @@ final class LoadPhase implements Phase {
     if (sideLoader != null) {
       sideLoader.addLoadTasks(stage, _ -> {});
     }
-    engine.dispatcher.setInputBytes(mainLoader.getSources().countBytes());
-    engine.scheduler.submitStage(stage);
+    scheduler.setInputBytes(mainLoader.getSources().countBytes());
+    scheduler.submitStage(stage);
     loadStage = stage;
   }
 

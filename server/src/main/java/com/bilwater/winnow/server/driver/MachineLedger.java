@@ -5,6 +5,9 @@ import java.util.List;
 
 /** The capped records of one job on one machine. */
 final class MachineLedger {
+  /** How long a machine is avoided because an unaccounted worker of it is down. */
+  private static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
+
   /** Records in replicas, from the request that creates one until its deletion is confirmed. */
   private long storedRecords;
 
@@ -12,19 +15,19 @@ final class MachineLedger {
   private long reservedRecords;
 
   /** Records that queued and running attempts may hold. */
-  long bufferedRecords;
+  private long bufferedRecords;
 
   /** The bytes of raw blocks, which during loading are the uploaded chunks. */
-  long rawBytes;
+  private long rawBytes;
 
   /**
    * The workers that may hold records beyond the counts above: one entry per missing first
    * inventory, and per uploaded chunk whose deletion is unconfirmed.
    */
-  final List<WorkerState> unaccountedWorkers = new ArrayList<>();
+  private final List<WorkerState> unaccountedWorkers = new ArrayList<>();
 
   /** When the last entry was added to {@link #unaccountedWorkers}. */
-  long unaccountedMillis;
+  private long unaccountedMillis;
 
   /** Its workers that were usable when {@link SpareWorkerCounter} last scanned them. */
   int usableWorkerCount;
@@ -51,5 +54,37 @@ final class MachineLedger {
 
   long getChargedRecords() {
     return storedRecords + reservedRecords;
+  }
+
+  long getBufferedRecords() {
+    return bufferedRecords;
+  }
+
+  void addBufferedRecords(long recordCount) {
+    bufferedRecords += recordCount;
+  }
+
+  long getRawBytes() {
+    return rawBytes;
+  }
+
+  void addRawBytes(long byteCount) {
+    rawBytes += byteCount;
+  }
+
+  void addUnaccountedWorker(WorkerState worker, long nowMillis) {
+    unaccountedWorkers.add(worker);
+    unaccountedMillis = Math.max(unaccountedMillis, nowMillis);
+  }
+
+  void removeUnaccountedWorker(WorkerState worker) {
+    unaccountedWorkers.remove(worker);
+  }
+
+  /** Returns whether the counts include all records, apart from those of workers that stay down. */
+  boolean isAccounted(long nowMillis) {
+    return unaccountedWorkers.isEmpty()
+        || (nowMillis - unaccountedMillis > UNACCOUNTED_TIMEOUT_MILLIS
+            && unaccountedWorkers.stream().allMatch(WorkerState::isDown));
   }
 }

@@ -5,30 +5,12 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputStatistics;
-import com.bilwater.winnow.core.round.OutputKind;
-import com.bilwater.winnow.protocol.message.TaskOutput;
-import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a successor driver needs to know about the input or about one committed round. */
 sealed interface Manifest {
   int FORMAT_VERSION = 1;
-
-  /** The output of one task. */
-  record TaskRecord(TaskOutput output, int localityGroup) {}
-
-  /**
-   * How consecutive load tasks read the main or the side input.
-   *
-   * @param location null for an upload, which cannot be read again
-   */
-  record Source(
-      @Nullable String location,
-      TaskWork.Inspection inspection,
-      OutputKind kind,
-      List<SourceExtent> extents) {}
 
   /**
    * The loaded input, and the arguments that fix the job's plan.
@@ -39,7 +21,7 @@ sealed interface Manifest {
       InputStatistics statistics,
       ClusterLimits limits,
       List<TaskRecord> tasks,
-      List<Source> sources)
+      List<LoadedSource> sources)
       implements Manifest {}
 
   /** The outputs of a round. Replaying the job's program restores the plans of its tasks. */

@@ -20,9 +20,6 @@ final class Placement {
 
   private static final int MAX_SUCCESSOR_DISTANCE = 64;
 
-  /** How long a machine is avoided because an unaccounted worker of it is down. */
-  private static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
-
   private static final int MIN_FIRST_FIT_MACHINES = 48;
 
   /** About as many records as a reader's buffer holds. */
@@ -58,24 +55,25 @@ final class Placement {
 
   boolean canStore(WorkerState worker, long cappedRecords) {
     return worker.isUsable()
-        && context.getTimeMillis() >= worker.unwritableUntilMillis
+        && context.getTimeMillis() >= worker.disk.getUnwritableUntilMillis()
         && (cappedRecords == 0
             || (getFreeRecords(worker) >= cappedRecords && isAccounted(worker.machine)));
   }
 
   boolean canBuffer(WorkerState worker, long recordCount) {
-    return worker.machine.bufferedRecords + recordCount <= cap.bufferedRecords()
+    return worker.machine.getBufferedRecords() + recordCount <= cap.bufferedRecords()
         && isAccounted(worker.machine);
   }
 
   /**
-   * Returns whether {@code task} may prefetch into its machine's free share for blocks. A task that
-   * reads more than a machine stores would otherwise wait for hundreds of small requests. On a
-   * small cluster one share is so much of the total that the output might not fit without it.
+   * Returns whether a task that reads {@code cappedInputRecords} may prefetch into its machine's
+   * free share for blocks. A task that reads more than a machine stores would otherwise wait for
+   * hundreds of small requests. On a small cluster one share is so much of the total that the
+   * output might not fit without it.
    */
-  boolean canExtendPrefetch(Task task) {
+  boolean canExtendPrefetch(long cappedInputRecords) {
     return prefetchExtensible
-        && task.cappedInputRecords > cap.storedRecords()
+        && cappedInputRecords > cap.storedRecords()
         && cap.bufferedRecords() < 4 * MAX_PREFETCH_RECORDS
         && hasSpareMachines();
   }
@@ -97,10 +95,8 @@ final class Placement {
 
   /** Returns whether the ledger of {@code machine} includes all of its records. */
   boolean isAccounted(MachineLedger machine) {
-    return machine.unaccountedWorkers.isEmpty()
-        || context.assignment.maxInputFraction() >= 1
-        || (context.getTimeMillis() - machine.unaccountedMillis > UNACCOUNTED_TIMEOUT_MILLIS
-            && machine.unaccountedWorkers.stream().allMatch(WorkerState::isDown));
+    return context.assignment.maxInputFraction() >= 1
+        || machine.isAccounted(context.getTimeMillis());
   }
 
   boolean isFull(WorkerState worker) {
@@ -120,7 +116,7 @@ final class Placement {
   }
 
   boolean canWriteLocally(WorkerState writer, long cappedRecords) {
-    return canStore(writer, cappedRecords) && hasDiskSpace(writer) && !writer.degraded;
+    return canStore(writer, cappedRecords) && hasDiskSpace(writer) && !writer.isDegraded();
   }
 
   /**
@@ -135,7 +131,7 @@ final class Placement {
     for (int step = 1;
         step < Math.min(ring.size(), MAX_SUCCESSOR_DISTANCE) && successors.size() < SCATTER_WIDTH;
         step++) {
-      WorkerState worker = ring.get((writer.ringIndex + step) % ring.size());
+      WorkerState worker = ring.get((writer.getRingIndex() + step) % ring.size());
       if (canStore(worker, 0)
           && !machines.contains(worker.machine)
           && getPenalty(writer, worker, firstReplica) == 0) {
@@ -174,7 +170,7 @@ final class Placement {
     List<WorkerState> ring = workers.getRing();
     if (cappedRecords > 0 && hasSpareMachines()) {
       for (int step = 1; step < ring.size(); step++) {
-        WorkerState worker = ring.get((origin.ringIndex + step) % ring.size());
+        WorkerState worker = ring.get((origin.getRingIndex() + step) % ring.size());
         if (getFreeRecords(worker) >= Math.max(cappedRecords, cap.blockRecords())
             && canStore(worker, cappedRecords)
             && hasDiskSpace(worker)
@@ -203,7 +199,7 @@ final class Placement {
     int bestPenalty = Integer.MAX_VALUE;
     int candidateCount = 0;
     for (int step = 1; step <= ring.size() && candidateCount < maxCandidateCount; step++) {
-      WorkerState worker = ring.get((origin.ringIndex + step) % ring.size());
+      WorkerState worker = ring.get((origin.getRingIndex() + step) % ring.size());
       if (!canStore(worker, cappedRecords) || sharesMachine(worker, replicas)) {
         continue;
       }
@@ -220,7 +216,7 @@ final class Placement {
   }
 
   private static boolean hasDiskSpace(WorkerState worker) {
-    return !worker.diskFailing && !worker.isDiskFull();
+    return !worker.disk.isFailing() && !worker.disk.isFull();
   }
 
   private int getPenalty(WorkerState origin, WorkerState worker, List<Replica> replicas) {
@@ -228,7 +224,7 @@ final class Placement {
       return UNREACHABLE_PENALTY;
     }
     if (!hasDiskSpace(worker)) {
-      return worker.isDiskFull() ? FULL_DISK_PENALTY : FAILING_DISK_PENALTY;
+      return worker.disk.isFull() ? FULL_DISK_PENALTY : FAILING_DISK_PENALTY;
     }
     return (worker.isStoringSlowly(context.getTimeMillis()) ? SLOW_PENALTY : 0)
         + (workers.hasSeveralRacks() && isOnlyRack(worker, replicas) ? SAME_RACK_PENALTY : 0);
@@ -236,11 +232,11 @@ final class Placement {
 
   /** Compares workers with equal penalties. Failing disks are retried in turn. */
   private boolean isEmptier(WorkerState worker, WorkerState other) {
-    if (worker.isDiskFull()) {
-      return worker.estimateFreeDiskBytes() > other.estimateFreeDiskBytes();
+    if (worker.disk.isFull()) {
+      return worker.disk.estimateFreeBytes() > other.disk.estimateFreeBytes();
     }
-    return worker.diskFailing
-        ? worker.unwritableUntilMillis < other.unwritableUntilMillis
+    return worker.disk.isFailing()
+        ? worker.disk.getUnwritableUntilMillis() < other.disk.getUnwritableUntilMillis()
         : getFreeRecords(worker) > getFreeRecords(other);
   }
 
@@ -257,11 +253,11 @@ final class Placement {
 
   /** Returns whether a replica on {@code worker} would leave all replicas in one rack. */
   private static boolean isOnlyRack(WorkerState worker, List<Replica> replicas) {
-    String rack = worker.info.rack();
+    String rack = worker.getInfo().rack();
     for (Replica replica : replicas) {
       if (replica.state != Replica.State.DELETING
           && replica.worker.isRetainingReplicas()
-          && !replica.worker.info.rack().equals(rack)) {
+          && !replica.worker.getInfo().rack().equals(rack)) {
         return false;
       }
     }
@@ -271,7 +267,8 @@ final class Placement {
   /** Reports why no worker can store a block. */
   void reportShortage() {
     long now = context.getTimeMillis();
-    if (workers.getRing().stream().anyMatch(worker -> now < worker.unwritableUntilMillis)) {
+    if (workers.getRing().stream()
+        .anyMatch(worker -> now < worker.disk.getUnwritableUntilMillis())) {
       context.reportWait(ErrorCode.INSUFFICIENT_DISK, "workers with free disk space");
     } else {
       context.reportWait(

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver;
 
-import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
@@ -10,7 +9,6 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -22,63 +20,76 @@ final class PublishPhase implements Phase {
   /** Lets a digest task format several row ranges at once. */
   private static final long MAX_DIGEST_BUFFER_RECORDS = 1 << 22;
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final CommitQueue commits;
   private final Step.Finish finish;
   private final Stage digestStage = new Stage("publishing", Stage.Output.NONE);
   private final List<Run> resultRuns = new ArrayList<>();
   private boolean otherOutputsRetired;
 
-  PublishPhase(Engine engine, Step.Finish finish) {
-    this.engine = engine;
+  PublishPhase(
+      DriverContext context,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      CommitQueue commits,
+      Step.Finish finish) {
+    this.context = context;
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.commits = commits;
     this.finish = finish;
     for (ResultTable table : finish.tables()) {
       resultRuns.addAll(table.runs());
       digestStage.tasks.add(
           new RunTask(
               digestStage,
-              engine.lineage,
+              lineage,
               table.runs(),
               List.of(),
               Task.Resources.createStreaming(
-                  engine.placement.getCap(),
+                  storage.placement.getCap(),
                   Math.clamp(Runs.countRecords(table.runs()), 1, MAX_DIGEST_BUFFER_RECORDS)),
               (_, runs) -> new TaskWork.DigestTable(table.columns(), runs)));
     }
-    engine.scheduler.submitStage(digestStage);
-    engine.context.logEvent("prepares its result");
-    requireFullReplication(engine.lineage.getBlocks(resultRuns));
+    scheduler.submitStage(digestStage);
+    context.logEvent("prepares its result");
+    requireFullReplication(lineage.getBlocks(resultRuns));
   }
 
   private void requireFullReplication(Set<Block> resultBlocks) {
     resultBlocks.forEach(
-        block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
+        block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
   }
 
   @Override
   public Phase advancePhase() {
-    if (!otherOutputsRetired && engine.commits.isEmpty()) {
+    if (!otherOutputsRetired && commits.isEmpty()) {
       otherOutputsRetired = true;
-      engine.lineage.retireOutputs(
-          engine.lineage.getStages().size() - 1, () -> engine.lineage.getBlocks(resultRuns));
+      lineage.retireOutputs(lineage.getStages().size() - 1, () -> lineage.getBlocks(resultRuns));
     }
     if (!digestStage.checkFinished()) {
       return this;
     }
     // Reruns may have replaced some blocks.
-    Set<Block> resultBlocks = engine.lineage.getBlocks(resultRuns);
+    Set<Block> resultBlocks = lineage.getBlocks(resultRuns);
     boolean batchable = resultRuns.size() + resultBlocks.size() <= MAX_BATCHED_RUNS_AND_BLOCKS;
-    if (!(batchable ? engine.commits.prepareCommits() : engine.commits.isEmpty())) {
+    if (!(batchable ? commits.prepareCommits() : commits.isEmpty())) {
       return this;
     }
     // The plan has no room for third replicas beside the inputs of a rerun.
-    if (!engine.lineage.ensureAvailable(resultRuns)) {
+    if (!lineage.ensureAvailable(resultRuns)) {
       return this;
     }
     requireFullReplication(resultBlocks);
-    if (resultBlocks.stream().allMatch(engine.replicator::isReplicated)) {
+    if (resultBlocks.stream().allMatch(storage.replicator::isReplicated)) {
       List<ResultManifest.Table> tables =
           digestStage.tasks.stream().map(this::createTable).toList();
-      publishResult(engine, tables, resultBlocks, finish.metrics());
+      publishResult(tables, resultBlocks);
     }
     return this;
   }
@@ -88,7 +99,7 @@ final class PublishPhase implements Phase {
     TaskWork.TableDigest digest = digestTask.decodeSummary(TaskWork.TableDigest.class);
     List<BlockSlice> slices =
         table.runs().stream()
-            .flatMap(run -> engine.lineage.getRanges(run).stream())
+            .flatMap(run -> lineage.getRanges(run).stream())
             .map(range -> range.toSlice(List.of()))
             .toList();
     return new ResultManifest.Table(
@@ -101,27 +112,22 @@ final class PublishPhase implements Phase {
   }
 
   /** Ends the job with the entry that lists the result and its confirmed replicas. */
-  static void publishResult(
-      Engine engine, List<ResultManifest.Table> tables, Set<Block> blocks, ResultMetrics metrics) {
+  private void publishResult(List<ResultManifest.Table> tables, Set<Block> blocks) {
     List<ResultManifest.Replicas> replicas = new ArrayList<>();
     for (Block block : blocks) {
       // The catalog counts the listed workers to decide whether a new machine prompts a repair.
-      Set<MachineLedger> machines = new HashSet<>();
+
       replicas.add(
           new ResultManifest.Replicas(
               block.info,
-              block.replicas.stream()
-                  .filter(
-                      replica -> block.isConfirmed(replica) && machines.add(replica.worker.machine))
-                  .map(replica -> replica.worker.info.id())
-                  .toList()));
+              block.listConfirmedWorkers().stream().map(worker -> worker.getInfo().id()).toList()));
     }
     ResultManifest manifest =
-        new ResultManifest(tables, replicas, metrics, engine.placement.getCap().storedRecords());
-    engine.context.logEvent("publishes its result");
-    engine.commits.commitPublication(
-        new CatalogMessage.PublishResult(
-            engine.context.lease, manifest, engine.context.getCounters()));
+        new ResultManifest(
+            tables, replicas, finish.metrics(), storage.placement.getCap().storedRecords());
+    context.logEvent("publishes its result");
+    commits.commitPublication(
+        new CatalogMessage.PublishResult(context.lease, manifest, context.getCounters()));
   }
 
   @Override

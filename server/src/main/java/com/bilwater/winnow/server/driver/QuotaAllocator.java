@@ -7,7 +7,6 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +79,7 @@ final class QuotaAllocator {
     int blockCount =
         Math.clamp(Math.min(expectedBlockCount, countSpareBlocks(writer)), 0, MAX_QUOTA_BLOCKS);
     long shareRecords =
-        placement.getFreeRecords(writer) / FREE_RECORDS_DIVISOR / writer.info.slotCount();
+        placement.getFreeRecords(writer) / FREE_RECORDS_DIVISOR / writer.getInfo().slotCount();
     long recordCount =
         Math.max(
             Math.min(expectedRecords, maxBlockRecords),
@@ -106,7 +105,7 @@ final class QuotaAllocator {
   }
 
   private static long countSpareBlocks(WorkerState worker) {
-    return worker.estimateFreeDiskBytes() / FREE_DISK_DIVISOR / BlockQuota.BLOCK_BYTES;
+    return worker.disk.estimateFreeBytes() / FREE_DISK_DIVISOR / BlockQuota.BLOCK_BYTES;
   }
 
   /**
@@ -128,13 +127,13 @@ final class QuotaAllocator {
     }
     request.writtenBlocks().forEach(block -> quotas.registerBlock(attempt.output, block));
     for (long quotaId : request.closedQuotaIds()) {
-      Optional.ofNullable(attempt.output.findQuota(quotaId)).ifPresent(quotas::closeQuota);
+      quotas.closeQuota(attempt.output, quotaId);
     }
     OutputKind kind = request.kind();
     BlockQuota local =
         grantLocalQuota(
             attempt,
-            Math.max(MIN_QUOTA_BLOCKS, 2L * attempt.output.blocksById.size()),
+            Math.max(MIN_QUOTA_BLOCKS, 2L * attempt.output.countBlocks()),
             kind.isCapped() ? Long.MAX_VALUE : 0,
             !kind.isShuffle());
     List<BlockQuota> granted = local == null ? grantSingleBlocks(attempt, kind) : List.of(local);
@@ -165,8 +164,7 @@ final class QuotaAllocator {
       extendWriteBuffer(attempt, kind, placement.getCap());
       // Saves a long stream most of its requests. It leaves at most half as many blocks unused as
       // it wrote.
-      int blockCount =
-          Math.min(MAX_QUOTAS_PER_GRANT, 1 + (attempt.output.blocksById.size() + 1) / 2);
+      int blockCount = Math.min(MAX_QUOTAS_PER_GRANT, 1 + (attempt.output.countBlocks() + 1) / 2);
       while (granted.size() < blockCount && placement.hasSpareMachines()) {
         worker = placement.chooseFirstWorker(attempt.worker, maxRecords);
         if (worker == null) {
@@ -190,12 +188,13 @@ final class QuotaAllocator {
   /** Lets a stream buffer up to one block, as far as the cap of its machine allows. */
   private static void extendWriteBuffer(TaskAttempt attempt, OutputKind kind, RecordCap cap) {
     MachineLedger machine = attempt.worker.machine;
-    long freeRecords = cap.bufferedRecords() + cap.writeBufferRecords() - machine.bufferedRecords;
+    long freeRecords =
+        cap.bufferedRecords() + cap.writeBufferRecords() - machine.getBufferedRecords();
     long missingRecords =
         Math.min(MAX_WRITE_BUFFER_RECORDS, cap.blockRecords())
             - attempt.writeBufferRecords.getOrDefault(kind, 0L);
     long addedRecords = Math.max(0, Math.min(freeRecords, missingRecords));
-    machine.bufferedRecords += addedRecords;
+    machine.addBufferedRecords(addedRecords);
     attempt.writeBufferRecords.merge(kind, addedRecords, Long::sum);
   }
 }

@@ -6,10 +6,12 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,13 +34,16 @@ final class QuotaTable {
   /** The quotas whose successors are reserved. */
   private final Map<Long, Quota> copyingQuotasById = new LinkedHashMap<>();
 
+  private final Map<WorkerState, Integer> copyingQuotaCounts = new HashMap<>();
+
   QuotaTable(DriverContext context, BlockTable blocks) {
     this.context = context;
     this.blocks = blocks;
   }
 
-  int countCopyingQuotas() {
-    return copyingQuotasById.size();
+  /** Returns whether {@code writer} has yet to report the copies of a quota. */
+  boolean isCopying(WorkerState writer) {
+    return copyingQuotaCounts.containsKey(writer);
   }
 
   /** Reserves {@code size} on {@code target} and on each of {@code successors}. */
@@ -67,13 +72,13 @@ final class QuotaTable {
     output.openQuotas.add(quota);
     if (!successors.isEmpty()) {
       copyingQuotasById.put(firstBlockId, quota);
-      output.writer.copyingQuotaCount++;
+      copyingQuotaCounts.merge(output.writer, 1, Integer::sum);
     }
     return grant;
   }
 
   private static BlockQuota.Holder describeHolder(WorkerState worker) {
-    return new BlockQuota.Holder(worker.info.address(), worker.info.incarnation());
+    return new BlockQuota.Holder(worker.getInfo().address(), worker.getInfo().incarnation());
   }
 
   /**
@@ -89,11 +94,11 @@ final class QuotaTable {
     output.blocksById.put(block.getId(), block);
     quota.target.transferCharge(block);
     blocks.addReplica(block, quota.target.worker, Replica.State.PRESENT);
-    quota.target.worker.recordWriteSuccess();
+    quota.target.worker.disk.recordWriteSuccess();
     if (!written.kind().isShuffle()) {
       quota.roundBlocks.add(block);
       block.copiedByWriter = !quota.successors.isEmpty();
-      blocks.requireReplicas(block, Replicator.MIN_DURABLE_REPLICAS, output.durable);
+      blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, output.durable);
     }
     if (written.kind() == OutputKind.ROUND_RECORDS) {
       output.roundRecordCount += block.info.recordCount();
@@ -102,8 +107,15 @@ final class QuotaTable {
     return block;
   }
 
-  /** Releases the unused part of a quota whose blocks are all registered. */
-  void closeQuota(Quota quota) {
+  /**
+   * Releases the unused part of a quota whose blocks are all registered, unless that was done
+   * before.
+   */
+  void closeQuota(AttemptOutput output, long quotaId) {
+    Optional.ofNullable(output.findQuota(quotaId)).ifPresent(this::closeQuota);
+  }
+
+  private void closeQuota(Quota quota) {
     quota.output.openQuotas.remove(quota);
     quota.closedMillis = context.getTimeMillis();
     blocks.releaseReservation(quota.target);
@@ -146,7 +158,7 @@ final class QuotaTable {
     for (DriverMessage.ReplicatedBlock replicated : report.blocks()) {
       Block block = registerBlock(quota.output, replicated.block());
       for (Reservation reservation : reservations) {
-        String address = reservation.worker.info.address();
+        String address = reservation.worker.getInfo().address();
         if (replicated.addresses().contains(address)
             && !confirmReplica(quota, block, reservation)) {
           unconfirmedAddresses.add(address);
@@ -154,15 +166,15 @@ final class QuotaTable {
       }
     }
     for (Reservation reservation : reservations) {
-      if (report.slowAddresses().contains(reservation.worker.info.address())) {
-        reservation.worker.recordSlowStore(context.getTimeMillis());
+      if (report.slowAddresses().contains(reservation.worker.getInfo().address())) {
+        reservation.worker.disk.recordSlowStore(context.getTimeMillis());
       }
     }
     endCopies(
         quota,
         successor ->
             successor.isCurrent()
-                && !unconfirmedAddresses.contains(successor.worker.info.address()));
+                && !unconfirmedAddresses.contains(successor.worker.getInfo().address()));
     context.restartWaitTimeout();
   }
 
@@ -175,7 +187,7 @@ final class QuotaTable {
     if (replica == null && !reservation.equals(quota.target)) {
       reservation.transferCharge(block);
       replica = blocks.addReplica(block, reservation.worker, Replica.State.PRESENT);
-      reservation.worker.recordWriteSuccess();
+      reservation.worker.disk.recordWriteSuccess();
     }
     if (replica != null) {
       replica.durable |= quota.grant.durable();
@@ -214,7 +226,8 @@ final class QuotaTable {
     if (copyingQuotasById.remove(quota.grant.firstBlockId()) == null) {
       return;
     }
-    quota.output.writer.copyingQuotaCount--;
+    copyingQuotaCounts.computeIfPresent(
+        quota.output.writer, (_, count) -> count == 1 ? null : count - 1);
     quota.output.copyingQuotas.remove(quota);
     for (Reservation successor : quota.successors) {
       if (accounted.test(successor)) {

@@ -20,8 +20,12 @@ import java.util.Set;
 final class RecoveryPhase implements Phase {
   private static final long READ_TIMEOUT_MILLIS = 5000;
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final InputReloader reloader;
   private final Algorithm algorithm;
+  private final ComputePhase.Factory computeFactory;
   private final Stage stage = new Stage("recovering", Stage.Output.NONE);
   private final List<byte[]> manifests = new ArrayList<>();
   private final Set<Block> referencedBlocks = new HashSet<>();
@@ -29,14 +33,24 @@ final class RecoveryPhase implements Phase {
   private int readPartCount;
   private boolean readPending;
 
-  RecoveryPhase(Engine engine, Algorithm algorithm) {
-    this.engine = engine;
+  RecoveryPhase(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      InputReloader reloader,
+      Algorithm algorithm,
+      ComputePhase.Factory computeFactory) {
+    this.computeFactory = computeFactory;
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.reloader = reloader;
     this.algorithm = algorithm;
   }
 
   @Override
   public Phase advancePhase() {
-    JobAssignment job = engine.context.assignment;
+    JobAssignment job = context.assignment;
     // The rounds of an earlier algorithm version cannot be replayed, so only the input is kept.
     List<ManifestPointer> pointers =
         job.algorithmVersion() == algorithm.getVersion()
@@ -56,8 +70,8 @@ final class RecoveryPhase implements Phase {
         }
       }
     }
-    return engine.context.ensureVersionPinned(algorithm.getVersion(), this::planJob)
-            && engine.inventory.isComplete()
+    return context.ensureVersionPinned(algorithm.getVersion(), this::planJob)
+            && storage.inventory.isComplete()
         ? replayManifests()
         : this;
   }
@@ -68,20 +82,20 @@ final class RecoveryPhase implements Phase {
 
   private JobPlan planJob() {
     Manifest.Input input = decodeInput();
-    return algorithm.planJob(engine.context.assignment.spec(), input.statistics(), input.limits());
+    return algorithm.planJob(context.assignment.spec(), input.statistics(), input.limits());
   }
 
   private void readManifestPart(long blockId) {
-    Block block = engine.blocks.findBlock(blockId);
+    Block block = storage.blocks.findBlock(blockId);
     if (block == null || !block.isAvailable()) {
-      engine.context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
+      context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
     } else if (!readPending) {
       readPending = true;
-      long requestId = engine.context.createId();
+      long requestId = context.createId();
       WorkerState holder =
           block.getHolders().stream().filter(WorkerState::isResponsive).findFirst().orElseThrow();
-      Message request = new BlockMessage.GetRawBlock(engine.context.lease.jobId(), blockId);
-      engine.context.callWorker(
+      Message request = new BlockMessage.GetRawBlock(context.lease.jobId(), blockId);
+      context.callWorker(
           holder,
           request,
           READ_TIMEOUT_MILLIS,
@@ -93,12 +107,12 @@ final class RecoveryPhase implements Phase {
               referencedBlocks.add(block);
             } else {
               boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);
-              engine
+              storage
                   .blocks
                   .applyReplicaFailures(
-                      List.of(new ReplicaFailure(blockId, holder.info.address(), missing)),
+                      List.of(new ReplicaFailure(blockId, holder.getInfo().address(), missing)),
                       requestId)
-                  .forEach(engine.workers::markUnreadable);
+                  .forEach(workers::markUnreadable);
             }
           });
     }
@@ -107,33 +121,33 @@ final class RecoveryPhase implements Phase {
   private Phase replayManifests() {
     referencedBlocks.stream()
         .sorted(Comparator.comparingLong(Block::getId))
-        .forEach(block -> engine.blocks.requireReplicas(block, Replicator.FULL_REPLICAS, true));
+        .forEach(block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
     Manifest.Input input = decodeInput();
     Stage loadStage = new Stage("loading", Stage.Output.DURABLE);
     for (int index = 0; index < input.tasks().size(); index++) {
-      loadStage.tasks.add(SourceTask.createAccepted(loadStage, engine.placement));
+      loadStage.tasks.add(SourceTask.createAccepted(loadStage));
     }
-    loadStage.restoreOutputs(input.tasks(), engine.blocks);
-    engine.reloader.enableReloads(input.sources());
+    loadStage.restoreOutputs(input.tasks(), storage.blocks);
+    reloader.enableReloads(input.sources());
 
     ComputePhase compute =
-        new ComputePhase(
-            engine, algorithm, loadStage, input.statistics(), input.limits(), planJob());
+        computeFactory.createPhase(loadStage, input.statistics(), input.limits(), planJob());
     Set<Block> roundBlocks = Set.of();
     for (byte[] manifest : manifests.subList(1, manifests.size())) {
       roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));
     }
     retainBlocks(loadStage.getBlocks(_ -> true), true);
-    loadStage.getBlocks(_ -> true).forEach(block -> block.accepted = true);
+    loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
     retainBlocks(roundBlocks, false);
-    engine.inventory.retainOnly(referencedBlocks);
-    engine.context.logEvent("resumes after round " + (manifests.size() - 1));
+    storage.inventory.retainOnly(referencedBlocks);
+    context.logEvent("resumes after round " + (manifests.size() - 1));
     return compute;
   }
 
   private void retainBlocks(Collection<Block> blocks, boolean durable) {
     blocks.forEach(
-        block -> engine.blocks.requireReplicas(block, Replicator.MIN_DURABLE_REPLICAS, durable));
+        block ->
+            storage.blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, durable));
     referencedBlocks.addAll(blocks);
   }
 

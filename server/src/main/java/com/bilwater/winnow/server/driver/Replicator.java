@@ -18,8 +18,6 @@ import java.util.Set;
  * has.
  */
 final class Replicator {
-  static final int MIN_DURABLE_REPLICAS = 2;
-  static final int FULL_REPLICAS = 3;
 
   private static final int MAX_COPIES_PER_WORKER = 16;
 
@@ -32,6 +30,15 @@ final class Replicator {
   private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
 
+  /** The unanswered requests to one worker. */
+  private static final class PendingRequests {
+    int copyCount;
+
+    /** The copies and fsyncs. */
+    int storeCount;
+  }
+
+  private final WorkerMap<PendingRequests> pendingRequests = new WorkerMap<>(PendingRequests::new);
   private final DriverContext context;
   private final WorkerTable workers;
   private final BlockTable blocks;
@@ -61,7 +68,7 @@ final class Replicator {
   }
 
   private int getRequiredCount(Block block) {
-    int minCount = Math.min(block.targetReplicaCount, MIN_DURABLE_REPLICAS);
+    int minCount = Math.min(block.targetReplicaCount, ReplicaCounts.MIN_DURABLE_REPLICAS);
     return Math.max(minCount, Math.min(block.targetReplicaCount, workers.getUpMachineCount()));
   }
 
@@ -73,6 +80,10 @@ final class Replicator {
   /** Returns whether the last pass found no machine for a replica. */
   boolean isShortOfCapacity() {
     return shortOfCapacity;
+  }
+
+  boolean hasPendingRequest(WorkerState worker) {
+    return pendingRequests.getValue(worker).storeCount > 0;
   }
 
   boolean isIdle() {
@@ -89,12 +100,13 @@ final class Replicator {
     pendingRequestCount = 0;
     for (WorkerState worker : workers.getRing()) {
       // Requests to a silent rack would otherwise stop all replication until they time out.
-      pendingRequestCount += worker.isResponsive() ? worker.pendingStoreCount : 0;
+      pendingRequestCount +=
+          worker.isResponsive() ? pendingRequests.getValue(worker).storeCount : 0;
       workerLost |= retainingWorkers.get(worker.index) && !worker.isRetainingReplicas();
       retainingWorkers.set(worker.index, worker.isRetainingReplicas());
     }
     int previousReplicaCount = reachableReplicaCount;
-    reachableReplicaCount = Math.min(FULL_REPLICAS, workers.getUpMachineCount());
+    reachableReplicaCount = Math.min(ReplicaCounts.FULL_REPLICAS, workers.getUpMachineCount());
     if (workerLost || reachableReplicaCount > previousReplicaCount) {
       changedBlocks.addAll(blocks.getBlocks());
     }
@@ -108,7 +120,7 @@ final class Replicator {
     List<Block> repairedBlocks = new ArrayList<>();
     List<Block> redundantBlocks = new ArrayList<>();
     for (Block block : changedBlocks) {
-      if (block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS) {
+      if (block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS) {
         redundantBlocks.add(block);
       } else if (block.accepted) {
         repairedBlocks.add(block);
@@ -122,7 +134,7 @@ final class Replicator {
   }
 
   private static boolean isOptional(Block block) {
-    return block.accepted && block.countConfirmedMachines() >= MIN_DURABLE_REPLICAS;
+    return block.accepted && block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS;
   }
 
   private void replicateOptionalBlocks() {
@@ -174,12 +186,13 @@ final class Replicator {
       } else if (replica.state != Replica.State.DELETING
           && worker.isRetainingReplicas()
           && worker.isResponsive()) {
-        if (!replica.requestPending && worker.pendingStoreCount < 2 * MAX_COPIES_PER_WORKER) {
+        if (!replica.requestPending
+            && pendingRequests.getValue(worker).storeCount < 2 * MAX_COPIES_PER_WORKER) {
           sendRequest(block, replica);
         }
         if (replica.requestPending
             && now - replica.requestMillis > latency.getHedgeMillis(block.info.byteCount())) {
-          worker.recordSlowStore(now);
+          worker.disk.recordSlowStore(now);
         }
         if (worker.isStoringSlowly(now)) {
           slowCount++;
@@ -197,7 +210,7 @@ final class Replicator {
       shortOfCapacity |= worker == null && !hedge;
       if (worker == null
           || (hedge && worker.isStoringSlowly(now))
-          || worker.pendingCopyCount
+          || pendingRequests.getValue(worker).copyCount
               >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)) {
         return;
       }
@@ -214,14 +227,14 @@ final class Replicator {
         .filter(
             block -> {
               WorkerState worker = placement.chooseReplicaWorker(block);
-              return worker == null || worker.estimateFreeDiskBytes() < block.info.byteCount();
+              return worker == null || worker.disk.estimateFreeBytes() < block.info.byteCount();
             })
         .toList();
   }
 
   boolean canCopyBlock(Block block, WorkerState target) {
-    return target.pendingCopyCount < MAX_COPIES_PER_WORKER
-        && target.estimateFreeDiskBytes() >= block.info.byteCount()
+    return pendingRequests.getValue(target).copyCount < MAX_COPIES_PER_WORKER
+        && target.disk.estimateFreeBytes() >= block.info.byteCount()
         && placement.canStore(target, block.getCappedRecords())
         && !Placement.sharesMachine(target, block.replicas);
   }
@@ -236,8 +249,8 @@ final class Replicator {
     int copyCount = replica.state == Replica.State.WRITING ? 1 : 0;
     replica.requestPending = true;
     replica.requestMillis = context.getTimeMillis();
-    replica.worker.pendingCopyCount += copyCount;
-    replica.worker.pendingStoreCount++;
+    pendingRequests.getValue(replica.worker).copyCount += copyCount;
+    pendingRequests.getValue(replica.worker).storeCount++;
     pendingRequestCount++;
     BlockMessage.StoreBlock request =
         new BlockMessage.StoreBlock(
@@ -252,8 +265,8 @@ final class Replicator {
         StoreLatency.REQUEST_TIMEOUT_MILLIS,
         reply -> {
           replica.requestPending = false;
-          replica.worker.pendingCopyCount -= copyCount;
-          replica.worker.pendingStoreCount--;
+          pendingRequests.getValue(replica.worker).copyCount -= copyCount;
+          pendingRequests.getValue(replica.worker).storeCount--;
           handleReply(block, replica, request, reply);
         });
   }
@@ -267,7 +280,7 @@ final class Replicator {
       if (outcome.stored()) {
         latency.recordLatency(context.getTimeMillis() - replica.requestMillis);
         if (replica.state == Replica.State.WRITING) {
-          replica.worker.recordWriteSuccess();
+          replica.worker.disk.recordWriteSuccess();
         }
         if (replica.state != Replica.State.DELETING) {
           // Moves between full disks must not extend the wait timeout.
@@ -283,19 +296,19 @@ final class Replicator {
       if (++block.failedCopyCount % 2 == 0) {
         unreachableSources.forEach(workers::markUnreadable);
       } else if (!unreachableSources.isEmpty()) {
-        replica.worker.recordWriteFailure(context.getTimeMillis());
+        replica.worker.disk.recordWriteFailure(context.getTimeMillis());
       }
     } else if (DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK)) {
       placement.reportShortage();
     } else if (reply instanceof Message.Failure) {
-      replica.worker.recordWriteFailure(context.getTimeMillis());
+      replica.worker.disk.recordWriteFailure(context.getTimeMillis());
     }
     block.nextCopyMillis = context.getTimeMillis() + COPY_RETRY_MILLIS;
     if (reply instanceof Message.Unreachable
         && replica.state == Replica.State.WRITING
         && !replica.replyMissed
         && block.durable
-        && block.countConfirmedMachines() < MIN_DURABLE_REPLICAS) {
+        && block.countConfirmedMachines() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
       // The copy may be the last intact replica by now, so the request is repeated once.
       replica.replyMissed = true;
       return;

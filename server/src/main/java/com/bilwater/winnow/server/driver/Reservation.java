@@ -24,7 +24,7 @@ final class Reservation {
     this.worker = worker;
     this.firstBlockId = firstBlockId;
     this.blockCount = blockCount;
-    incarnation = worker.info.incarnation();
+    incarnation = worker.getInfo().incarnation();
     addCharge(blockCount, recordCount);
   }
 
@@ -34,7 +34,7 @@ final class Reservation {
 
   /** Returns whether the worker has not restarted since the reservation was made. */
   boolean isCurrent() {
-    return incarnation == worker.info.incarnation();
+    return incarnation == worker.getInfo().incarnation();
   }
 
   /** Removes the charge for {@code block}, whose replica is charged by itself from now on. */
@@ -50,7 +50,7 @@ final class Reservation {
   private void addCharge(int addedBlockCount, long addedRecords) {
     chargedBlockCount += addedBlockCount;
     chargedRecords += addedRecords;
-    worker.openBlockCount += addedBlockCount;
+    worker.disk.addReservedBlocks(addedBlockCount);
     worker.machine.addReservedRecords(addedRecords);
   }
 }

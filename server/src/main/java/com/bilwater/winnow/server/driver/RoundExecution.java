@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The two stages of one round, and its commit. */
 final class RoundExecution implements CommitQueue.Commit {
-  private final Engine engine;
+  private final DriverContext context;
+
+  private final JobStorage storage;
+  private final Lineage lineage;
   private final int roundIndex;
   private final String name;
   private final List<Run> broadcast;
@@ -34,8 +37,17 @@ final class RoundExecution implements CommitQueue.Commit {
   private long maxTaskRecords;
   private long maxTaskMemoryBytes;
 
-  RoundExecution(Engine engine, int roundIndex, Step.Round plan) {
-    this.engine = engine;
+  RoundExecution(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      Lineage lineage,
+      int roundIndex,
+      Step.Round plan) {
+    this.context = context;
+
+    this.storage = storage;
+    this.lineage = lineage;
     this.roundIndex = roundIndex;
     name = plan.name();
     broadcast = plan.broadcast();
@@ -45,10 +57,9 @@ final class RoundExecution implements CommitQueue.Commit {
     String label = "round " + (roundIndex + 1) + ": " + name;
     mapStage = new Stage(label + " (map)", Stage.Output.RECOMPUTABLE);
     reduceStage = new Stage(label + " (reduce)", Stage.Output.RECOMPUTABLE);
-    broadcastBytes = engine.lineage.estimateBytes(plan.broadcast());
-    broadcastTree =
-        new BroadcastTree(broadcastBytes, plan.mapTasks().size(), engine.workers.getRing());
-    startMillis = engine.context.getTimeMillis();
+    broadcastBytes = lineage.estimateBytes(plan.broadcast());
+    broadcastTree = new BroadcastTree(broadcastBytes, plan.mapTasks().size(), workers.getRing());
+    startMillis = context.getTimeMillis();
     addTasks(mapStage, plan.mapTasks());
   }
 
@@ -63,18 +74,18 @@ final class RoundExecution implements CommitQueue.Commit {
   /** Plans the reduce stage from the finished map stage. */
   void finishMapStage(JobProgram program) {
 
-    addTasks(reduceStage, program.planReduceTasks(engine.lineage.addStage(mapStage)));
+    addTasks(reduceStage, program.planReduceTasks(lineage.addStage(mapStage)));
   }
 
   /** Returns the step that follows the finished reduce stage. */
   Step finishReduceStage(JobProgram program) {
-    endMillis = engine.context.getTimeMillis();
+    endMillis = context.getTimeMillis();
     // The map output takes megabytes, so it is rebuilt instead of kept during the reduce stage.
-    return program.planNextStep(mapStage.createOutput(), engine.lineage.addStage(reduceStage));
+    return program.planNextStep(mapStage.createOutput(), lineage.addStage(reduceStage));
   }
 
   private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
-    long maxBufferedRecords = engine.placement.getCap().bufferedRecords();
+    long maxBufferedRecords = storage.placement.getCap().bufferedRecords();
     for (TaskPlan task : taskPlans) {
       if (task.bufferedRecords() > maxBufferedRecords) {
         throw new IllegalStateException(
@@ -93,7 +104,7 @@ final class RoundExecution implements CommitQueue.Commit {
       stage.tasks.add(
           new RunTask(
               stage,
-              engine.lineage,
+              lineage,
               task.inputs(),
               broadcast,
               resources,
@@ -103,13 +114,13 @@ final class RoundExecution implements CommitQueue.Commit {
 
   private TaskWork createWork(
       byte[] arguments, WorkerState worker, List<TaskWork.LocatedRun> inputs) {
-    JobAssignment job = engine.context.assignment;
+    JobAssignment job = context.assignment;
     return new TaskWork.Compute(
         job.spec().type(),
-        engine.context.getAlgorithmVersion(),
+        context.getAlgorithmVersion(),
         arguments,
         inputs,
-        engine.lineage.locateRuns(broadcast),
+        lineage.locateRuns(broadcast),
         broadcast.isEmpty() ? List.of() : broadcastTree.getRelays(worker));
   }
 
@@ -122,21 +133,21 @@ final class RoundExecution implements CommitQueue.Commit {
   /** Returns the records that the round's blocks count against the cap at full replication. */
   long countCappedReplicaRecords() {
     return Block.countRecords(getBlocks(kind -> kind == OutputKind.SHUFFLE_RECORDS))
-        + Replicator.FULL_REPLICAS
+        + ReplicaCounts.FULL_REPLICAS
             * Block.countRecords(getBlocks(kind -> kind == OutputKind.ROUND_RECORDS));
   }
 
   /** Returns the round output that later rounds may read: this round's, and what it retains. */
   Set<Block> getLiveBlocks() {
-    Set<Block> blocks = engine.lineage.getBlocks(retained);
+    Set<Block> blocks = lineage.getBlocks(retained);
     blocks.addAll(getBlocks(kind -> !kind.isShuffle()));
     return blocks;
   }
 
   @Override
   public @Nullable Manifest prepareManifest() {
-    boolean mapReplicated = engine.lineage.ensureReplicated(mapStage);
-    return engine.lineage.ensureReplicated(reduceStage) && mapReplicated
+    boolean mapReplicated = lineage.ensureReplicated(mapStage);
+    return lineage.ensureReplicated(reduceStage) && mapReplicated
         ? new Manifest.Round(mapStage.createRecords(), reduceStage.createRecords())
         : null;
   }
@@ -154,16 +165,16 @@ final class RoundExecution implements CommitQueue.Commit {
             (endMillis - startMillis) / 1e3,
             mapStage.tasks.size() + reduceStage.tasks.size(),
             maxTaskMemoryBytes,
-            Math.max(mapStage.times.getMaxRunMillis(), reduceStage.times.getMaxRunMillis()) / 1e3);
+            Math.max(mapStage.maxRunMillis, reduceStage.maxRunMillis) / 1e3);
     return new CatalogMessage.CommitRound(
-        engine.context.lease, roundIndex, manifest, report, engine.context.getCounters());
+        context.lease, roundIndex, manifest, report, context.getCounters());
   }
 
   /** Frees the memory and the blocks that the round's commit has made unnecessary. */
   void retireOutputs() {
     mapStage.discardRunTables();
     reduceStage.discardRunTables();
-    engine.lineage.retireOutputs(reduceStage.index, this::getLiveBlocks);
+    lineage.retireOutputs(reduceStage.index, this::getLiveBlocks);
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -50,7 +51,7 @@ final class RunTask extends Task {
   }
 
   @Override
-  Resources getResources() {
+  Resources getResources(RecordCap cap) {
     return resources;
   }
 

@@ -33,7 +33,8 @@ final class SourceAccess {
 
   /** Returns {@code reason}, with the workers that were tried if it may depend on them. */
   static Reason addWorkerIds(Reason reason, List<WorkerState> triedWorkers) {
-    List<String> ids = triedWorkers.stream().map(worker -> worker.info.id()).distinct().toList();
+    List<String> ids =
+        triedWorkers.stream().map(worker -> worker.getInfo().id()).distinct().toList();
     return isAccessFailure(reason.code())
         ? new Reason(
             reason.code(), "%s (tried on %s)".formatted(reason.message(), String.join(", ", ids)))

@@ -25,7 +25,10 @@ final class SourceLoader {
   private static final int MAX_COUNT_TASKS = 128;
   private static final double MIN_COUNTED_SHARE = 0.8;
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
   private final InputShape shape;
   private final SourceLocator locator;
   private final @Nullable SourceLoader mainLoader;
@@ -42,8 +45,17 @@ final class SourceLoader {
    * @param mainLoader for a side input, the loader of the input whose columns it must match
    */
   SourceLoader(
-      Engine engine, InputShape shape, SourceLocator locator, @Nullable SourceLoader mainLoader) {
-    this.engine = engine;
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      InputShape shape,
+      SourceLocator locator,
+      @Nullable SourceLoader mainLoader) {
+    this.context = context;
+    this.workers = workers;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
     this.shape = shape;
     this.locator = locator;
     this.mainLoader = mainLoader;
@@ -105,7 +117,7 @@ final class SourceLoader {
         && stage.countFinishedTasks() < MIN_COUNTED_SHARE * stage.tasks.size()) {
       return false;
     }
-    stage.tasks.forEach(engine.scheduler::withdrawTask);
+    stage.tasks.forEach(scheduler::withdrawTask);
     countedRecords =
         stage.tasks.stream()
             .filter(task -> task.output != null)
@@ -119,7 +131,7 @@ final class SourceLoader {
     if (getUpload() != null || !locator.canUploadAfter(code)) {
       return false;
     }
-    stage.tasks.forEach(engine.scheduler::withdrawTask);
+    stage.tasks.forEach(scheduler::withdrawTask);
     inspection = null;
     startInspection(locator.startUpload());
     return true;
@@ -128,7 +140,8 @@ final class SourceLoader {
   private void startInspection(SourceSet found) {
     sources = found;
     if (!locator.getSkippedWorkers().isEmpty()) {
-      new UnlistedWorkerMonitor(engine, locator.getSkippedWorkers()).scheduleCheck();
+      new UnlistedWorkerMonitor(context, scheduler, lineage, locator.getSkippedWorkers())
+          .scheduleCheck();
     }
     // Parts without rows say nothing about the column types, so the largest part is included.
     SourcePart largest =
@@ -143,13 +156,12 @@ final class SourceLoader {
                 Stream.of(largest))
             .distinct()
             .toList();
-    InputOptions options = engine.context.assignment.spec().inputOptions();
+    InputOptions options = context.assignment.spec().inputOptions();
     InputSchema mainSchema = mainLoader == null ? null : mainLoader.getSchema();
     stage = new Stage("inspecting the input", Stage.Output.NONE);
     stage.tasks.add(
         new SourceTask(
             stage,
-            engine.placement,
             describeSource(List.of(new SourceSet.FileRange(largest, 0, 0)), 0),
             worker ->
                 new TaskWork.InspectInput(
@@ -160,8 +172,8 @@ final class SourceLoader {
                     options,
                     mainSchema),
             null));
-    engine.scheduler.submitStage(stage);
-    engine.context.requestAdvance();
+    scheduler.submitStage(stage);
+    context.requestAdvance();
   }
 
   /**
@@ -171,8 +183,8 @@ final class SourceLoader {
   private void startCount(TaskWork.Inspection found) {
     inspection = found;
     long byteCount = getSources().countBytes();
-    maxSlotCount = engine.workers.chooseMaxSlotCount(byteCount);
-    int slotCount = Math.min(maxSlotCount, engine.workers.getClusterLimits().slotCount());
+    maxSlotCount = workers.chooseMaxSlotCount(byteCount);
+    int slotCount = Math.min(maxSlotCount, workers.getClusterLimits().slotCount());
     long tasksPerSlot =
         Math.clamp(Math.ceilDiv(byteCount, MAX_TASK_BYTES * slotCount), 1, MAX_TASKS_PER_SLOT);
     groups =
@@ -180,7 +192,7 @@ final class SourceLoader {
             .splitFiles(
                 Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
     stage = new Stage("counting records", Stage.Output.NONE);
-    double fraction = engine.context.assignment.maxInputFraction();
+    double fraction = context.assignment.maxInputFraction();
     if (mainLoader == null && fraction < 1) {
       int taskCount =
           (int) Math.min(Math.min(groups.size(), MAX_COUNT_TASKS), Math.ceil(8 / fraction));
@@ -188,7 +200,6 @@ final class SourceLoader {
         stage.tasks.add(
             new SourceTask(
                 stage,
-                engine.placement,
                 describeSource(group, COUNTED_BYTES),
                 worker ->
                     new TaskWork.CountRecords(
@@ -198,7 +209,7 @@ final class SourceLoader {
                 null));
       }
     }
-    engine.scheduler.submitStage(stage);
+    scheduler.submitStage(stage);
   }
 
   /** Appends this input's load tasks to {@code loadStage}. */
@@ -209,21 +220,20 @@ final class SourceLoader {
       loadStage.tasks.add(
           new SourceTask(
               loadStage,
-              engine.placement,
               describeSource(group, Long.MAX_VALUE),
               worker ->
                   new TaskWork.LoadInput(
                       found,
                       SourceSet.locateSplits(group, worker, getUpload()),
                       kind,
-                      engine.context.assignment.spec().seed()),
+                      context.assignment.spec().seed()),
               statisticsConsumer));
     }
   }
 
   /** Returns what a later driver needs in order to repeat the load tasks. */
-  Manifest.Source describeLoad() {
-    return new Manifest.Source(
+  LoadedSource describeLoad() {
+    return new LoadedSource(
         getUpload() == null ? locator.getLocation() : null,
         Objects.requireNonNull(inspection),
         getOutputKind(),

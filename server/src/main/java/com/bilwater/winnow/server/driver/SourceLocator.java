@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds an input's files: on shared storage, on the workers' own disks, or at the client. */
 final class SourceLocator {
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
   private final String location;
   private final List<InputFile> clientFiles;
   private final boolean uploadForced;
@@ -31,8 +34,14 @@ final class SourceLocator {
   private boolean queued;
 
   /** Starts a search without an offer of the client. */
-  SourceLocator(Engine engine, String location, ListingPurpose purpose) {
-    this(engine, location, List.of(), false, purpose);
+  SourceLocator(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      String location,
+      ListingPurpose purpose) {
+    this(context, workers, storage, scheduler, location, List.of(), false, purpose);
   }
 
   /**
@@ -41,19 +50,25 @@ final class SourceLocator {
    * @param clientFiles the files that the client offers to upload, or none
    */
   SourceLocator(
-      Engine engine,
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
       String location,
       List<InputFile> clientFiles,
       boolean uploadForced,
       ListingPurpose purpose) {
-    this.engine = engine;
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
     this.location = location;
     this.clientFiles = clientFiles;
     this.uploadForced = uploadForced;
     this.purpose = purpose;
-    budget = engine.context.environment.getListingBudget();
-    access = new SourceAccess(engine.context, engine.workers);
-    reserved = budget.tryReserve(engine.context.lease, purpose);
+    budget = context.environment.getListingBudget();
+    access = new SourceAccess(context, workers);
+    reserved = budget.tryReserve(context.lease, purpose);
     queued =
         !reserved && InputPattern.getListingBytes(clientFiles) > InputPattern.SMALL_LISTING_BYTES;
     if (!queued) {
@@ -67,18 +82,19 @@ final class SourceLocator {
             ? InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory())
             : InputPattern.SMALL_LISTING_BYTES;
     if (location.startsWith(WorkerPartListing.SCHEME)) {
-      workerListing = new WorkerPartListing(engine, stage, location, maxListingBytes, purpose);
+      workerListing =
+          new WorkerPartListing(
+              context, workers, scheduler, stage, location, maxListingBytes, purpose);
     } else if (!uploadForced || clientFiles.isEmpty()) {
       // A client's own files are usually visible to no worker, and their upload is the fallback.
       SourceAccess listingAccess = clientFiles.isEmpty() ? access : null;
       stage.tasks.add(
           new SourceTask(
               stage,
-              engine.placement,
               new SourceTask.Source(0, List.of(), List.of(), null, listingAccess),
               _ -> new TaskWork.ListInput(location, maxListingBytes),
               null));
-      engine.scheduler.submitStage(stage);
+      scheduler.submitStage(stage);
     }
   }
 
@@ -132,27 +148,27 @@ final class SourceLocator {
 
   /** Stops the listing's tasks, and frees their outputs. */
   void discardListing() {
-    stage.tasks.forEach(engine.scheduler::withdrawTask);
+    stage.tasks.forEach(scheduler::withdrawTask);
     stage.tasks.clear();
     workerListing = null;
   }
 
   private void shrinkReservation(List<InputFile> files) {
     if (purpose == ListingPurpose.LOAD) {
-      budget.shrinkReservation(engine.context.lease, InputPattern.getListingBytes(files));
+      budget.shrinkReservation(context.lease, InputPattern.getListingBytes(files));
     }
   }
 
   /** Returns false if the job must continue to wait. */
   private boolean restartWithReservation() {
-    reserved = budget.tryReserve(engine.context.lease, purpose);
+    reserved = budget.tryReserve(context.lease, purpose);
     queued = !reserved;
     if (reserved) {
       startListing();
     } else {
       // The jobs ahead have their own timeouts.
-      engine.context.recordProgress();
-      engine.context.reportWait(
+      context.recordProgress();
+      context.reportWait(
           ErrorCode.INPUT_LIMIT_EXCEEDED, "other jobs with many input files to finish loading");
     }
     return reserved;
@@ -188,6 +204,7 @@ final class SourceLocator {
   SourceSet startUpload() {
     shrinkReservation(clientFiles);
     return SourceSet.createShared(
-        clientFiles, new Upload(engine, clientFiles, purpose == ListingPurpose.LOAD));
+        clientFiles,
+        new Upload(context, workers, storage, clientFiles, purpose == ListingPurpose.LOAD));
   }
 }

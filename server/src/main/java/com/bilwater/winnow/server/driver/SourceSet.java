@@ -35,7 +35,7 @@ record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Upload uplo
   static String getPartKey(InputFile file, @Nullable WorkerState distinctHolder) {
     return distinctHolder == null
         ? file.location()
-        : file.location() + '\0' + distinctHolder.info.machineId();
+        : file.location() + '\0' + distinctHolder.getInfo().machineId();
   }
 
   String getPartKey(SourcePart part) {

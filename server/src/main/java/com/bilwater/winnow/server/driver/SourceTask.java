@@ -1,7 +1,9 @@
 package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
@@ -46,7 +48,6 @@ final class SourceTask extends Task {
   private static final int MIN_TYPICAL_ROW_BYTES = 12;
   private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
-  private final Placement placement;
   private Source source;
   private Function<WorkerState, TaskWork> workFactory;
   private final @Nullable Consumer<byte[]> summaryConsumer;
@@ -61,20 +62,19 @@ final class SourceTask extends Task {
    */
   SourceTask(
       Stage stage,
-      Placement placement,
       Source source,
       Function<WorkerState, TaskWork> workFactory,
       @Nullable Consumer<byte[]> summaryConsumer) {
     super(stage);
-    this.placement = placement;
+
     this.source = source;
     this.workFactory = workFactory;
     this.summaryConsumer = summaryConsumer;
   }
 
   /** Returns a load task of an accepted job, whose source files may no longer exist. */
-  static SourceTask createAccepted(Stage stage, Placement placement) {
-    SourceTask task = new SourceTask(stage, placement, NO_SOURCE, SourceTask::rejectRerun, null);
+  static SourceTask createAccepted(Stage stage) {
+    SourceTask task = new SourceTask(stage, NO_SOURCE, SourceTask::rejectRerun, null);
     task.discardSource();
     return task;
   }
@@ -91,8 +91,8 @@ final class SourceTask extends Task {
   }
 
   @Override
-  Resources getResources() {
-    return Resources.createStreaming(placement.getCap());
+  Resources getResources(RecordCap cap) {
+    return Resources.createStreaming(cap);
   }
 
   @Override
@@ -164,5 +164,10 @@ final class SourceTask extends Task {
       summaryConsumer.accept(attemptOutput.summary());
     }
     return new TaskOutput(attemptOutput.streams(), new byte[0], attemptOutput.digest());
+  }
+
+  @Override
+  Reason describeFailure(Reason reason) {
+    return SourceAccess.addWorkerIds(reason, failedWorkers);
   }
 }

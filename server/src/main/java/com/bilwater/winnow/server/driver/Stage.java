@@ -23,7 +23,6 @@ final class Stage {
 
   final String name;
   final List<Task> tasks = new ArrayList<>();
-  final StageTimes times = new StageTimes(tasks);
 
   /** Whether the tasks write blocks. */
   final boolean writesBlocks;
@@ -38,6 +37,9 @@ final class Stage {
   long roundRecordCount;
 
   long roundByteCount;
+
+  /** The longest run time among the first successful attempts. */
+  long maxRunMillis;
 
   /** The number of leading tasks that are known to have an output. */
   private int finishedPrefixLength;
@@ -124,14 +126,14 @@ final class Stage {
     }
   }
 
-  List<Manifest.TaskRecord> createRecords() {
+  List<TaskRecord> createRecords() {
     return tasks.stream()
-        .map(task -> new Manifest.TaskRecord(task.getOutput(), task.localityGroup))
+        .map(task -> new TaskRecord(task.getOutput(), task.localityGroup))
         .toList();
   }
 
   /** Gives the tasks the outputs that an earlier driver committed. */
-  void restoreOutputs(List<Manifest.TaskRecord> records, BlockTable blocks) {
+  void restoreOutputs(List<TaskRecord> records, BlockTable blocks) {
     if (records.size() != tasks.size()) {
       throw new WinnowException(
           ErrorCode.NONDETERMINISTIC_TASK,
@@ -139,7 +141,7 @@ final class Stage {
               .formatted(name, records.size(), tasks.size()));
     }
     for (Task task : tasks) {
-      Manifest.TaskRecord record = records.get(task.index);
+      TaskRecord record = records.get(task.index);
       task.output = record.output();
       task.localityGroup = record.localityGroup();
       task.launched = true;

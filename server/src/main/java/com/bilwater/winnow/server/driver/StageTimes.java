@@ -2,7 +2,6 @@ package com.bilwater.winnow.server.driver;
 
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import java.util.ArrayList;
-import java.util.List;
 
 /** The run times of a stage's tasks, which identify stragglers and slow workers. */
 final class StageTimes {
@@ -20,33 +19,30 @@ final class StageTimes {
 
   private record Sample(WorkerState worker, long runMillis, long workBytes) {}
 
-  private final List<Task> tasks;
+  private final WorkerMap<WorkerLoad> loads;
   private final ArrayList<Sample> samples = new ArrayList<>();
+  private int taskCount;
   private int finishedCount;
   private int timedCount;
-  private long maxRunMillis;
+
   private double totalRunMillis;
   private double totalWorkBytes;
 
-  StageTimes(List<Task> tasks) {
-    this.tasks = tasks;
-  }
-
-  long getMaxRunMillis() {
-    return maxRunMillis;
+  StageTimes(WorkerMap<WorkerLoad> loads) {
+    this.loads = loads;
   }
 
   /** Records the first successful attempt of a task, and how long its other attempts have run. */
   void recordSuccess(TaskAttempt attempt, long runMillis, long nowMillis, boolean representative) {
     long workBytes = attempt.task.getWorkBytes();
     finishedCount++;
-    maxRunMillis = Math.max(maxRunMillis, runMillis);
+    taskCount = attempt.task.stage.tasks.size();
     if (representative) {
       timedCount++;
       totalRunMillis += (double) runMillis;
       totalWorkBytes += (double) workBytes;
     }
-    if (tasks.size() < MIN_WIDE_TASK_COUNT) {
+    if (taskCount < MIN_WIDE_TASK_COUNT) {
       return;
     }
     if (representative) {
@@ -59,9 +55,11 @@ final class StageTimes {
         samples.add(new Sample(other.worker, 2 * elapsedMillis, workBytes));
       }
     }
-    if (finishedCount == tasks.size()) {
+    if (finishedCount == taskCount) {
       for (Sample sample : samples) {
-        sample.worker().recordRunTime(sample.runMillis(), getExpectedMillis(sample.workBytes()));
+        loads
+            .getValue(sample.worker())
+            .recordRunTime(sample.runMillis(), getExpectedMillis(sample.workBytes()));
       }
       samples.clear();
       samples.trimToSize();
@@ -70,13 +68,12 @@ final class StageTimes {
 
   /** Returns whether the stage is wide and only its last tasks are unfinished. */
   private boolean isInTail() {
-    return tasks.size() >= MIN_WIDE_TASK_COUNT
-        && tasks.size() - finishedCount <= TAIL_SHARE * tasks.size();
+    return taskCount >= MIN_WIDE_TASK_COUNT && taskCount - finishedCount <= TAIL_SHARE * taskCount;
   }
 
   /** Returns whether {@code attempt} takes much longer than the finished half or more. */
   boolean isStraggler(TaskAttempt attempt, long nowMillis) {
-    if (2 * finishedCount < tasks.size() || timedCount == 0) {
+    if (timedCount == 0 || 2 * finishedCount < taskCount) {
       return false;
     }
     double expectedMillis = getExpectedMillis(attempt.task.getWorkBytes());

@@ -71,7 +71,7 @@ abstract class Task {
     index = stage.tasks.size();
   }
 
-  abstract Resources getResources();
+  abstract Resources getResources(RecordCap cap);
 
   /** Returns an estimate of the bytes that the task reads. */
   abstract long getWorkBytes();
@@ -98,6 +98,11 @@ abstract class Task {
   /** Returns whether a failure on {@code worker} may be that worker's alone, and so is free. */
   boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
     return false;
+  }
+
+  /** Returns the reason with which the task ends after {@code reason} on its last worker. */
+  Reason describeFailure(Reason reason) {
+    return reason;
   }
 
   abstract TaskWork createWork(WorkerState worker);

@@ -43,13 +43,13 @@ final class TaskAttempt {
   /** The idle worker that gets the task if this attempt can be dequeued before it starts. */
   @Nullable WorkerState moveTarget;
 
-  TaskAttempt(long id, Task task, WorkerState worker, long launchMillis) {
+  TaskAttempt(long id, Task task, WorkerState worker, Task.Resources resources, long launchMillis) {
     this.id = id;
     this.task = task;
     this.worker = worker;
     this.launchMillis = launchMillis;
-    resources = task.getResources();
-    slotCount = Math.clamp(resources.maxThreadCount(), 1, worker.info.slotCount());
+    this.resources = resources;
+    slotCount = Math.clamp(resources.maxThreadCount(), 1, worker.getInfo().slotCount());
     progressMillis = launchMillis;
     output = new AttemptOutput(worker, task.stage.durable);
   }

@@ -6,30 +6,34 @@ import java.util.List;
  * Stops the driver if all known holders of a part are down before acceptance while one of {@code
  * unlistedWorkers} is healthy again. That worker may hold a copy, which the successor will list.
  */
-record UnlistedWorkerMonitor(Engine engine, List<WorkerState> unlistedWorkers) {
+record UnlistedWorkerMonitor(
+    DriverContext context,
+    TaskScheduler scheduler,
+    Lineage lineage,
+    List<WorkerState> unlistedWorkers) {
   private static final long CHECK_INTERVAL_MILLIS = 500;
 
   void scheduleCheck() {
-    engine.context.scheduleAction(CHECK_INTERVAL_MILLIS, this::checkWorkers);
+    context.scheduleAction(CHECK_INTERVAL_MILLIS, this::checkWorkers);
   }
 
   private void checkWorkers() {
     if (isInputReplicated()) {
       return;
     }
-    if (!unlistedWorkers.stream().allMatch(WorkerPartListing::isSilent)
-        && engine.scheduler.getActiveTasks().stream()
+    if (unlistedWorkers.stream().anyMatch(WorkerState::isHealthy)
+        && scheduler.getActiveTasks().stream()
             .map(Task::getRequiredWorkers)
             .anyMatch(
                 holders -> !holders.isEmpty() && holders.stream().allMatch(WorkerState::isDown))) {
-      engine.context.stopDriver("losing every listed holder of an input part");
+      context.stopDriver("losing every listed holder of an input part");
     } else {
       scheduleCheck();
     }
   }
 
   private boolean isInputReplicated() {
-    List<Stage> stages = engine.lineage.getStages();
+    List<Stage> stages = lineage.getStages();
     return !stages.isEmpty() && stages.getFirst().tasks.stream().noneMatch(task -> task.rerunnable);
   }
 }

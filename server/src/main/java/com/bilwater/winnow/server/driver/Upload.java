@@ -51,7 +51,9 @@ final class Upload {
   private final List<WorkerState> listedWorkers = new ArrayList<>();
 
   private final List<WorkerState> avoidedWorkers = new ArrayList<>();
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
   private final List<Chunk> chunks = new ArrayList<>();
   private final Map<String, List<Chunk>> chunksByLocation = new HashMap<>();
   private final Map<Long, Chunk> chunksByBlockId = new HashMap<>();
@@ -65,15 +67,22 @@ final class Upload {
   private boolean unplaceable;
 
   /** Divides {@code files} into chunks; {@code capped} is false for a side input. */
-  Upload(Engine engine, List<InputFile> files, boolean capped) {
-    this.engine = engine;
+  Upload(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      List<InputFile> files,
+      boolean capped) {
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
     this.capped = capped;
-    double fraction = capped ? engine.context.assignment.maxInputFraction() : 1;
+    double fraction = capped ? context.assignment.maxInputFraction() : 1;
     totalBytes = files.stream().mapToLong(InputFile::sizeBytes).sum();
     double capBytes = fraction * totalBytes;
     long chunkBytes =
         Math.clamp((long) (capBytes / CHUNKS_PER_CAP), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    int machineCount = engine.workers.getClusterLimits().machineCount();
+    int machineCount = workers.getClusterLimits().machineCount();
     long shareBytes = UploadCap.getChunkShare(RecordCap.create(fraction, totalBytes, machineCount));
     long evenBytes = totalBytes / machineCount + chunkBytes;
     // An even spread exceeds the share only if the job relies on the cap's floor, which is in
@@ -101,8 +110,8 @@ final class Upload {
   /** Returns what the chunks leave of {@code cap}, for an input of {@code recordCount} records. */
   RecordCap getRemainingCap(RecordCap cap, long recordCount) {
     long fullestBytes =
-        engine.workers.getRing().stream()
-            .mapToLong(worker -> worker.machine.rawBytes)
+        workers.getRing().stream()
+            .mapToLong(worker -> worker.machine.getRawBytes())
             .max()
             .orElse(0);
     double fullestShare =
@@ -129,18 +138,18 @@ final class Upload {
       if (block != null
           && (block.complete
               ? !block.isAvailable()
-              : !engine.placement.canStore(block.replicas.getFirst().worker, 0))) {
+              : !storage.placement.canStore(block.getFirstWorker(), 0))) {
         chunksByBlockId.remove(block.getId());
-        engine.blocks.retireBlock(block);
+        storage.blocks.retireBlock(block);
         chunk.block = null;
       }
       missingCount += chunk.block != null && chunk.block.complete ? 0 : 1;
     }
     complete = missingCount == 0;
     if (!complete && unplaceable) {
-      engine.placement.reportShortage();
+      storage.placement.reportShortage();
     } else if (!complete) {
-      engine.context.reportWait(
+      context.reportWait(
           ErrorCode.UPLOAD_TIMEOUT,
           "the client to upload %d of %d chunks%s"
               .formatted(
@@ -158,9 +167,8 @@ final class Upload {
       avoidFailingWorker();
     }
     List<UploadChunk> missing = new ArrayList<>();
-    JobLease lease = engine.context.lease;
-    String driverId =
-        URLEncoder.encode(engine.context.environment.getHost().id(), StandardCharsets.UTF_8);
+    JobLease lease = context.lease;
+    String driverId = URLEncoder.encode(context.environment.getHost().id(), StandardCharsets.UTF_8);
     for (int index = 0; index < chunks.size() && missing.size() < MAX_LISTED_CHUNKS; index++) {
       Chunk chunk = chunks.get(index);
       if (chunk.block == null) {
@@ -170,13 +178,13 @@ final class Upload {
         String url =
             "%s/v1/uploads/%s/%s/%s?driver=%s"
                 .formatted(
-                    chunk.block.replicas.getFirst().worker.info.httpUrl(),
+                    chunk.block.getFirstWorker().getInfo().httpUrl(),
                     lease.jobId(),
                     lease.epoch(),
                     chunk.block.getId(),
                     driverId);
         if (fromClient && missing.isEmpty()) {
-          listedWorkers.add(chunk.block.replicas.getFirst().worker);
+          listedWorkers.add(chunk.block.getFirstWorker());
         }
         missing.add(new UploadChunk(chunk.location, chunk.offset, chunk.length, url));
       }
@@ -203,26 +211,26 @@ final class Upload {
       if (listedWorkers.stream().allMatch(worker::equals) && !avoidedWorkers.contains(worker)) {
         avoidedWorkers.add(worker);
         uploadsFailed = true;
-        worker.recordWriteFailure(engine.context.getTimeMillis());
+        worker.disk.recordWriteFailure(context.getTimeMillis());
         refreshChunks();
       }
     }
   }
 
   private void allocateChunk(Chunk chunk) {
-    List<WorkerState> candidates = new ArrayList<>(engine.workers.getRing());
-    Collections.rotate(candidates, engine.context.random.nextInt(candidates.size()));
+    List<WorkerState> candidates = new ArrayList<>(workers.getRing());
+    Collections.rotate(candidates, context.random.nextInt(candidates.size()));
     candidates.removeAll(avoidedWorkers);
     candidates.stream()
-        .filter(worker -> engine.placement.canStore(worker, 0))
-        .filter(worker -> engine.placement.isAccounted(worker.machine))
-        .filter(worker -> worker.machine.rawBytes + chunk.length <= maxMachineBytes)
+        .filter(worker -> storage.placement.canStore(worker, 0))
+        .filter(worker -> storage.placement.isAccounted(worker.machine))
+        .filter(worker -> worker.machine.getRawBytes() + chunk.length <= maxMachineBytes)
         .min(
-            Comparator.<WorkerState, Boolean>comparing(worker -> worker.degraded)
-                .thenComparingLong(worker -> worker.machine.rawBytes))
+            Comparator.<WorkerState, Boolean>comparing(WorkerState::isDegraded)
+                .thenComparingLong(worker -> worker.machine.getRawBytes()))
         .ifPresent(
             worker -> {
-              chunk.block = engine.blocks.allocateRawBlock(worker, capped ? chunk.length : 0);
+              chunk.block = storage.blocks.allocateRawBlock(worker, capped ? chunk.length : 0);
               chunksByBlockId.put(chunk.block.getId(), chunk);
             });
   }
@@ -233,8 +241,8 @@ final class Upload {
     if (chunk == null || chunk.block == null || chunk.length != byteCount) {
       return false;
     }
-    engine.blocks.completeBlock(chunk.block, chunk.block.info);
-    engine.context.recordProgress();
+    storage.blocks.completeBlock(chunk.block, chunk.block.info);
+    context.recordProgress();
     listedWorkers.clear();
     return true;
   }
@@ -255,7 +263,7 @@ final class Upload {
                   chunk.block.getId(),
                   chunk.block.getAddresses().getFirst())
               : new TaskWork.StoredChunk(
-                  chunk.offset, chunk.length, 0, engine.context.environment.getHost().address()));
+                  chunk.offset, chunk.length, 0, context.environment.getHost().address()));
     }
     return located;
   }
@@ -280,9 +288,8 @@ final class Upload {
     boolean deleted = true;
     for (Chunk chunk : chunks) {
       if (chunk.block != null) {
-        engine.blocks.retireBlock(chunk.block);
-        deleted &=
-            chunk.block.replicas.stream().noneMatch(replica -> replica.worker.isResponsive());
+        storage.blocks.retireBlock(chunk.block);
+        deleted &= chunk.block.listWorkers().stream().noneMatch(WorkerState::isResponsive);
       }
     }
     complete = true;

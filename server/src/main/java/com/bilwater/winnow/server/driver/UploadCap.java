@@ -33,7 +33,7 @@ public final class UploadCap {
 
   /** Returns whether the input's replicas fit the {@code remainingRecords} of each machine. */
   static boolean holdsInput(long remainingRecords, int machineCount, long recordCount) {
-    return Replicator.MIN_DURABLE_REPLICAS * recordCount
+    return ReplicaCounts.MIN_DURABLE_REPLICAS * recordCount
         <= UNFRAGMENTED_SHARE * remainingRecords * machineCount;
   }
 }

@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,9 @@ final class WorkerPartCollector {
   /** After this time the members of an unanswered group are asked directly. */
   private static final long STALLED_GROUP_MILLIS = 700;
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final TaskScheduler scheduler;
   private final Stage stage;
   private final String location;
   private final long maxListingBytes;
@@ -35,15 +38,23 @@ final class WorkerPartCollector {
 
   /** Starts to fill {@code table}; {@code stage} shows the progress. */
   WorkerPartCollector(
-      Engine engine, Stage stage, String location, long maxListingBytes, WorkerPartTable table) {
-    this.engine = engine;
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      Stage stage,
+      String location,
+      long maxListingBytes,
+      WorkerPartTable table) {
+    this.context = context;
+    this.workers = workers;
+    this.scheduler = scheduler;
     this.stage = stage;
     this.location = location;
     this.maxListingBytes = maxListingBytes;
     this.table = table;
-    startMillis = engine.context.getTimeMillis();
+    startMillis = context.getTimeMillis();
     List<WorkerState> group = new ArrayList<>();
-    for (WorkerState worker : engine.workers.getRing()) {
+    for (WorkerState worker : workers.getRing()) {
       if (!worker.isResponsive()) {
         submitTask(worker);
         continue;
@@ -61,9 +72,9 @@ final class WorkerPartCollector {
     pendingGroups.add(group);
     Message request =
         new TaskMessage.CollectPartLists(
-            location, group.stream().map(worker -> worker.info.address()).toList());
-    engine.context.callWorker(
-        group.get(engine.context.random.nextInt(COLLECTORS_PER_GROUP)),
+            location, group.stream().map(worker -> worker.getInfo().address()).toList());
+    context.callWorker(
+        group.get(context.random.nextInt(COLLECTORS_PER_GROUP)),
         request,
         COLLECTION_TIMEOUT_MILLIS,
         reply -> {
@@ -73,7 +84,7 @@ final class WorkerPartCollector {
           for (WorkerState worker : group) {
             TaskMessage.PartList list =
                 reply instanceof TaskMessage.PartLists lists
-                    ? lists.listsByAddress().get(worker.info.address())
+                    ? lists.listsByAddress().get(worker.getInfo().address())
                     : null;
             if (list == null) {
               submitTask(worker);
@@ -90,14 +101,13 @@ final class WorkerPartCollector {
     Task task =
         new SourceTask(
             workerStage,
-            engine.placement,
             new SourceTask.Source(0, List.of(), List.of(worker), null, null),
             _ -> new TaskWork.ListInput(location, maxListingBytes),
             summary ->
                 table.addFiles(
                     worker, RecordCodec.decode(TaskWork.Listing.class, summary).files()));
     workerStage.tasks.add(task);
-    engine.scheduler.submitStage(workerStage);
+    scheduler.submitStage(workerStage);
     stage.tasks.add(task);
     pendingTasks.add(task);
   }
@@ -105,11 +115,11 @@ final class WorkerPartCollector {
   /** Returns the tasks of the workers that have no list yet, or null while a group is pending. */
   @Nullable List<Task> findPendingTasks() {
     table.checkLists();
-    boolean stalled = engine.context.getTimeMillis() - startMillis > STALLED_GROUP_MILLIS;
+    boolean stalled = context.getTimeMillis() - startMillis > STALLED_GROUP_MILLIS;
     for (List<WorkerState> group : List.copyOf(pendingGroups)) {
-      boolean lastGroups =
-          2 * GROUP_SIZE * (pendingGroups.size() - 1) < engine.workers.getRing().size();
-      if (stalled && (lastGroups || group.stream().anyMatch(WorkerPartListing::isSilent))) {
+      boolean lastGroups = 2 * GROUP_SIZE * (pendingGroups.size() - 1) < workers.getRing().size();
+      if (stalled
+          && (lastGroups || group.stream().anyMatch(Predicate.not(WorkerState::isHealthy)))) {
         pendingGroups.remove(group);
         group.forEach(this::submitTask);
       }

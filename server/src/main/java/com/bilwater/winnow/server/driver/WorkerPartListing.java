@@ -33,7 +33,9 @@ final class WorkerPartListing {
   /** A worker that is up gets at least this long for each step. */
   private static final long MIN_WAIT_MILLIS = 1000;
 
-  private final Engine engine;
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final TaskScheduler scheduler;
   private final Stage stage;
   private final String location;
   private final ListingPurpose purpose;
@@ -59,16 +61,26 @@ final class WorkerPartListing {
    * @param maxListingBytes the limit for one worker's list
    */
   WorkerPartListing(
-      Engine engine, Stage stage, String location, long maxListingBytes, ListingPurpose purpose) {
-    this.engine = engine;
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      Stage stage,
+      String location,
+      long maxListingBytes,
+      ListingPurpose purpose) {
+    this.context = context;
+    this.workers = workers;
+    this.scheduler = scheduler;
     this.stage = stage;
     this.location = location;
     this.purpose = purpose;
-    mode = WorkerPartMode.parseMode(engine.context.assignment.spec().inputOptions());
-    loggedDigest = engine.context.assignment.listingsByLocation().get(location);
+    mode = WorkerPartMode.parseMode(context.assignment.spec().inputOptions());
+    loggedDigest = context.assignment.listingsByLocation().get(location);
     table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, maxListingBytes);
-    collector = new WorkerPartCollector(engine, stage, location, maxListingBytes, table);
-    stepStartMillis = engine.context.getTimeMillis();
+    collector =
+        new WorkerPartCollector(
+            context, workers, scheduler, stage, location, maxListingBytes, table);
+    stepStartMillis = context.getTimeMillis();
   }
 
   /** Returns the parts once every worker has answered or is skipped. */
@@ -96,8 +108,8 @@ final class WorkerPartListing {
     }
     // A reload is compared with the digest of the accepted records instead.
     if (mode != WorkerPartMode.COPIES && purpose != ListingPurpose.RELOAD) {
-      comparison = new CopyComparison(engine, stage, sources);
-      stepStartMillis = engine.context.getTimeMillis();
+      comparison = new CopyComparison(scheduler, stage, sources);
+      stepStartMillis = context.getTimeMillis();
       stepTimeoutMillis = Long.MAX_VALUE;
     }
     return true;
@@ -117,11 +129,11 @@ final class WorkerPartListing {
 
   /** Ends the current step if the workers of all {@code pendingTasks} can be skipped. */
   private boolean skipWorkers(List<Task> pendingTasks, Predicate<Set<WorkerState>> isRedundant) {
-    Set<WorkerState> workers = getHolders(pendingTasks);
-    long elapsedMillis = engine.context.getTimeMillis() - stepStartMillis;
+    Set<WorkerState> holders = getHolders(pendingTasks);
+    long elapsedMillis = context.getTimeMillis() - stepStartMillis;
     if (stepTimeoutMillis == Long.MAX_VALUE
-        && 2 * workers.size() <= engine.workers.getRing().size()
-        && 2 * pendingTasks.size() <= Math.max(stage.tasks.size(), 2 * workers.size())) {
+        && 2 * holders.size() <= workers.getRing().size()
+        && 2 * pendingTasks.size() <= Math.max(stage.tasks.size(), 2 * holders.size())) {
       stepTimeoutMillis = Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis);
     }
     boolean overdue = elapsedMillis > stepTimeoutMillis;
@@ -135,16 +147,16 @@ final class WorkerPartListing {
     if (!skippable) {
       return false;
     }
-    if (!isRedundant.test(workers)) {
+    if (!isRedundant.test(holders)) {
       pendingTasks.forEach(this::reportPendingTask);
       return false;
     }
-    pendingTasks.forEach(engine.scheduler::withdrawTask);
+    pendingTasks.forEach(scheduler::withdrawTask);
     stage.tasks.clear();
-    skippedWorkers.addAll(workers);
-    workers.stream()
+    skippedWorkers.addAll(holders);
+    holders.stream()
         .filter(worker -> !isProvenRedundant(worker))
-        .forEach(worker -> unprovenWorkerIds.add(worker.info.id()));
+        .forEach(worker -> unprovenWorkerIds.add(worker.getInfo().id()));
     return true;
   }
 
@@ -156,18 +168,18 @@ final class WorkerPartListing {
     // The copies of a healthy worker are alternative sources, so it is awaited for a while.
     boolean late = overdue || task.failure != null;
     if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
-      return late || isSilent(worker);
+      return late || !worker.isHealthy();
     }
     // Without any copies, a worker that is up most likely has parts of its own.
     return purpose == ListingPurpose.LOAD
-        && engine.context.assignment.spec().minRecords() > 0
+        && context.assignment.spec().minRecords() > 0
         && (worker.isDown() || (late && table.hasCopies()));
   }
 
   private boolean isProvenRedundant(WorkerState worker) {
-    return !engine.workers.isMember(worker)
+    return !workers.isMember(worker)
         || (loggedDigest != null
-            && !loggedDigest.unprovenWorkerIds().contains(worker.info.id())
+            && !loggedDigest.unprovenWorkerIds().contains(worker.getInfo().id())
             && loggedDigest.sha256().equals(table.getSha256()));
   }
 
@@ -177,10 +189,10 @@ final class WorkerPartListing {
       throw new WinnowException(task.failure);
     }
     if (!worker.isResponsive()) {
-      engine.context.reportWait(
+      context.reportWait(
           ErrorCode.INPUT_INCOMPLETE,
           "worker %s to list its parts of %s; restart or remove it, or set --min-records to the exact record count to load without it"
-              .formatted(worker.info.id(), location));
+              .formatted(worker.getInfo().id(), location));
     }
   }
 
@@ -190,23 +202,19 @@ final class WorkerPartListing {
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  static boolean isSilent(WorkerState worker) {
-    return worker.suspect || !worker.isResponsive();
-  }
-
   /** Loading waits for the entry only if it carries the event that names skipped workers. */
   private void logDigest() {
     ListingDigest digest = new ListingDigest(table.getSha256(), unprovenWorkerIds, getSkippedIds());
     if (purpose != ListingPurpose.RELOAD && !digest.equals(loggedDigest)) {
       logPending = !skippedWorkers.isEmpty();
-      engine.context.commitEntry(
-          new CatalogMessage.RecordListing(engine.context.lease, location, digest),
+      context.commitEntry(
+          new CatalogMessage.RecordListing(context.lease, location, digest),
           () -> logPending = false);
     }
   }
 
   private Set<String> getSkippedIds() {
-    return new TreeSet<>(skippedWorkers.stream().map(worker -> worker.info.id()).toList());
+    return new TreeSet<>(skippedWorkers.stream().map(worker -> worker.getInfo().id()).toList());
   }
 
   List<WorkerState> getSkippedWorkers() {

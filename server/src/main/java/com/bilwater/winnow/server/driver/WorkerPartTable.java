@@ -66,9 +66,9 @@ final class WorkerPartTable {
                   .formatted(
                       file.location(),
                       known.file().sizeBytes(),
-                      known.holders().getFirst().info.id(),
+                      known.holders().getFirst().getInfo().id(),
                       file.sizeBytes(),
-                      worker.info.id()));
+                      worker.getInfo().id()));
     }
     return known.addCopy(worker, file.version());
   }

@@ -3,10 +3,12 @@ package com.bilwater.winnow.server.driver;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ final class WorkerSelector {
   private final DriverContext context;
   private final WorkerTable workers;
   private final Placement placement;
+  private final WorkerMap<WorkerLoad> loads;
 
   /** By task index, the last worker that read from many peers, and so has connections to them. */
   private final Map<Integer, WorkerState> fanInWorkers = new HashMap<>();
@@ -75,9 +78,15 @@ final class WorkerSelector {
   private @Nullable Queue<Candidate> freeCandidates;
   private @Nullable List<WorkerState> idleCandidates;
   private @Nullable Task locatedTask;
+  private @Nullable Set<String> sampledIdleIds;
   private Map<WorkerState, Long> locatedBytes = Map.of();
 
-  WorkerSelector(DriverContext context, WorkerTable workers, Placement placement) {
+  WorkerSelector(
+      DriverContext context,
+      WorkerTable workers,
+      Placement placement,
+      WorkerMap<WorkerLoad> loads) {
+    this.loads = loads;
     this.context = context;
     this.workers = workers;
     this.placement = placement;
@@ -85,6 +94,7 @@ final class WorkerSelector {
 
   /** Discards what was derived from the earlier state of workers and blocks. */
   void startPass() {
+    sampledIdleIds = null;
     freeCandidates = null;
     idleCandidates = null;
     locatedTask = null;
@@ -108,6 +118,18 @@ final class WorkerSelector {
             .allMatch(holder -> workers.isReachable(worker, holder));
   }
 
+  private boolean isIdle(WorkerState worker) {
+    if (sampledIdleIds == null) {
+      sampledIdleIds = new HashSet<>(context.environment.getClusterView().idleWorkerIds());
+    }
+    return loads
+        .getValue(worker)
+        .isIdle(
+            sampledIdleIds.contains(worker.getInfo().id()),
+            workers.getRing().size(),
+            context.getTimeMillis());
+  }
+
   private boolean isWideStage(Task task) {
     return 2 * task.stage.tasks.size() > workers.getRing().size();
   }
@@ -125,9 +147,9 @@ final class WorkerSelector {
    * Returns whether a task with {@code localBytes} of input on {@code worker} should run elsewhere.
    */
   boolean isSuspect(WorkerState worker, long localBytes) {
-    return worker.degraded
-        || (worker.suspect
-            && context.getTimeMillis() - worker.suspectSinceMillis
+    return worker.isDegraded()
+        || (!worker.isHealthy()
+            && context.getTimeMillis() - worker.getLastHealthyMillis()
                 >= worker.estimateTransferMillis(localBytes) / SUSPECT_GRACE_DIVISOR);
   }
 
@@ -135,11 +157,12 @@ final class WorkerSelector {
     return task.getRequiredWorkers().isEmpty() ? workers.getRing() : task.getRequiredWorkers();
   }
 
-  private static boolean isEligible(Task task, WorkerState worker) {
+  private boolean isEligible(Task task, WorkerState worker) {
     // Parts on a draining worker's own disk can be read nowhere else.
     return (task.getRequiredWorkers().isEmpty() ? worker.isUsable() : worker.isResponsive())
         && !task.isExcluded(worker)
-        && task.getResources().memoryBytes() <= worker.info.taskMemoryBytes();
+        && task.getResources(placement.getCap()).memoryBytes()
+            <= worker.getInfo().taskMemoryBytes();
   }
 
   /** Returns whether any worker could run {@code task}, now or after its other attempts. */
@@ -147,14 +170,15 @@ final class WorkerSelector {
     return getCandidates(task).stream().anyMatch(worker -> isEligible(task, worker));
   }
 
-  private static boolean hasFreeSlot(WorkerState worker) {
-    return worker.usedSlotCount < MAX_ATTEMPTS_PER_SLOT * worker.info.slotCount();
+  private boolean hasFreeSlot(WorkerState worker) {
+    return loads.getValue(worker).usedSlotCount
+        < MAX_ATTEMPTS_PER_SLOT * worker.getInfo().slotCount();
   }
 
-  boolean canLaunch(Task task, long bufferedRecords, WorkerState worker) {
+  boolean canLaunch(Task task, WorkerState worker) {
     if (!hasFreeSlot(worker)
         || !isEligible(task, worker)
-        || !placement.canBuffer(worker, bufferedRecords)) {
+        || !placement.canBuffer(worker, task.getResources(placement.getCap()).bufferedRecords())) {
       return false;
     }
     for (TaskAttempt attempt : task.attempts) {
@@ -171,7 +195,8 @@ final class WorkerSelector {
    * cluster.
    */
   List<WorkerState> findFreeWorkers(Task task, boolean allowSuspect) {
-    if (task.getRequiredWorkers().isEmpty() && !placement.canExtendPrefetch(task)) {
+    if (task.getRequiredWorkers().isEmpty()
+        && !placement.canExtendPrefetch(task.cappedInputRecords)) {
       List<WorkerState> freeWorkers = findLeastLoadedWorkers(task);
       if (!freeWorkers.isEmpty()) {
         addPreferredWorkers(task, freeWorkers);
@@ -198,10 +223,9 @@ final class WorkerSelector {
     while (freeWorkers.size() < COMPARED_WORKER_COUNT && !freeCandidates.isEmpty()) {
       Candidate candidate = freeCandidates.remove();
       WorkerState worker = candidate.worker();
-      if (candidate.usedSlotCount() == worker.usedSlotCount) {
+      if (candidate.usedSlotCount() == loads.getValue(worker).usedSlotCount) {
         removedCandidates.add(candidate);
-        if (canLaunch(task, task.getResources().bufferedRecords(), worker)
-            && reachesInput(task, worker)) {
+        if (canLaunch(task, worker) && reachesInput(task, worker)) {
           freeWorkers.add(worker);
         }
       } else if (hasFreeSlot(worker)) {
@@ -214,30 +238,32 @@ final class WorkerSelector {
 
   private Candidate createCandidate(WorkerState worker) {
     return new Candidate(
-        worker, worker.usedSlotCount, getLoadCost(worker, false), context.random.nextInt());
+        worker,
+        loads.getValue(worker).usedSlotCount,
+        getLoadCost(worker, false),
+        context.random.nextInt());
   }
 
   /** Adds the free workers that hold input of {@code task}, or have connections to its holders. */
   private void addPreferredWorkers(Task task, List<WorkerState> freeWorkers) {
-    long bufferedRecords = task.getResources().bufferedRecords();
+
     Map<WorkerState, Long> localBytes = getLocalBytes(task);
     Stream.concat(localBytes.keySet().stream(), Stream.ofNullable(fanInWorkers.get(task.index)))
         .filter(
             worker ->
-                canLaunch(task, bufferedRecords, worker)
-                    && !isAvoided(worker, localBytes.getOrDefault(worker, 0L)))
+                canLaunch(task, worker) && !isAvoided(worker, localBytes.getOrDefault(worker, 0L)))
         .forEach(freeWorkers::add);
   }
 
   private List<WorkerState> scanWorkers(Task task, boolean allowSuspect) {
     List<WorkerState> freeWorkers = new ArrayList<>();
-    long bufferedRecords = task.getResources().bufferedRecords();
+
     int healthySurplus = 0;
     for (WorkerState worker : getCandidates(task)) {
       if (isEligible(task, worker)) {
         healthySurplus += isAvoided(worker, 0) ? -1 : 1;
       }
-      if (canLaunch(task, bufferedRecords, worker)) {
+      if (canLaunch(task, worker)) {
         freeWorkers.add(worker);
       }
     }
@@ -249,25 +275,26 @@ final class WorkerSelector {
 
   private boolean isAvoided(WorkerState worker, long localBytes) {
     return isSuspect(worker, localBytes)
-        || (worker.getSlowdown() > MAX_SLOWDOWN
-            && context.getTimeMillis() - worker.lastLaunchMillis < SLOW_WORKER_RETRY_MILLIS);
+        || (loads.getValue(worker).getSlowdown() > MAX_SLOWDOWN
+            && context.getTimeMillis() - loads.getValue(worker).lastLaunchMillis
+                < SLOW_WORKER_RETRY_MILLIS);
   }
 
   /** Returns the healthy workers that can start {@code task} and have no work of any job. */
   List<WorkerState> findIdleWorkers(Task task) {
     if (idleCandidates == null) {
-      idleCandidates = workers.getRing().stream().filter(worker -> worker.idle).toList();
+      idleCandidates = workers.getRing().stream().filter(this::isIdle).toList();
     }
     List<WorkerState> idleWorkers = new ArrayList<>();
     long now = context.getTimeMillis();
     for (WorkerState worker :
         task.getRequiredWorkers().isEmpty() ? idleCandidates : task.getRequiredWorkers()) {
-      if (worker.idle
-          && now >= worker.reservedUntilMillis
-          && !worker.suspect
-          && worker.usedSlotCount < worker.info.slotCount()
+      if (isIdle(worker)
+          && now >= loads.getValue(worker).reservedUntilMillis
+          && worker.isHealthy()
+          && loads.getValue(worker).usedSlotCount < worker.getInfo().slotCount()
           && reachesInput(task, worker)
-          && canLaunch(task, task.getResources().bufferedRecords(), worker)) {
+          && canLaunch(task, worker)) {
         idleWorkers.add(worker);
       }
     }
@@ -288,7 +315,8 @@ final class WorkerSelector {
                     / SLOW_TRANSFER_MILLIS);
     boolean wideFanIn = localBytes.size() >= MIN_WIDE_FAN_IN;
     WorkerState connected = wideFanIn ? fanInWorkers.get(task.index) : null;
-    double prefetchBonus = placement.canExtendPrefetch(task) ? PREFETCH_BONUS : 0;
+    double prefetchBonus =
+        placement.canExtendPrefetch(task.cappedInputRecords) ? PREFETCH_BONUS : 0;
     int start = context.random.nextInt(candidates.size());
     WorkerState best = candidates.get(start);
     double bestCost = Double.POSITIVE_INFINITY;
@@ -320,21 +348,25 @@ final class WorkerSelector {
     // At the dedicated size the driver weighs as much as two attempts, so a one-core host gets
     // none.
     double driverLoad =
-        worker.driverHost
+        worker.getInfo().id().equals(context.environment.getHost().id())
             ? MAX_ATTEMPTS_PER_SLOT * Math.min(1, workers.getRing().size() / DEDICATED_HOST_WORKERS)
             : 0;
-    return BUSY_COST * (worker.usedSlotCount + driverLoad) / worker.info.slotCount()
+    return BUSY_COST
+            * (loads.getValue(worker).usedSlotCount + driverLoad)
+            / worker.getInfo().slotCount()
         + getSlowdownCost(worker, wideStage)
-        - (worker.idle ? IDLE_BONUS : 0);
+        - (isIdle(worker) ? IDLE_BONUS : 0);
   }
 
   long getPrefetchRecords(Task task, WorkerState worker) {
-    return placement.canExtendPrefetch(task) ? placement.getPrefetchRecords(worker) : 0;
+    return placement.canExtendPrefetch(task.cappedInputRecords)
+        ? placement.getPrefetchRecords(worker)
+        : 0;
   }
 
   /** In a wide stage the alternative to a slow worker is a second task on another one. */
-  private static double getSlowdownCost(WorkerState worker, boolean wideStage) {
-    double slowdown = worker.getSlowdown();
+  private double getSlowdownCost(WorkerState worker, boolean wideStage) {
+    double slowdown = loads.getValue(worker).getSlowdown();
     if (slowdown > 2) {
       return BUSY_COST * (slowdown - 1);
     }

@@ -17,20 +17,9 @@ final class WorkerTable {
   private static final long MAX_OVERDUE_MILLIS = 4000;
   private static final int BUSY_SLOTS_PER_JOB = 4;
   private static final long BUSY_BYTES_PER_SLOT = 48 << 20;
-  private static final long UNREADABLE_MILLIS = 2000;
 
   /** A job that has waited this long, as at a tight cap, uses degraded workers as a last choice. */
   private static final long MAX_EXCLUSION_WAIT_MILLIS = 5000;
-
-  /** How long after a launch the leader's idle sample is considered outdated. */
-  private static final long IDLE_SAMPLE_DELAY_MILLIS = 150;
-
-  /**
-   * A worker's own report outlasts the wait for the leader's sample, which grows with the fleet.
-   */
-  private static final long IDLE_REPORT_MILLIS_PER_WORKER = 4;
-
-  private static final long MAX_IDLE_REPORT_MILLIS = 1500;
 
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
@@ -64,37 +53,27 @@ final class WorkerTable {
       upMachineCount =
           Math.max(
               countUpMachines(degradedWorkerIds),
-              Math.min(Replicator.MIN_DURABLE_REPLICAS, countUpMachines(Set.of())));
+              Math.min(ReplicaCounts.MIN_DURABLE_REPLICAS, countUpMachines(Set.of())));
     }
     long now = context.getTimeMillis();
     // The threshold follows the latency of the other workers, so overload is not taken for failure.
     long overdueMillis =
         Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
-    long idleReportMillis =
-        Math.min(MAX_IDLE_REPORT_MILLIS, IDLE_REPORT_MILLIS_PER_WORKER * ring.size());
     for (WorkerState worker : ring) {
-      worker.idle =
-          worker.idleReportMillis > worker.lastLaunchMillis
-              && now - worker.idleReportMillis < idleReportMillis;
-      worker.suspectSinceMillis = worker.suspect ? worker.suspectSinceMillis : now;
-      boolean late =
-          view.suspectWorkerIds().contains(worker.info.id())
-              || !view.isReachable(context.environment.getHost(), worker.info);
-      boolean degraded = view.degradedWorkerIds().contains(worker.info.id());
-      worker.degraded = degraded || now < worker.faultyDiskUntilMillis;
-      worker.suspect = late || worker.degraded;
-      worker.excluded = degraded && !degradedWorkersRequired;
-      long limitMillis = late ? overdueMillis / 2 : 2 * overdueMillis;
-      worker.overdue =
-          now < worker.unreadableUntilMillis
-              || (worker.updateSentMillis >= 0 && now - worker.updateSentMillis > limitMillis);
+      boolean late = isLate(view, worker);
+      boolean degraded = degradedWorkerIds.contains(worker.getInfo().id());
+      WorkerHealth verdict = late ? WorkerHealth.LATE : WorkerHealth.HEALTHY;
+      worker.assessHealth(
+          degraded ? WorkerHealth.DEGRADED : verdict,
+          degraded && !degradedWorkersRequired,
+          late ? overdueMillis / 2 : 2 * overdueMillis,
+          now);
     }
-    for (String id : view.idleWorkerIds()) {
-      WorkerState worker = workersById.get(id);
-      if (worker != null && now - worker.lastLaunchMillis > IDLE_SAMPLE_DELAY_MILLIS) {
-        worker.idle = true;
-      }
-    }
+  }
+
+  private boolean isLate(ClusterView view, WorkerState worker) {
+    return view.suspectWorkerIds().contains(worker.getInfo().id())
+        || !view.isReachable(context.environment.getHost(), worker.getInfo());
   }
 
   private int countUpMachines(Set<String> omittedWorkerIds) {
@@ -110,34 +89,24 @@ final class WorkerTable {
 
   private void applyMembership(Map<String, WorkerInfo> workers) {
     membership = workers;
-
     for (WorkerInfo info : workers.values()) {
-      WorkerState worker = workersById.get(info.id());
-      if (worker == null) {
+      if (!workersById.containsKey(info.id())) {
         MachineLedger machine =
             machines.computeIfAbsent(info.machineId(), _ -> new MachineLedger(spareWorkers));
-        worker = new WorkerState(ring.size(), info, machine, context.lease.epoch() == 1);
-        worker.driverHost = info.id().equals(context.environment.getHost().id());
+        WorkerState worker =
+            new WorkerState(ring.size(), info, machine, context.lease.epoch() == 1);
         workersById.put(info.id(), worker);
-        if (!worker.inventoried) {
-          machine.unaccountedWorkers.add(worker);
-        }
         ring.add(worker);
         workersByIndex.add(worker);
-      } else if (worker.info.incarnation() != info.incarnation() || worker.isDown()) {
-        worker.inventoried = false;
       }
-      worker.info = info;
     }
-
     severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
-    ring.sort(Comparator.comparing(worker -> worker.info, WorkerInfo.RING_ORDER));
+    ring.sort(Comparator.comparing(WorkerState::getInfo, WorkerInfo.RING_ORDER));
     for (int index = 0; index < ring.size(); index++) {
-      WorkerState worker = ring.get(index);
-      worker.ringIndex = index;
-      if (!workers.containsKey(worker.info.id())) {
-        worker.info = worker.info.withState(WorkerInfo.State.DOWN);
-      }
+      WorkerInfo known = ring.get(index).getInfo();
+      WorkerInfo info = workers.get(known.id());
+      ring.get(index)
+          .updateMembership(info == null ? known.withState(WorkerInfo.State.DOWN) : info, index);
     }
   }
 
@@ -166,8 +135,10 @@ final class WorkerTable {
   boolean isMajorityUnreachable() {
     int unreachableSurplus = 0;
     for (WorkerState worker : ring) {
-      if (!worker.isDown() && !worker.suspect) {
-        unreachableSurplus += worker.unreachable ? 1 : -1;
+      if (!worker.isDown()
+          && !isLate(context.environment.getClusterView(), worker)
+          && !degradedWorkerIds.contains(worker.getInfo().id())) {
+        unreachableSurplus += worker.isLost() ? 1 : -1;
       }
     }
     return unreachableSurplus > 0;
@@ -191,7 +162,7 @@ final class WorkerTable {
   /** Returns false if the leader knows that the two workers cannot reach each other. */
   boolean isReachable(WorkerState worker, WorkerState other) {
     return !hasBrokenPaths()
-        || context.environment.getClusterView().isReachable(worker.info, other.info);
+        || context.environment.getClusterView().isReachable(worker.getInfo(), other.getInfo());
   }
 
   boolean hasBrokenPaths() {
@@ -208,7 +179,7 @@ final class WorkerTable {
 
   /** Returns false for a worker that an operator has removed. */
   boolean isMember(WorkerState worker) {
-    return membership.containsKey(worker.info.id());
+    return membership.containsKey(worker.getInfo().id());
   }
 
   void recordLatency(long latencyMillis) {
@@ -217,7 +188,7 @@ final class WorkerTable {
 
   /** Treats {@code worker} as unresponsive for a while, because a peer cannot read from it. */
   void markUnreadable(WorkerState worker) {
-    worker.unreadableUntilMillis = context.getTimeMillis() + UNREADABLE_MILLIS;
+    worker.recordUnreadable(context.getTimeMillis());
   }
 
   /** Returns the limits of the widest memory tier. */

@@ -10,7 +10,7 @@ public final class ManifestInspector {
 
   /** Returns the ids of the input blocks, or of the round output, that a manifest commits. */
   public static List<Long> listCommittedBlockIds(byte[] manifestBytes) {
-    Stream<Manifest.TaskRecord> tasks =
+    Stream<TaskRecord> tasks =
         switch (Manifest.decodeManifest(manifestBytes)) {
           case Manifest.Input input -> input.tasks().stream();
           case Manifest.Round round ->

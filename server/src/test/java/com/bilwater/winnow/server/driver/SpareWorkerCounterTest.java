@@ -25,7 +25,8 @@ class SpareWorkerCounterTest {
       WorkerState changed = workers.get(random.nextInt(workers.size()));
       long recordCount = random.nextInt(10) - changed.machine.getChargedRecords();
       if (step % 20 == 0) {
-        changed.overdue = random.nextBoolean();
+        changed.assessHealth(
+            random.nextBoolean() ? WorkerHealth.OVERDUE : WorkerHealth.HEALTHY, false, 0, 0);
         counter.invalidateCount();
       } else if (random.nextBoolean()) {
         changed.machine.addStoredRecords(recordCount);
