@@ -22,7 +22,7 @@ import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.formats.schema.InputLimits;
-import com.bilwater.winnow.server.driver.UploadCap;
+import com.bilwater.winnow.server.driver.input.UploadCap;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.nio.file.Path;
 import java.util.Collections;

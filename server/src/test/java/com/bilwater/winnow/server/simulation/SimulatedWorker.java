@@ -9,7 +9,7 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.server.driver.ListingBudget;
+import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.storage.output.OutputReplicator;
 import com.bilwater.winnow.server.storage.output.ReplicationEnvironment;
 import com.bilwater.winnow.server.worker.EpochFences;

@@ -1,0 +1,31 @@
+package com.bilwater.winnow.server.driver.cluster;
+
+import com.bilwater.winnow.protocol.message.BrokenPath;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An immutable snapshot of a worker's knowledge of the cluster.
+ *
+ * @param workers every registered worker by id, in id order; the same instance until one changes
+ * @param suspectWorkerIds workers that are slow or late with a heartbeat
+ * @param degradedWorkerIds workers with a faulty disk or link, or at the end of a broken path that
+ *     others are free of. They get no new task or block, but still serve data that exists nowhere
+ *     else
+ * @param idleWorkerIds a recent sample of idle workers
+ * @param activeJobCount the unfinished jobs of the cluster
+ */
+public record ClusterView(
+    Map<String, WorkerInfo> workers,
+    Set<String> suspectWorkerIds,
+    Set<String> degradedWorkerIds,
+    Set<BrokenPath> brokenPaths,
+    List<String> idleWorkerIds,
+    int activeJobCount) {
+  /** Returns false if the leader knows that the two workers cannot reach each other. */
+  public boolean isReachable(WorkerInfo worker, WorkerInfo other) {
+    return BrokenPath.isReachable(brokenPaths, worker, other);
+  }
+}

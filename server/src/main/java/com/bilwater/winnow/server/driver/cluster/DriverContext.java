@@ -1,0 +1,340 @@
+package com.bilwater.winnow.server.driver.cluster;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all parts of a driver share: the job, the environment, the counters and the timeouts. */
+public final class DriverContext {
+  /** The interval between two passes without an event. */
+  public static final long TICK_MILLIS = 50;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DriverContext.class);
+  private static final long COORDINATOR_RETRY_MILLIS = 50;
+
+  /** A driver that reaches no coordinator for this long stops; the next leader replaces it. */
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 120_000;
+
+  public final JobAssignment assignment;
+  public final JobLease lease;
+  public final DriverEnvironment environment;
+  public final DriverSettings settings;
+  public final SplittableRandom random;
+  private long taskCount;
+  private long rerunTaskCount;
+  private long speculativeTaskCount;
+
+  /** The writes that full disks have failed since disk space was last reclaimed. */
+  private int diskFailureCount;
+
+  /** How long events accumulate before a pass. */
+  private long advanceDelayMillis;
+
+  private final Runnable advanceAction;
+  private final long originMillis;
+  private long peakHeldRecords;
+  private long lastSequence;
+  private boolean advanceScheduled;
+  private boolean ending;
+  private int algorithmVersion;
+  private boolean replanRequested;
+  private @Nullable Reason waitReason;
+  private long waitReportedMillis;
+  private long waitStartMillis;
+  private long lastDiskFailureMillis = -1;
+
+  /** The time of the first disk failure since the last progress, or -1. */
+  private long firstDiskFailureMillis = -1;
+
+  public DriverContext(
+      JobAssignment assignment,
+      DriverEnvironment environment,
+      DriverSettings settings,
+      Runnable advanceAction) {
+    this.assignment = assignment;
+    this.environment = environment;
+    this.settings = settings;
+    this.advanceAction = advanceAction;
+    lease = assignment.lease();
+    algorithmVersion = assignment.algorithmVersion();
+    originMillis = environment.getTimeMillis();
+    random = new SplittableRandom(Hashing.deriveKey(lease.jobId(), lease.epoch()));
+    taskCount = assignment.counters().taskCount();
+    rerunTaskCount = assignment.counters().rerunTaskCount();
+    speculativeTaskCount = assignment.counters().speculativeTaskCount();
+    peakHeldRecords = assignment.counters().peakHeldRecords();
+  }
+
+  /** Returns the time since the driver was created. */
+  public long getTimeMillis() {
+    return environment.getTimeMillis() - originMillis;
+  }
+
+  /** Returns an id or sequence number above all that this or an earlier driver has created. */
+  public long createId() {
+    return reserveIds(1);
+  }
+
+  /** Returns the first of {@code count} consecutive new ids. */
+  public long reserveIds(int count) {
+    lastSequence += count;
+    return ((long) lease.epoch() << Integer.SIZE) | (lastSequence - count + 1);
+  }
+
+  public void recordHeldRecords(MachineLedger machine) {
+    peakHeldRecords = Math.max(peakHeldRecords, machine.getHeldRecords());
+  }
+
+  public JobCounters getCounters() {
+    return new JobCounters(taskCount, rerunTaskCount, speculativeTaskCount, peakHeldRecords);
+  }
+
+  public void logEvent(String event) {
+    LOG.info("job={} epoch={} {}", lease.jobId(), lease.epoch(), event);
+  }
+
+  /** Logs where a successful attempt spent its time, at debug level. */
+  public void logAttempt(String label, WorkerState worker, long runMillis, long waitMillis) {
+    LOG.debug(
+        "job={} epoch={} {} ran {} ms on {} and waited {} ms",
+        lease.jobId(),
+        lease.epoch(),
+        label,
+        runMillis,
+        worker.getInfo().id(),
+        waitMillis);
+  }
+
+  public void countTasks(int count) {
+    taskCount += count;
+  }
+
+  public void countRerun(boolean speculative) {
+    rerunTaskCount++;
+    speculativeTaskCount += speculative ? 1 : 0;
+  }
+
+  public void setAdvanceDelayMillis(long delayMillis) {
+    advanceDelayMillis = delayMillis;
+  }
+
+  /** Schedules one pass over the driver's state, after the events that are already queued. */
+  public void requestAdvance() {
+    if (!advanceScheduled) {
+      advanceScheduled = true;
+      scheduleAction(
+          advanceDelayMillis,
+          () -> {
+            advanceScheduled = false;
+            advanceAction.run();
+          });
+    }
+  }
+
+  public void scheduleAction(long delayMillis, Runnable action) {
+    environment.scheduleAction(delayMillis, () -> runAction(action));
+  }
+
+  /** Runs {@code action} unless the job is ending, and fails the job if it throws. */
+  public void runAction(Runnable action) {
+    if (ending) {
+      return;
+    }
+    try {
+      action.run();
+    } catch (WinnowException exception) {
+      failJob(exception.getReason());
+    } catch (RuntimeException exception) {
+      LOG.error("job={} epoch={} driver failed", lease.jobId(), lease.epoch(), exception);
+      failJob(new Reason(ErrorCode.INTERNAL_ERROR, "The driver failed: " + exception));
+    }
+  }
+
+  private void failJob(Reason reason) {
+    logEvent("ends with " + reason.code());
+    endJob(new CatalogMessage.FailJob(lease, reason, getCounters()), () -> {});
+  }
+
+  /** Commits the job's last log entry. No task starts and no block is deleted from here on. */
+  public void endJob(CatalogMessage entry, Runnable onCommit) {
+    ending = true;
+    commitEntry(
+        entry,
+        () -> {
+          onCommit.run();
+          environment.stopDriver();
+        });
+  }
+
+  /**
+   * Returns whether the log pins the job to {@code version} of its algorithm, and otherwise
+   * requests that.
+   *
+   * @param planner returns the job's new plan, or null before acceptance
+   */
+  public boolean ensureVersionPinned(int version, Supplier<@Nullable JobPlan> planner) {
+    if (algorithmVersion != version && !replanRequested) {
+      replanRequested = true;
+      commitEntry(
+          new CatalogMessage.ReplanJob(lease, version, planner.get()),
+          () -> {
+            algorithmVersion = version;
+            requestAdvance();
+          });
+    }
+    return algorithmVersion == version;
+  }
+
+  public int getAlgorithmVersion() {
+    return algorithmVersion;
+  }
+
+  /** Appends {@code entry} to the log, retrying until its outcome is known. */
+  public void commitEntry(CatalogMessage entry, Runnable onCommit) {
+    sendEntry(entry, onCommit, getTimeMillis() + COORDINATOR_TIMEOUT_MILLIS);
+  }
+
+  private void sendEntry(CatalogMessage entry, Runnable onCommit, long deadlineMillis) {
+    environment.callCoordinator(
+        entry,
+        reply -> {
+          if (reply instanceof Message.Ack) {
+            onCommit.run();
+          } else if (hasCode(reply, ErrorCode.STALE_EPOCH)
+              || hasCode(reply, ErrorCode.JOB_NOT_FOUND)
+              || getTimeMillis() > deadlineMillis) {
+            stopDriver("the reply " + reply);
+          } else {
+            environment.scheduleAction(
+                COORDINATOR_RETRY_MILLIS, () -> sendEntry(entry, onCommit, deadlineMillis));
+          }
+        });
+  }
+
+  /** Calls {@code worker} and records whether it answered. */
+  public void callWorker(
+      WorkerState worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    long incarnation = worker.getInfo().incarnation();
+    environment.callWorker(
+        worker.getInfo(),
+        request,
+        timeoutMillis,
+        reply ->
+            runAction(
+                () -> {
+                  if (hasCode(reply, ErrorCode.STALE_EPOCH)) {
+                    stopDriver("the reply " + reply);
+                    return;
+                  }
+                  // What an earlier incarnation confirmed says nothing about the worker's present
+                  // disk.
+                  Message currentReply =
+                      incarnation == worker.getInfo().incarnation()
+                          ? reply
+                          : new Message.Unreachable(false);
+                  worker.recordReachability(!(currentReply instanceof Message.Unreachable));
+                  if (hasCode(currentReply, ErrorCode.INSUFFICIENT_DISK)) {
+                    recordDiskFailure(worker);
+                  }
+                  onReply.accept(currentReply);
+                  requestAdvance();
+                }));
+  }
+
+  /** Stops without ending the job; the leader assigns a successor unless it already has. */
+  public void stopDriver(String cause) {
+    logEvent("driver stops after " + cause);
+    ending = true;
+    environment.stopDriver();
+  }
+
+  public static boolean hasCode(Message reply, ErrorCode code) {
+    return reply instanceof Message.Failure failure && failure.reason().code() == code;
+  }
+
+  /**
+   * Records that the job cannot proceed, and ends it with {@code code} once such reports have
+   * continued without progress for the wait timeout.
+   */
+  public void reportWait(ErrorCode code, String subject) {
+    long now = getTimeMillis();
+    if (getWaitSubject() == null) {
+      waitStartMillis = now;
+    } else if (waitReason != null
+        && waitReason.code() == ErrorCode.INPUT_LOST
+        && code != ErrorCode.INPUT_LOST) {
+      return;
+    }
+    waitReason = new Reason(code, subject);
+    waitReportedMillis = now;
+    if (now - waitStartMillis > settings.waitTimeoutMillis()) {
+      throw new WinnowException(
+          code, "Waited %d s for %s".formatted(settings.waitTimeoutMillis() / 1000, subject));
+    }
+  }
+
+  /** Returns for how long the job has been waiting without progress. */
+  public long getWaitMillis() {
+    return getWaitSubject() == null ? 0 : getTimeMillis() - waitStartMillis;
+  }
+
+  /** Records progress other than a copy, which may belong to an attempt that fails later. */
+  public void recordProgress() {
+    restartWaitTimeout();
+    firstDiskFailureMillis = -1;
+  }
+
+  public void restartWaitTimeout() {
+    waitStartMillis = getTimeMillis();
+  }
+
+  /** Records a write that failed because the disk of {@code worker} is full. */
+  public void recordDiskFailure(WorkerState worker) {
+    worker.disk.recordLackOfSpace(getTimeMillis());
+    diskFailureCount++;
+    lastDiskFailureMillis = getTimeMillis();
+    if (firstDiskFailureMillis < 0) {
+      firstDiskFailureMillis = lastDiskFailureMillis;
+    }
+  }
+
+  /**
+   * Returns whether {@code minCount} writes have failed on full disks since the last true result.
+   */
+  public boolean pollDiskFailures(int minCount) {
+    boolean reached = diskFailureCount >= minCount;
+    diskFailureCount = reached ? 0 : diskFailureCount;
+    return reached;
+  }
+
+  /** Returns whether a worker is still avoided because its disk was full. */
+  public boolean hasRecentDiskFailure() {
+    return lastDiskFailureMillis >= 0
+        && getTimeMillis() < lastDiskFailureMillis + WorkerDisk.FAILURE_BACKOFF_MILLIS;
+  }
+
+  /** Returns for how long full disks have been failing writes without any progress of the job. */
+  public long getDiskStallMillis() {
+    return firstDiskFailureMillis < 0 ? 0 : lastDiskFailureMillis - firstDiskFailureMillis;
+  }
+
+  /** Returns what the job was waiting for within the last second. */
+  public @Nullable String getWaitSubject() {
+    return waitReason == null || getTimeMillis() - waitReportedMillis > 1000
+        ? null
+        : waitReason.message();
+  }
+}

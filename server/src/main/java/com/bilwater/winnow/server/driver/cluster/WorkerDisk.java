@@ -1,0 +1,89 @@
+package com.bilwater.winnow.server.driver.cluster;
+
+import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.server.storage.output.StoreLatency;
+
+/** What one job stores on one worker's disk, and whether more would fit. */
+public final class WorkerDisk {
+  public static final long FAILURE_BACKOFF_MILLIS = 2000;
+
+  private int replicaCount;
+  private long storedBytes;
+
+  /** The blocks that quotas still allow, whose size {@link #storedBytes} does not include. */
+  private int reservedBlockCount;
+
+  /** The job's {@link #storedBytes} at which the disk is full, by the worker's last report. */
+  private long limitBytes;
+
+  /**
+   * Whether the last write failed for lack of space. A disk quota does not show in the free bytes.
+   */
+  private boolean failing;
+
+  private long unwritableUntilMillis = Long.MIN_VALUE;
+  private long slowUntilMillis = Long.MIN_VALUE;
+
+  WorkerDisk(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Adds replicas, or removes them if the arguments are negative. */
+  public void addReplicas(int addedCount, long addedBytes) {
+    replicaCount += addedCount;
+    storedBytes += addedBytes;
+  }
+
+  public void addReservedBlocks(int addedCount) {
+    reservedBlockCount += addedCount;
+  }
+
+  public boolean hasReplicas() {
+    return replicaCount > 0;
+  }
+
+  public void recordFreeBytes(long freeBytes) {
+    limitBytes = storedBytes + freeBytes;
+  }
+
+  /** Returns the last reported free space, less what the job has stored or reserved since. */
+  public long estimateFreeBytes() {
+    return limitBytes - storedBytes - reservedBlockCount * BlockQuota.BLOCK_BYTES;
+  }
+
+  /** Returns whether there is expected to be no space for a block of the largest size. */
+  public boolean isFull() {
+    return estimateFreeBytes() < BlockQuota.BLOCK_BYTES;
+  }
+
+  public boolean isFailing() {
+    return failing;
+  }
+
+  void recordLackOfSpace(long nowMillis) {
+    recordFreeBytes(0);
+    failing = true;
+    recordWriteFailure(nowMillis);
+  }
+
+  public void recordWriteFailure(long nowMillis) {
+    unwritableUntilMillis = nowMillis + FAILURE_BACKOFF_MILLIS;
+  }
+
+  public void recordWriteSuccess() {
+    failing = false;
+  }
+
+  public long getUnwritableUntilMillis() {
+    return unwritableUntilMillis;
+  }
+
+  /** Records a copy or fsync that took much longer than those of other workers. */
+  public void recordSlowStore(long nowMillis) {
+    slowUntilMillis = nowMillis + StoreLatency.SLOW_WORKER_BACKOFF_MILLIS;
+  }
+
+  boolean isSlow(long nowMillis) {
+    return nowMillis < slowUntilMillis;
+  }
+}

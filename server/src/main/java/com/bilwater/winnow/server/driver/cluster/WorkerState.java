@@ -1,0 +1,193 @@
+package com.bilwater.winnow.server.driver.cluster;
+
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+
+/**
+ * One worker as a driver sees it. Other classes report observations, and only this class and {@link
+ * WorkerTable} derive its health from them.
+ */
+public final class WorkerState {
+  private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
+  private static final long NETWORK_BYTES_PER_MILLI = 80_000;
+  private static final long UNREADABLE_MILLIS = 2000;
+  private static final long MAX_FAULTY_DISK_BACKOFF_MILLIS = 30_000;
+
+  /** Dense, and fixed for the life of the driver. */
+  public final int index;
+
+  public final MachineLedger machine;
+  public final WorkerDisk disk;
+  private WorkerInfo info;
+  private int ringIndex;
+
+  /**
+   * The health by the last pass, apart from {@link #unreachable} and the leader's verdict that it
+   * is down.
+   */
+  private WorkerHealth assessedHealth = WorkerHealth.HEALTHY;
+
+  private boolean unreachable;
+
+  /** Whether it is degraded while the job can do without it. */
+  private boolean excluded;
+
+  private long lastHealthyMillis;
+
+  /** When the unanswered attempt update was sent, or -1. */
+  private long updateSentMillis = -1;
+
+  private long unreadableUntilMillis = Long.MIN_VALUE;
+  private long faultyDiskUntilMillis = Long.MIN_VALUE;
+  private long faultyDiskBackoffMillis;
+
+  /** False while the worker may hold other blocks of the job than the driver believes. */
+  private boolean inventoried;
+
+  /** Whether the driver has yet to learn what earlier drivers left on the worker. */
+  private boolean firstInventoryMissing;
+
+  WorkerState(int index, WorkerInfo info, MachineLedger machine, boolean inventoried) {
+    this.index = index;
+    this.info = info;
+    this.machine = machine;
+    this.inventoried = inventoried;
+    disk = new WorkerDisk(info.diskBytes());
+    firstInventoryMissing = !inventoried;
+    if (firstInventoryMissing) {
+      machine.addUnaccountedWorker(this, 0);
+    }
+  }
+
+  public WorkerInfo getInfo() {
+    return info;
+  }
+
+  public int getRingIndex() {
+    return ringIndex;
+  }
+
+  /** Applies a change of the cluster's membership. */
+  void updateMembership(WorkerInfo newInfo, int newRingIndex) {
+    inventoried &= info.incarnation() == newInfo.incarnation() && !isDown();
+    info = newInfo;
+    ringIndex = newRingIndex;
+  }
+
+  /**
+   * Combines the leader's verdict with the driver's own observations.
+   *
+   * @param overdueMillis the age at which an unanswered update is overdue
+   */
+  void assessHealth(
+      WorkerHealth leaderVerdict, boolean newExcluded, long overdueMillis, long nowMillis) {
+    excluded = newExcluded;
+    lastHealthyMillis = assessedHealth == WorkerHealth.HEALTHY ? nowMillis : lastHealthyMillis;
+    if (isUnreadable(nowMillis)
+        || (isUpdatePending() && nowMillis - updateSentMillis > overdueMillis)) {
+      assessedHealth = WorkerHealth.OVERDUE;
+    } else {
+      assessedHealth = nowMillis < faultyDiskUntilMillis ? WorkerHealth.DEGRADED : leaderVerdict;
+    }
+  }
+
+  public WorkerHealth getHealth() {
+    if (info.state() == WorkerInfo.State.DOWN) {
+      return WorkerHealth.DOWN;
+    }
+    return unreachable ? WorkerHealth.UNREACHABLE : assessedHealth;
+  }
+
+  public long getLastHealthyMillis() {
+    return lastHealthyMillis;
+  }
+
+  public boolean isHealthy() {
+    return getHealth() == WorkerHealth.HEALTHY;
+  }
+
+  public boolean isDegraded() {
+    return getHealth() == WorkerHealth.DEGRADED;
+  }
+
+  /** Returns whether its blocks can be read and its attempts can be expected to finish. */
+  public boolean isResponsive() {
+    return getHealth().compareTo(WorkerHealth.OVERDUE) < 0;
+  }
+
+  public boolean isLost() {
+    return getHealth().compareTo(WorkerHealth.UNREACHABLE) >= 0;
+  }
+
+  public boolean isDown() {
+    return getHealth() == WorkerHealth.DOWN;
+  }
+
+  /** Returns whether it may get new tasks and blocks. */
+  public boolean isUsable() {
+    return info.state() == WorkerInfo.State.UP && isResponsive() && inventoried && !excluded;
+  }
+
+  /** Returns whether its replicas count toward a block's replication. */
+  public boolean isRetainingReplicas() {
+    return info.state() == WorkerInfo.State.UP && !isLost();
+  }
+
+  /** Returns whether a copy or fsync on it should not be relied on. */
+  public boolean isStoringSlowly(long nowMillis) {
+    return !isHealthy() || disk.isSlow(nowMillis);
+  }
+
+  /** Records whether a call was answered. After a missed reply its blocks must be listed again. */
+  public void recordReachability(boolean reachable) {
+    unreachable = !reachable;
+    inventoried &= reachable;
+  }
+
+  public void recordUpdateSent(long nowMillis) {
+    updateSentMillis = nowMillis;
+  }
+
+  public void recordUpdateEnded() {
+    updateSentMillis = -1;
+  }
+
+  public boolean isUpdatePending() {
+    return updateSentMillis >= 0;
+  }
+
+  /** Treats it as unresponsive for a while, because a peer cannot read from it. */
+  void recordUnreadable(long nowMillis) {
+    unreadableUntilMillis = nowMillis + UNREADABLE_MILLIS;
+  }
+
+  public boolean isUnreadable(long nowMillis) {
+    return nowMillis < unreadableUntilMillis;
+  }
+
+  /** Treats it as degraded for a time that doubles with each replica that it fails to read. */
+  public void recordLostReplica(long nowMillis) {
+    faultyDiskBackoffMillis =
+        Math.clamp(
+            2 * faultyDiskBackoffMillis,
+            WorkerDisk.FAILURE_BACKOFF_MILLIS,
+            MAX_FAULTY_DISK_BACKOFF_MILLIS);
+    faultyDiskUntilMillis = nowMillis + faultyDiskBackoffMillis;
+  }
+
+  public boolean isInventoried() {
+    return inventoried;
+  }
+
+  public void recordInventory() {
+    inventoried = true;
+    if (firstInventoryMissing) {
+      firstInventoryMissing = false;
+      machine.removeUnaccountedWorker(this);
+    }
+  }
+
+  public long estimateTransferMillis(long byteCount) {
+    boolean loopback = info.address().startsWith("127.");
+    return byteCount / (loopback ? LOOPBACK_BYTES_PER_MILLI : NETWORK_BYTES_PER_MILLI);
+  }
+}

@@ -1,0 +1,206 @@
+package com.bilwater.winnow.server.driver.cluster;
+
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The workers and machines of the cluster, as one driver sees them. */
+public final class WorkerTable {
+  private static final long MIN_OVERDUE_MILLIS = 400;
+  private static final long MAX_OVERDUE_MILLIS = 4000;
+  private static final int BUSY_SLOTS_PER_JOB = 4;
+  private static final long BUSY_BYTES_PER_SLOT = 48 << 20;
+
+  /** A job that has waited this long, as at a tight cap, uses degraded workers as a last choice. */
+  private static final long MAX_EXCLUSION_WAIT_MILLIS = 5000;
+
+  private final DriverContext context;
+  private final Map<String, WorkerState> workersById = new HashMap<>();
+  private final Map<String, MachineLedger> machines = new HashMap<>();
+  private final List<WorkerState> ring = new ArrayList<>();
+  private final List<WorkerState> workersByIndex = new ArrayList<>();
+  private final SpareWorkerCounter spareWorkers = new SpareWorkerCounter(ring);
+  private Map<String, WorkerInfo> membership = Map.of();
+  private Set<String> degradedWorkerIds = Set.of();
+  private boolean degradedWorkersRequired;
+  private int upMachineCount;
+  private boolean severalRacks;
+  private double meanLatencyMillis;
+
+  public WorkerTable(DriverContext context) {
+    this.context = context;
+  }
+
+  /** Applies the host's latest view and the age of unanswered calls. */
+  @SuppressWarnings("ReferenceEquality")
+  public void refreshWorkers() {
+    spareWorkers.invalidateCount();
+    ClusterView view = context.environment.getClusterView();
+    boolean membershipChanged = view.workers() != membership;
+    if (membershipChanged) {
+      applyMembership(view.workers());
+    }
+    degradedWorkersRequired |= context.getWaitMillis() > MAX_EXCLUSION_WAIT_MILLIS;
+    if (membershipChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
+      degradedWorkerIds = view.degradedWorkerIds();
+      upMachineCount =
+          Math.max(
+              countUpMachines(degradedWorkerIds),
+              Math.min(ReplicaCounts.MIN_DURABLE_REPLICAS, countUpMachines(Set.of())));
+    }
+    long now = context.getTimeMillis();
+    // The threshold follows the latency of the other workers, so overload is not taken for failure.
+    long overdueMillis =
+        Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
+    for (WorkerState worker : ring) {
+      boolean late = isLate(view, worker);
+      boolean degraded = degradedWorkerIds.contains(worker.getInfo().id());
+      WorkerHealth verdict = late ? WorkerHealth.LATE : WorkerHealth.HEALTHY;
+      worker.assessHealth(
+          degraded ? WorkerHealth.DEGRADED : verdict,
+          degraded && !degradedWorkersRequired,
+          late ? overdueMillis / 2 : 2 * overdueMillis,
+          now);
+    }
+  }
+
+  private boolean isLate(ClusterView view, WorkerState worker) {
+    return view.suspectWorkerIds().contains(worker.getInfo().id())
+        || !view.isReachable(context.environment.getHost(), worker.getInfo());
+  }
+
+  private int countUpMachines(Set<String> omittedWorkerIds) {
+    return (int)
+        membership.values().stream()
+            .filter(
+                info ->
+                    info.state() == WorkerInfo.State.UP && !omittedWorkerIds.contains(info.id()))
+            .map(WorkerInfo::machineId)
+            .distinct()
+            .count();
+  }
+
+  private void applyMembership(Map<String, WorkerInfo> workers) {
+    membership = workers;
+    for (WorkerInfo info : workers.values()) {
+      if (!workersById.containsKey(info.id())) {
+        MachineLedger machine =
+            machines.computeIfAbsent(info.machineId(), _ -> new MachineLedger(spareWorkers));
+        WorkerState worker =
+            new WorkerState(ring.size(), info, machine, context.lease.epoch() == 1);
+        workersById.put(info.id(), worker);
+        ring.add(worker);
+        workersByIndex.add(worker);
+      }
+    }
+    severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
+    ring.sort(Comparator.comparing(WorkerState::getInfo, WorkerInfo.RING_ORDER));
+    for (int index = 0; index < ring.size(); index++) {
+      WorkerInfo known = ring.get(index).getInfo();
+      WorkerInfo info = workers.get(known.id());
+      ring.get(index)
+          .updateMembership(info == null ? known.withState(WorkerInfo.State.DOWN) : info, index);
+    }
+  }
+
+  /** Returns all workers in an order that every driver shares, which defines the copysets. */
+  public List<WorkerState> getRing() {
+    return ring;
+  }
+
+  public @Nullable WorkerState findById(String id) {
+    return workersById.get(id);
+  }
+
+  /**
+   * Returns how many slots a job with {@code inputBytes} should use at most. Each task has a fixed
+   * cost, so spreading a job thinly pays only while cores would otherwise be idle.
+   */
+  public int chooseMaxSlotCount(long inputBytes) {
+    int otherJobCount = context.environment.getClusterView().activeJobCount() - 1;
+    boolean busy = otherJobCount * BUSY_SLOTS_PER_JOB >= getClusterLimits().slotCount();
+    return busy
+        ? Math.clamp(Math.ceilDiv(inputBytes, BUSY_BYTES_PER_SLOT), 1, Integer.MAX_VALUE)
+        : Integer.MAX_VALUE;
+  }
+
+  /** Returns whether this driver cannot reach most of the workers that the leader finds healthy. */
+  public boolean isMajorityUnreachable() {
+    int unreachableSurplus = 0;
+    for (WorkerState worker : ring) {
+      if (!worker.isDown()
+          && !isLate(context.environment.getClusterView(), worker)
+          && !degradedWorkerIds.contains(worker.getInfo().id())) {
+        unreachableSurplus += worker.isLost() ? 1 : -1;
+      }
+    }
+    return unreachableSurplus > 0;
+  }
+
+  /** Returns the number of usable workers on machines charged at most {@code maxChargedRecords}. */
+  public int countSpareWorkers(long maxChargedRecords) {
+    return spareWorkers.countWorkers(maxChargedRecords);
+  }
+
+  /** Returns whether a stage of {@code taskCount} tasks leaves most workers without one. */
+  public boolean isNarrowStage(int taskCount) {
+    return taskCount <= Math.max(1, ring.size() / 4);
+  }
+
+  /** Returns the worker whose index is the locality group {@code index}, if there is one. */
+  public @Nullable WorkerState findByIndex(int index) {
+    return index >= 0 && index < workersByIndex.size() ? workersByIndex.get(index) : null;
+  }
+
+  /** Returns false if the leader knows that the two workers cannot reach each other. */
+  public boolean isReachable(WorkerState worker, WorkerState other) {
+    return !hasBrokenPaths()
+        || context.environment.getClusterView().isReachable(worker.getInfo(), other.getInfo());
+  }
+
+  public boolean hasBrokenPaths() {
+    return !context.environment.getClusterView().brokenPaths().isEmpty();
+  }
+
+  public int getUpMachineCount() {
+    return upMachineCount;
+  }
+
+  public boolean hasSeveralRacks() {
+    return severalRacks;
+  }
+
+  /** Returns false for a worker that an operator has removed. */
+  public boolean isMember(WorkerState worker) {
+    return membership.containsKey(worker.getInfo().id());
+  }
+
+  public void recordLatency(long latencyMillis) {
+    meanLatencyMillis += (Math.min(latencyMillis, 1000) - meanLatencyMillis) / 16;
+  }
+
+  /** Treats {@code worker} as unresponsive for a while, because a peer cannot read from it. */
+  public void markUnreadable(WorkerState worker) {
+    worker.recordUnreadable(context.getTimeMillis());
+  }
+
+  /** Returns the limits of the widest memory tier. */
+  public ClusterLimits getClusterLimits() {
+    return listMemoryTiers().getFirst();
+  }
+
+  /** Returns the limits that a plan may choose from; see {@link MemoryTiers}. */
+  public List<ClusterLimits> listMemoryTiers() {
+    return MemoryTiers.listLimits(
+        membership.values(),
+        Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE),
+        context.assignment.maxInputFraction());
+  }
+}

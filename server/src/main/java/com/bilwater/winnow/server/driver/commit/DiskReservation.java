@@ -1,0 +1,93 @@
+package com.bilwater.winnow.server.driver.commit;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One request for disk space, repeated until the leading coordinator grants it. */
+public final class DiskReservation {
+  private static final long RETRY_MILLIS = 200;
+
+  /** Jobs under this share of one worker's disk skip the queue: 16 per worker fit the headroom. */
+  private static final int SMALL_JOB_DIVISOR = 256;
+
+  private final DriverContext context;
+  private final CatalogMessage.ReserveDisk request;
+  private @Nullable Message lastReply;
+  private long nextRequestMillis;
+
+  /**
+   * Prepares the request.
+   *
+   * @throws WinnowException if {@code requiredBytes} exceeds the cluster's disks
+   */
+  public DiskReservation(
+      DriverContext context, WorkerTable workers, long requiredBytes, long diskBytes) {
+    this.context = context;
+    request = new CatalogMessage.ReserveDisk(context.lease, requiredBytes, diskBytes);
+    long capacityBytes = requireCapacity(workers.getRing(), requiredBytes);
+    if (diskBytes <= capacityBytes / workers.getRing().size() / SMALL_JOB_DIVISOR) {
+      lastReply = new Message.Ack();
+    }
+  }
+
+  /** Returns the cluster's disk space for jobs, or refuses a job that needs more. */
+  public static long requireCapacity(List<WorkerState> workers, long requiredBytes) {
+    long capacityBytes =
+        workers.stream().mapToLong(worker -> worker.getInfo().getReservableDiskBytes()).sum();
+    if (requiredBytes > capacityBytes) {
+      throw createRefusal(requiredBytes, capacityBytes);
+    }
+    return capacityBytes;
+  }
+
+  private static WinnowException createRefusal(long requiredBytes, long capacityBytes) {
+    return new WinnowException(
+        ErrorCode.INSUFFICIENT_DISK,
+        "Job stores up to %d bytes with replicas, but the workers have %d bytes for jobs; add workers or disk space"
+            .formatted(requiredBytes, capacityBytes));
+  }
+
+  /** Returns whether the space is reserved, and otherwise asks for it. */
+  public boolean ensureGranted() {
+    if (lastReply instanceof Message.Ack) {
+      return true;
+    }
+    if (lastReply instanceof CatalogMessage.DiskExceeded(long capacityBytes)) {
+      throw createRefusal(request.requiredBytes(), capacityBytes);
+    }
+    String subject = request.diskBytes() + " bytes of disk space";
+    if (lastReply instanceof CatalogMessage.DiskQueued) {
+      // The jobs ahead have their own timeouts.
+      context.recordProgress();
+      context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject + " that other jobs have reserved");
+    } else if (lastReply instanceof Message.Failure(Reason reason)) {
+      context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject + ": " + reason.message());
+    }
+    if (context.getTimeMillis() >= nextRequestMillis) {
+      nextRequestMillis = Long.MAX_VALUE;
+      context.environment.callCoordinator(
+          request,
+          reply -> {
+            lastReply = reply;
+            nextRequestMillis = context.getTimeMillis() + RETRY_MILLIS;
+            context.requestAdvance();
+          });
+    }
+    return false;
+  }
+
+  /** Returns whether the job has to wait for space, and so may store nothing. */
+  public boolean isQueued() {
+    return lastReply instanceof CatalogMessage.DiskQueued
+        || (lastReply instanceof Message.Failure(Reason reason)
+            && reason.code() == ErrorCode.INSUFFICIENT_DISK);
+  }
+}

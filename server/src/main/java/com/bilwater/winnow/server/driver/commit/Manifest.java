@@ -1,0 +1,50 @@
+package com.bilwater.winnow.server.driver.commit;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.server.driver.input.LoadedSource;
+import com.bilwater.winnow.server.driver.schedule.TaskRecord;
+import java.util.Arrays;
+import java.util.List;
+
+/** What a successor driver needs to know about the input or about one committed round. */
+public sealed interface Manifest {
+  int FORMAT_VERSION = 1;
+
+  /**
+   * The loaded input, and the arguments that fix the job's plan.
+   *
+   * @param sources empty in the manifests of release 1.0.0
+   */
+  record Input(
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<TaskRecord> tasks,
+      List<LoadedSource> sources)
+      implements Manifest {}
+
+  /** The outputs of a round. Replaying the job's program restores the plans of its tasks. */
+  record Round(List<TaskRecord> mapTasks, List<TaskRecord> reduceTasks) implements Manifest {}
+
+  /** Returns the format version, followed by the encoded manifest. */
+  static byte[] encodeManifest(Manifest manifest) {
+    byte[] body = RecordCodec.encode(Manifest.class, manifest);
+    byte[] bytes = new byte[body.length + 1];
+    bytes[0] = FORMAT_VERSION;
+    System.arraycopy(body, 0, bytes, 1, body.length);
+    return bytes;
+  }
+
+  static Manifest decodeManifest(byte[] bytes) {
+    if (bytes[0] != FORMAT_VERSION) {
+      throw new WinnowException(
+          ErrorCode.INCOMPATIBLE_VERSION,
+          "Manifest has format version %d, but this worker reads version %d"
+              .formatted(bytes[0], FORMAT_VERSION));
+    }
+    return RecordCodec.decode(Manifest.class, Arrays.copyOfRange(bytes, 1, bytes.length));
+  }
+}

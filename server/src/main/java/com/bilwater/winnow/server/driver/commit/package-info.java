@@ -1,0 +1,2 @@
+/** A driver's log entries and the manifests in them. */
+package com.bilwater.winnow.server.driver.commit;

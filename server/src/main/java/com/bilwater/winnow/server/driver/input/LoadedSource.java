@@ -1,0 +1,17 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How consecutive load tasks read the main or the side input.
+ *
+ * @param location null for an upload, which cannot be read again
+ */
+public record LoadedSource(
+    @Nullable String location,
+    TaskWork.Inspection inspection,
+    OutputKind kind,
+    List<SourceExtent> extents) {}

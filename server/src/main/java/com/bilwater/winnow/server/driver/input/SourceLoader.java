@@ -1,0 +1,260 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one input from its location to load tasks: list, inspect, count and split. */
+public final class SourceLoader {
+  private static final int MAX_INSPECTED_FILES = 256;
+  private static final long MIN_TASK_BYTES = 4 << 20;
+  private static final long MAX_TASK_BYTES = 64 << 20;
+  private static final int MAX_TASKS_PER_SLOT = 16;
+  private static final long COUNTED_VALUES = 3 << 18;
+  private static final long COUNTED_BYTES = 512 << 10;
+  private static final int MAX_COUNT_TASKS = 128;
+  private static final double MIN_COUNTED_SHARE = 0.8;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final InputShape shape;
+  private final SourceLocator locator;
+  private final @Nullable SourceLoader mainLoader;
+  private Stage stage;
+  private @Nullable SourceSet sources;
+  private TaskWork.@Nullable Inspection inspection;
+  private List<List<SourceSet.FileRange>> groups = List.of();
+  private long countedRecords;
+  private int maxSlotCount;
+
+  /**
+   * Creates a loader.
+   *
+   * @param mainLoader for a side input, the loader of the input whose columns it must match
+   */
+  public SourceLoader(
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      InputShape shape,
+      SourceLocator locator,
+      @Nullable SourceLoader mainLoader) {
+    this.context = context;
+    this.workers = workers;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.shape = shape;
+    this.locator = locator;
+    this.mainLoader = mainLoader;
+    stage = locator.getStage();
+  }
+
+  public Stage getStage() {
+    return stage;
+  }
+
+  public boolean hasSources() {
+    return sources != null;
+  }
+
+  public SourceSet getSources() {
+    return Objects.requireNonNull(sources);
+  }
+
+  public List<String> getSourceColumns() {
+    return Objects.requireNonNull(inspection).sourceColumns();
+  }
+
+  /** Returns the job's share of the cluster, chosen before its own tasks made workers busy. */
+  public int getMaxSlotCount() {
+    return maxSlotCount;
+  }
+
+  public InputSchema getSchema() {
+    return Objects.requireNonNull(inspection).schema();
+  }
+
+  public @Nullable Upload getUpload() {
+    return sources == null ? null : sources.upload();
+  }
+
+  public long getUploadBytes() {
+    return getUpload() == null ? 0 : getSources().countBytes();
+  }
+
+  /** Returns a lower bound on the input's record count. */
+  public long getCountedRecords() {
+    return countedRecords;
+  }
+
+  /** Advances, and returns whether the load tasks can be created. */
+  public boolean prepareLoad() {
+    if (sources == null) {
+      SourceSet found = locator.findSources();
+      if (found == null) {
+        return false;
+      }
+      startInspection(found);
+    }
+    if (inspection == null && stage.checkFinished()) {
+      startCount(stage.tasks.getFirst().decodeSummary(TaskWork.Inspection.class));
+    }
+    // A partial count is a lower bound too, and loading finds the errors that it skips.
+    if (!stage.checkFinished()
+        && stage.countFinishedTasks() < MIN_COUNTED_SHARE * stage.tasks.size()) {
+      return false;
+    }
+    stage.tasks.forEach(scheduler::withdrawTask);
+    countedRecords =
+        stage.tasks.stream()
+            .filter(Task::isFinished)
+            .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
+            .sum();
+    return true;
+  }
+
+  /** Starts again from an upload, if that can cure a failure with {@code code}. */
+  public boolean switchToUpload(ErrorCode code) {
+    if (getUpload() != null || !locator.canUploadAfter(code)) {
+      return false;
+    }
+    stage.tasks.forEach(scheduler::withdrawTask);
+    inspection = null;
+    startInspection(locator.startUpload());
+    return true;
+  }
+
+  private void startInspection(SourceSet found) {
+    sources = found;
+    if (!locator.getSkippedWorkers().isEmpty()) {
+      new UnlistedWorkerMonitor(context, scheduler, lineage, locator.getSkippedWorkers())
+          .scheduleCheck();
+    }
+    // Parts without rows say nothing about the column types, so the largest part is included.
+    SourcePart largest =
+        Collections.max(found.parts(), Comparator.comparingLong(part -> part.file().sizeBytes()));
+    List<SourcePart> parts =
+        Stream.concat(
+                found.parts().stream()
+                    .filter(
+                        part ->
+                            part.file().sizeBytes() > 0 && part.holders().equals(largest.holders()))
+                    .limit(MAX_INSPECTED_FILES),
+                Stream.of(largest))
+            .distinct()
+            .toList();
+    InputOptions options = context.assignment.spec().inputOptions();
+    InputSchema mainSchema = mainLoader == null ? null : mainLoader.getSchema();
+    stage = new Stage("inspecting the input", Stage.Output.NONE);
+    stage.tasks.add(
+        new SourceTask(
+            stage,
+            describeSource(List.of(new SourceSet.FileRange(largest, 0, 0)), 0),
+            worker ->
+                new TaskWork.InspectInput(
+                    parts.stream()
+                        .map(part -> SourceSet.locateFile(part, worker, found.upload()))
+                        .toList(),
+                    shape,
+                    options,
+                    mainSchema),
+            null));
+    scheduler.submitStage(stage);
+    context.requestAdvance();
+  }
+
+  /**
+   * Counts the first records of some splits. The cap depends on the record count, so without a
+   * proven lower bound the first blocks would have to fit the cap's floor.
+   */
+  private void startCount(TaskWork.Inspection found) {
+    inspection = found;
+    long byteCount = getSources().countBytes();
+    maxSlotCount = workers.chooseMaxSlotCount(byteCount);
+    int slotCount = Math.min(maxSlotCount, workers.getClusterLimits().slotCount());
+    long tasksPerSlot =
+        Math.clamp(Math.ceilDiv(byteCount, MAX_TASK_BYTES * slotCount), 1, MAX_TASKS_PER_SLOT);
+    groups =
+        getSources()
+            .splitFiles(
+                Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
+    stage = new Stage("counting records", Stage.Output.NONE);
+    double fraction = context.assignment.maxInputFraction();
+    if (mainLoader == null && fraction < 1) {
+      int taskCount =
+          (int) Math.min(Math.min(groups.size(), MAX_COUNT_TASKS), Math.ceil(8 / fraction));
+      for (List<SourceSet.FileRange> group : groups.subList(0, taskCount)) {
+        stage.tasks.add(
+            new SourceTask(
+                stage,
+                describeSource(group, COUNTED_BYTES),
+                worker ->
+                    new TaskWork.CountRecords(
+                        found,
+                        SourceSet.locateSplits(group, worker, getUpload()),
+                        COUNTED_VALUES / getSchema().columns().size()),
+                null));
+      }
+    }
+    scheduler.submitStage(stage);
+  }
+
+  /** Appends this input's load tasks to {@code loadStage}. */
+  public void addLoadTasks(Stage loadStage, Consumer<byte[]> statisticsConsumer) {
+    TaskWork.Inspection found = Objects.requireNonNull(inspection);
+    OutputKind kind = getOutputKind();
+    for (List<SourceSet.FileRange> group : groups) {
+      loadStage.tasks.add(
+          new SourceTask(
+              loadStage,
+              describeSource(group, Long.MAX_VALUE),
+              worker ->
+                  new TaskWork.LoadInput(
+                      found,
+                      SourceSet.locateSplits(group, worker, getUpload()),
+                      kind,
+                      context.assignment.spec().seed()),
+              statisticsConsumer));
+    }
+  }
+
+  /** Returns what a later driver needs in order to repeat the load tasks. */
+  public LoadedSource describeLoad() {
+    return new LoadedSource(
+        getUpload() == null ? locator.getLocation() : null,
+        Objects.requireNonNull(inspection),
+        getOutputKind(),
+        groups.stream().map(group -> SourceExtent.describeRanges(getSources(), group)).toList());
+  }
+
+  public SourceLocator getLocator() {
+    return locator;
+  }
+
+  private OutputKind getOutputKind() {
+    return mainLoader == null ? OutputKind.ROUND_RECORDS : OutputKind.ROUND_STATE;
+  }
+
+  private SourceTask.Source describeSource(List<SourceSet.FileRange> ranges, long maxByteCount) {
+    return SourceTask.Source.describeRanges(ranges, maxByteCount, getUpload(), locator.getAccess());
+  }
+}

@@ -1,0 +1,218 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ListingBudget;
+import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds an input's files: on shared storage, on the workers' own disks, or at the client. */
+public final class SourceLocator {
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
+  private final String location;
+  private final List<InputFile> clientFiles;
+  private final boolean uploadForced;
+  private final ListingPurpose purpose;
+  private final ListingBudget budget;
+  private final SourceAccess access;
+  private final Stage stage = new Stage("listing the input", Stage.Output.NONE);
+  private @Nullable WorkerPartListing workerListing;
+  private @Nullable SourceSet sources;
+  private List<WorkerState> skippedWorkers = List.of();
+  private String sha256 = "";
+  private boolean provenComplete = true;
+
+  /** Whether the listing may have the full size. */
+  private boolean reserved;
+
+  /** Whether the listing is known to require a reservation, and waits for one. */
+  private boolean queued;
+
+  /** Starts a search without an offer of the client. */
+  public SourceLocator(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      String location,
+      ListingPurpose purpose) {
+    this(context, workers, storage, scheduler, location, List.of(), false, purpose);
+  }
+
+  /**
+   * Starts the search.
+   *
+   * @param clientFiles the files that the client offers to upload, or none
+   */
+  public SourceLocator(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      String location,
+      List<InputFile> clientFiles,
+      boolean uploadForced,
+      ListingPurpose purpose) {
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.location = location;
+    this.clientFiles = clientFiles;
+    this.uploadForced = uploadForced;
+    this.purpose = purpose;
+    budget = context.environment.getListingBudget();
+    access = new SourceAccess(context, workers);
+    reserved = budget.tryReserve(context.lease, purpose);
+    queued =
+        !reserved && InputPattern.getListingBytes(clientFiles) > InputPattern.SMALL_LISTING_BYTES;
+    if (!queued) {
+      startListing();
+    }
+  }
+
+  private void startListing() {
+    long maxListingBytes =
+        reserved
+            ? InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory())
+            : InputPattern.SMALL_LISTING_BYTES;
+    if (location.startsWith(WorkerPartListing.SCHEME)) {
+      workerListing =
+          new WorkerPartListing(
+              context, workers, scheduler, stage, location, maxListingBytes, purpose);
+    } else if (!uploadForced || clientFiles.isEmpty()) {
+      // A client's own files are usually visible to no worker, and their upload is the fallback.
+      SourceAccess listingAccess = clientFiles.isEmpty() ? access : null;
+      stage.tasks.add(
+          new SourceTask(
+              stage,
+              new SourceTask.Source(0, List.of(), List.of(), null, listingAccess),
+              _ -> new TaskWork.ListInput(location, maxListingBytes),
+              null));
+      scheduler.submitStage(stage);
+    }
+  }
+
+  Stage getStage() {
+    return stage;
+  }
+
+  String getLocation() {
+    return location;
+  }
+
+  SourceAccess getAccess() {
+    return access;
+  }
+
+  /** Returns the workers whose parts the finished listing may lack. */
+  List<WorkerState> getSkippedWorkers() {
+    return skippedWorkers;
+  }
+
+  /** Returns whether no skipped worker can hold other parts. */
+  public boolean isProvenComplete() {
+    return provenComplete;
+  }
+
+  /** Returns whether two finished listings of worker parts found the same ones. */
+  public boolean hasSameParts(SourceLocator other) {
+    return sha256.equals(other.sha256);
+  }
+
+  /** Returns the files once they are known. */
+  public @Nullable SourceSet findSources() {
+    if (sources != null || (queued && !restartWithReservation())) {
+      return sources;
+    }
+    try {
+      sources = readListing();
+      if (sources != null) {
+        discardListing();
+        shrinkReservation(sources.getFiles());
+      }
+    } catch (WinnowException failure) {
+      if (reserved || failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED) {
+        throw failure;
+      }
+      discardListing();
+      queued = true;
+    }
+    return sources;
+  }
+
+  /** Stops the listing's tasks, and frees their outputs. */
+  void discardListing() {
+    stage.tasks.forEach(scheduler::withdrawTask);
+    stage.tasks.clear();
+    workerListing = null;
+  }
+
+  private void shrinkReservation(List<InputFile> files) {
+    if (purpose == ListingPurpose.LOAD) {
+      budget.shrinkReservation(context.lease, InputPattern.getListingBytes(files));
+    }
+  }
+
+  /** Returns false if the job must continue to wait. */
+  private boolean restartWithReservation() {
+    reserved = budget.tryReserve(context.lease, purpose);
+    queued = !reserved;
+    if (reserved) {
+      startListing();
+    } else {
+      // The jobs ahead have their own timeouts.
+      context.recordProgress();
+      context.reportWait(
+          ErrorCode.INPUT_LIMIT_EXCEEDED, "other jobs with many input files to finish loading");
+    }
+    return reserved;
+  }
+
+  private @Nullable SourceSet readListing() {
+    if (workerListing != null) {
+      SourceSet parts = workerListing.findSources();
+      if (parts != null) {
+        skippedWorkers = workerListing.getSkippedWorkers();
+        provenComplete = workerListing.isProvenComplete();
+        sha256 = workerListing.getSha256();
+      }
+      return parts;
+    }
+    if (!stage.checkFinished()) {
+      return null;
+    }
+    List<InputFile> files =
+        stage.tasks.isEmpty()
+            ? List.of()
+            : stage.tasks.getFirst().decodeSummary(TaskWork.Listing.class).files();
+    return clientFiles.isEmpty() || clientFiles.equals(files)
+        ? SourceSet.createShared(files, null)
+        : startUpload();
+  }
+
+  /** Returns whether an upload can replace a source that failed with {@code code}. */
+  boolean canUploadAfter(ErrorCode code) {
+    return !clientFiles.isEmpty() && SourceAccess.isAccessFailure(code);
+  }
+
+  SourceSet startUpload() {
+    shrinkReservation(clientFiles);
+    return SourceSet.createShared(
+        clientFiles,
+        new Upload(context, workers, storage, clientFiles, purpose == ListingPurpose.LOAD));
+  }
+}

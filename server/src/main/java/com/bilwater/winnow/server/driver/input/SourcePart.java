@@ -1,0 +1,54 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One part of an input.
+ *
+ * @param holders for a part on the workers' own disks, the workers that have a copy; otherwise none
+ * @param file with several holders, its version joins the version of each copy in their order. One
+ *     string takes a fraction of the heap of a list, and a listing has up to 100,000 parts.
+ */
+record SourcePart(InputFile file, List<WorkerState> holders) {
+  private static final String VERSION_SEPARATOR = ",";
+
+  /** Returns the file with the version that {@code worker} must find when it reads the part. */
+  InputFile getFile(WorkerState worker) {
+    return holders.size() < 2 ? file : withVersion(getVersions().get(holders.indexOf(worker)));
+  }
+
+  /** Adds a copy. Holders stay in index order, so parts with the same holders have equal lists. */
+  SourcePart addCopy(WorkerState worker, String version) {
+    int index = (int) holders.stream().filter(holder -> holder.index < worker.index).count();
+    List<WorkerState> newHolders = new ArrayList<>(holders);
+    List<String> versions = getVersions();
+    newHolders.add(index, worker);
+    versions.add(index, version);
+    return createPart(newHolders, versions);
+  }
+
+  SourcePart removeCopy(WorkerState worker) {
+    int index = holders.indexOf(worker);
+    List<WorkerState> newHolders = new ArrayList<>(holders);
+    List<String> versions = getVersions();
+    newHolders.remove(index);
+    versions.remove(index);
+    return createPart(newHolders, versions);
+  }
+
+  private SourcePart createPart(List<WorkerState> newHolders, List<String> versions) {
+    return new SourcePart(
+        withVersion(String.join(VERSION_SEPARATOR, versions)), List.copyOf(newHolders));
+  }
+
+  private List<String> getVersions() {
+    return new ArrayList<>(List.of(file.version().split(VERSION_SEPARATOR, -1)));
+  }
+
+  private InputFile withVersion(String version) {
+    return new InputFile(file.location(), file.sizeBytes(), version);
+  }
+}

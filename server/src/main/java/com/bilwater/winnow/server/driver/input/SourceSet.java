@@ -1,0 +1,98 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of an input in row order, and how workers reach them.
+ *
+ * @param distinct whether parts on different machines may have the same location
+ */
+public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Upload upload) {
+  /** A byte range of a part. */
+  record FileRange(SourcePart part, long start, long end) {}
+
+  private static final int MAX_FILES_PER_TASK = 256;
+
+  /** Returns files that every worker can read. */
+  static SourceSet createShared(List<InputFile> files, @Nullable Upload upload) {
+    return new SourceSet(
+        files.stream().map(file -> new SourcePart(file, List.of())).toList(), false, upload);
+  }
+
+  List<InputFile> getFiles() {
+    return parts.stream().map(SourcePart::file).toList();
+  }
+
+  public long countBytes() {
+    return parts.stream().mapToLong(part -> part.file().sizeBytes()).sum();
+  }
+
+  /** Returns what identifies a part among those of its input, and defines their order. */
+  static String getPartKey(InputFile file, @Nullable WorkerState distinctHolder) {
+    return distinctHolder == null
+        ? file.location()
+        : file.location() + '\0' + distinctHolder.getInfo().machineId();
+  }
+
+  String getPartKey(SourcePart part) {
+    return getPartKey(part.file(), distinct ? part.holders().getFirst() : null);
+  }
+
+  static TaskWork.SourceFile locateFile(
+      SourcePart part, WorkerState reader, @Nullable Upload upload) {
+    return new TaskWork.SourceFile(
+        part.getFile(reader),
+        upload == null ? null : upload.locateChunks(part.file()),
+        !part.holders().isEmpty());
+  }
+
+  static List<TaskWork.SourceSplit> locateSplits(
+      List<FileRange> ranges, WorkerState reader, @Nullable Upload upload) {
+    return ranges.stream()
+        .map(
+            range ->
+                new TaskWork.SourceSplit(
+                    locateFile(range.part(), reader, upload), range.start(), range.end()))
+        .toList();
+  }
+
+  public static long countBytes(List<FileRange> ranges) {
+    return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
+  }
+
+  /** Cuts the input, in order, into groups of about {@code groupBytes} that one worker can read. */
+  List<List<FileRange>> splitFiles(long groupBytes) {
+    List<List<FileRange>> groups = new ArrayList<>();
+    long freeBytes = 0;
+    for (SourcePart part : parts) {
+      long size = part.file().sizeBytes();
+      long rangeCount =
+          isCompressed(part.file()) ? 1 : Math.max(1, Math.round((double) size / groupBytes));
+      long rangeBytes = Math.ceilDiv(size, rangeCount);
+      for (long index = 0; index < rangeCount; index++) {
+        if (groups.isEmpty()
+            || freeBytes < rangeBytes / 2
+            || groups.getLast().size() == MAX_FILES_PER_TASK
+            || !part.holders().equals(groups.getLast().getFirst().part().holders())) {
+          groups.add(new ArrayList<>());
+          freeBytes = groupBytes;
+        }
+        groups
+            .getLast()
+            .add(new FileRange(part, index * rangeBytes, Math.min(size, (index + 1) * rangeBytes)));
+        freeBytes -= rangeBytes;
+      }
+    }
+    return groups;
+  }
+
+  /** Only avoids empty tasks: readers detect compression from a file's contents. */
+  private static boolean isCompressed(InputFile file) {
+    return file.location().endsWith(".gz") || file.location().endsWith(".zst");
+  }
+}

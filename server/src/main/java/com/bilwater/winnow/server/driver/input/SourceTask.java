@@ -1,0 +1,176 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A task that reads source files: it lists, inspects, counts or loads them. */
+public final class SourceTask extends Task {
+  /**
+   * What the task reads.
+   *
+   * @param holders the only workers that see the files, or empty if all do
+   * @param upload the upload that provides the files, if any
+   * @param access null if a failure on one worker ends the task
+   */
+  record Source(
+      long byteCount,
+      List<SourceSet.FileRange> ranges,
+      List<WorkerState> holders,
+      @Nullable Upload upload,
+      @Nullable SourceAccess access) {
+    /** Returns the source of a task that reads at most {@code maxByteCount} of {@code ranges}. */
+    static Source describeRanges(
+        List<SourceSet.FileRange> ranges,
+        long maxByteCount,
+        @Nullable Upload upload,
+        SourceAccess access) {
+      List<WorkerState> holders = new ArrayList<>(ranges.getFirst().part().holders());
+      ranges.forEach(range -> holders.retainAll(range.part().holders()));
+      return new Source(
+          Math.min(SourceSet.countBytes(ranges), maxByteCount),
+          ranges,
+          List.copyOf(holders),
+          upload,
+          upload == null ? access : null);
+    }
+  }
+
+  private static final int MIN_TYPICAL_ROW_BYTES = 12;
+  private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
+
+  private Source source;
+  private Function<WorkerState, TaskWork> workFactory;
+  private final @Nullable Consumer<byte[]> summaryConsumer;
+
+  /** Whether the last failure may be the fault of its worker, and other workers remain. */
+  private boolean triesOtherWorkers;
+
+  /**
+   * Creates a task.
+   *
+   * @param summaryConsumer if set, receives the first attempt's summary, which is then not kept
+   */
+  SourceTask(
+      Stage stage,
+      Source source,
+      Function<WorkerState, TaskWork> workFactory,
+      @Nullable Consumer<byte[]> summaryConsumer) {
+    super(stage);
+
+    this.source = source;
+    this.workFactory = workFactory;
+    this.summaryConsumer = summaryConsumer;
+  }
+
+  /** Returns a load task of an accepted job, whose source files may no longer exist. */
+  public static SourceTask createAccepted(Stage stage) {
+    SourceTask task = new SourceTask(stage, NO_SOURCE, SourceTask::rejectRerun, null);
+    task.discardSource();
+    return task;
+  }
+
+  private static TaskWork rejectRerun(WorkerState worker) {
+    throw new IllegalStateException("The source of an accepted load task has been discarded");
+  }
+
+  /** Forbids reruns, and drops the references to the input's listing. */
+  public void discardSource() {
+    forbidReruns();
+    source = NO_SOURCE;
+    workFactory = SourceTask::rejectRerun;
+  }
+
+  @Override
+  protected Resources getResources(RecordCap cap) {
+    return Resources.createStreaming(cap);
+  }
+
+  @Override
+  protected long getWorkBytes() {
+    return source.byteCount();
+  }
+
+  @Override
+  protected long estimateOutputRecords() {
+    return getWorkBytes() / MIN_TYPICAL_ROW_BYTES;
+  }
+
+  /** A load task finds no records if no Parquet row group starts in its range. */
+  @Override
+  protected boolean isTimeRepresentative(TaskOutput attemptOutput) {
+    return summaryConsumer == null
+        || attemptOutput.streams().stream().anyMatch(stream -> !stream.blocks().isEmpty());
+  }
+
+  @Override
+  protected boolean prepareInputs() {
+    return source.upload() == null || source.upload().isComplete();
+  }
+
+  @Override
+  protected Map<WorkerState, Long> getLocalBytes() {
+    Upload upload = source.upload();
+    return upload != null && upload.isComplete() && stage.durable
+        ? upload.getLocalBytes(source.ranges())
+        : Map.of();
+  }
+
+  @Override
+  public List<WorkerState> getRequiredWorkers() {
+    return source.holders();
+  }
+
+  @Override
+  protected TaskWork createWork(WorkerState worker) {
+    return workFactory.apply(worker);
+  }
+
+  @Override
+  protected boolean isExcluded(WorkerState worker) {
+    SourceAccess access = source.access();
+    return access != null
+        && ((triesOtherWorkers && failedWorkers.contains(worker)) || access.isExcluded(worker));
+  }
+
+  @Override
+  protected boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
+    SourceAccess access = source.access();
+    triesOtherWorkers =
+        access != null && SourceAccess.isAccessFailure(code) && access.recordFailure(this, worker);
+    return triesOtherWorkers;
+  }
+
+  @Override
+  protected TaskOutput acceptOutput(TaskOutput attemptOutput) {
+    if (isFinished() && getOutput().digest() != attemptOutput.digest()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_CHANGED,
+          "The input changed during loading: a rerun of " + getLabel() + " read different records");
+    }
+    if (summaryConsumer == null) {
+      return attemptOutput;
+    }
+    if (!isFinished()) {
+      summaryConsumer.accept(attemptOutput.summary());
+    }
+    return new TaskOutput(attemptOutput.streams(), new byte[0], attemptOutput.digest());
+  }
+
+  @Override
+  protected Reason describeFailure(Reason reason) {
+    return SourceAccess.addWorkerIds(reason, failedWorkers);
+  }
+}

@@ -1,0 +1,239 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the parts of an input on the workers' own disks: lists them, compares their copies, and
+ * decides which workers need not answer.
+ *
+ * <p>A worker that has not answered may hold parts that no other has. It is skipped only with one
+ * of these proofs that the input is complete:
+ *
+ * <ul>
+ *   <li>An operator has removed it.
+ *   <li>An earlier driver heard from it, and logged a listing with the same digest.
+ *   <li>The input has exactly {@code min_records} records. That is known only after loading, so
+ *       until then the skip is <em>unproven</em>; see {@link LoadPhase}.
+ * </ul>
+ */
+final class WorkerPartListing {
+  static final String SCHEME = "worker://";
+
+  /** A worker that is up gets at least this long for each step. */
+  private static final long MIN_WAIT_MILLIS = 1000;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final TaskScheduler scheduler;
+  private final Stage stage;
+  private final String location;
+  private final ListingPurpose purpose;
+  private final WorkerPartMode mode;
+  private final WorkerPartTable table;
+  private final WorkerPartCollector collector;
+  private final @Nullable ListingDigest loggedDigest;
+  private final Set<WorkerState> skippedWorkers = new LinkedHashSet<>();
+  private final Set<String> unprovenWorkerIds = new TreeSet<>();
+  private @Nullable CopyComparison comparison;
+  private long stepStartMillis;
+
+  /** Twice the time that half of the workers needed for the current step, once they have. */
+  private long stepTimeoutMillis = Long.MAX_VALUE;
+
+  private boolean listed;
+  private boolean finished;
+  private boolean logPending;
+
+  /**
+   * Starts the listing; {@code stage} shows its progress.
+   *
+   * @param maxListingBytes the limit for one worker's list
+   */
+  WorkerPartListing(
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      Stage stage,
+      String location,
+      long maxListingBytes,
+      ListingPurpose purpose) {
+    this.context = context;
+    this.workers = workers;
+    this.scheduler = scheduler;
+    this.stage = stage;
+    this.location = location;
+    this.purpose = purpose;
+    mode = WorkerPartMode.parseMode(context.assignment.spec().inputOptions());
+    loggedDigest = context.assignment.listingsByLocation().get(location);
+    table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, maxListingBytes);
+    collector =
+        new WorkerPartCollector(
+            context, workers, scheduler, stage, location, maxListingBytes, table);
+    stepStartMillis = context.getTimeMillis();
+  }
+
+  /** Returns the parts once every worker has answered or is skipped. */
+  @Nullable SourceSet findSources() {
+    listed = listed || finishListing();
+    if (listed && !finished && finishComparison()) {
+      finished = true;
+      logDigest();
+    }
+    return finished && !logPending ? table.getSources() : null;
+  }
+
+  private boolean finishListing() {
+    List<Task> pendingTasks = collector.findPendingTasks();
+    if (pendingTasks == null || !skipWorkers(pendingTasks, _ -> true)) {
+      return false;
+    }
+    SourceSet sources = table.getSources();
+    if (sources.parts().isEmpty() && purpose != ListingPurpose.RELOAD) {
+      throw new WinnowException(
+          ErrorCode.INPUT_NOT_FOUND,
+          "No worker has a file at "
+              + location
+              + (skippedWorkers.isEmpty() ? "" : ", but " + getSkippedIds() + " did not answer"));
+    }
+    // A reload is compared with the digest of the accepted records instead.
+    if (mode != WorkerPartMode.COPIES && purpose != ListingPurpose.RELOAD) {
+      comparison = new CopyComparison(scheduler, stage, sources);
+      stepStartMillis = context.getTimeMillis();
+      stepTimeoutMillis = Long.MAX_VALUE;
+    }
+    return true;
+  }
+
+  private boolean finishComparison() {
+    if (comparison == null) {
+      return true;
+    }
+    List<Task> pendingTasks = comparison.findPendingTasks();
+    if (!skipWorkers(pendingTasks, comparison::hasCopiesWithout)) {
+      return false;
+    }
+    getHolders(pendingTasks).forEach(table::removeCopies);
+    return true;
+  }
+
+  /** Ends the current step if the workers of all {@code pendingTasks} can be skipped. */
+  private boolean skipWorkers(List<Task> pendingTasks, Predicate<Set<WorkerState>> isRedundant) {
+    Set<WorkerState> holders = getHolders(pendingTasks);
+    long elapsedMillis = context.getTimeMillis() - stepStartMillis;
+    if (stepTimeoutMillis == Long.MAX_VALUE
+        && 2 * holders.size() <= workers.getRing().size()
+        && 2 * pendingTasks.size() <= Math.max(stage.tasks.size(), 2 * holders.size())) {
+      stepTimeoutMillis = Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis);
+    }
+    boolean overdue = elapsedMillis > stepTimeoutMillis;
+    boolean skippable = true;
+    for (Task task : pendingTasks) {
+      if (!canSkipWorker(task, overdue)) {
+        reportPendingTask(task);
+        skippable = false;
+      }
+    }
+    if (!skippable) {
+      return false;
+    }
+    if (!isRedundant.test(holders)) {
+      pendingTasks.forEach(this::reportPendingTask);
+      return false;
+    }
+    pendingTasks.forEach(scheduler::withdrawTask);
+    stage.tasks.clear();
+    skippedWorkers.addAll(holders);
+    holders.stream()
+        .filter(worker -> !isProvenRedundant(worker))
+        .forEach(worker -> unprovenWorkerIds.add(worker.getInfo().id()));
+    return true;
+  }
+
+  private boolean canSkipWorker(Task task, boolean overdue) {
+    WorkerState worker = CopyComparison.getHolder(task);
+    if (task.getFailure() != null && !SourceAccess.isAccessFailure(task.getFailure().code())) {
+      return false;
+    }
+    // The copies of a healthy worker are alternative sources, so it is awaited for a while.
+    boolean late = overdue || task.getFailure() != null;
+    if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
+      return late || !worker.isHealthy();
+    }
+    // Without any copies, a worker that is up most likely has parts of its own.
+    return purpose == ListingPurpose.LOAD
+        && context.assignment.spec().minRecords() > 0
+        && (worker.isDown() || (late && table.hasCopies()));
+  }
+
+  private boolean isProvenRedundant(WorkerState worker) {
+    return !workers.isMember(worker)
+        || (loggedDigest != null
+            && !loggedDigest.unprovenWorkerIds().contains(worker.getInfo().id())
+            && loggedDigest.sha256().equals(table.getSha256()));
+  }
+
+  private void reportPendingTask(Task task) {
+    WorkerState worker = CopyComparison.getHolder(task);
+    if (task.getFailure() != null) {
+      throw new WinnowException(task.getFailure());
+    }
+    if (!worker.isResponsive()) {
+      context.reportWait(
+          ErrorCode.INPUT_INCOMPLETE,
+          "worker %s to list its parts of %s; restart or remove it, or set --min-records to the exact record count to load without it"
+              .formatted(worker.getInfo().id(), location));
+    }
+  }
+
+  private static Set<WorkerState> getHolders(List<Task> tasks) {
+    return tasks.stream()
+        .map(CopyComparison::getHolder)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Loading waits for the entry only if it carries the event that names skipped workers. */
+  private void logDigest() {
+    ListingDigest digest = new ListingDigest(table.getSha256(), unprovenWorkerIds, getSkippedIds());
+    if (purpose != ListingPurpose.RELOAD && !digest.equals(loggedDigest)) {
+      logPending = !skippedWorkers.isEmpty();
+      context.commitEntry(
+          new CatalogMessage.RecordListing(context.lease, location, digest),
+          () -> logPending = false);
+    }
+  }
+
+  private Set<String> getSkippedIds() {
+    return new TreeSet<>(skippedWorkers.stream().map(worker -> worker.getInfo().id()).toList());
+  }
+
+  List<WorkerState> getSkippedWorkers() {
+    return List.copyOf(skippedWorkers);
+  }
+
+  /** Returns whether no skipped worker can hold other parts. */
+  boolean isProvenComplete() {
+    return unprovenWorkerIds.isEmpty();
+  }
+
+  String getSha256() {
+    return table.getSha256();
+  }
+}

@@ -1,0 +1,128 @@
+package com.bilwater.winnow.server.driver.input;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.result.DigestSink;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the workers' lists of parts, and refuses lists that contradict each other. */
+final class WorkerPartTable {
+  private static final int MAX_LISTED_COPIES = 4;
+
+  private final String location;
+  private final boolean distinct;
+  private final long maxBytes;
+  private final Map<String, SourcePart> partsByKey = new TreeMap<>();
+
+  /** Parts share equal lists of holders, which would otherwise take a fifth of their heap. */
+  private final Map<List<WorkerState>, List<WorkerState>> holderLists = new HashMap<>();
+
+  private @Nullable WinnowException refusal;
+  private @Nullable String cachedSha256;
+  private long listingBytes;
+  private boolean hasCopies;
+
+  /** Creates a table for lists of at most {@code maxListingBytes} each. */
+  WorkerPartTable(String location, boolean distinct, long maxListingBytes) {
+    this.location = location;
+    this.distinct = distinct;
+    maxBytes = MAX_LISTED_COPIES * maxListingBytes;
+  }
+
+  void addFiles(WorkerState worker, List<InputFile> files) {
+    cachedSha256 = null;
+    listingBytes += InputPattern.getListingBytes(files);
+    if (listingBytes > maxBytes) {
+      refusal =
+          new WinnowException(
+              ErrorCode.INPUT_LIMIT_EXCEEDED,
+              "The workers' listings of %s take over %d bytes; use fewer parts or copies, or a plain path if all workers see the same files"
+                  .formatted(location, maxBytes));
+      return;
+    }
+    for (InputFile file : files) {
+      partsByKey.compute(
+          SourceSet.getPartKey(file, distinct ? worker : null),
+          (_, known) -> shareHolders(addCopy(known, worker, file)));
+    }
+  }
+
+  private SourcePart addCopy(@Nullable SourcePart known, WorkerState worker, InputFile file) {
+    if (known == null) {
+      return new SourcePart(file, List.of(worker));
+    }
+    hasCopies = true;
+    if (known.file().sizeBytes() != file.sizeBytes()) {
+      refusal =
+          createConflict(
+              "%s has %d bytes on %s but %d on %s"
+                  .formatted(
+                      file.location(),
+                      known.file().sizeBytes(),
+                      known.holders().getFirst().getInfo().id(),
+                      file.sizeBytes(),
+                      worker.getInfo().id()));
+    }
+    return known.addCopy(worker, file.version());
+  }
+
+  static WinnowException createConflict(String difference) {
+    return new WinnowException(
+        ErrorCode.INPUT_AMBIGUOUS,
+        difference
+            + "; make the files equal, or pass --worker-parts distinct to read each machine's"
+            + " file");
+  }
+
+  private SourcePart shareHolders(SourcePart part) {
+    return new SourcePart(part.file(), holderLists.computeIfAbsent(part.holders(), list -> list));
+  }
+
+  /** Throws if the lists so far refuse the input. */
+  void checkLists() {
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  /** Forgets the copies of {@code worker} that other workers have too. */
+  void removeCopies(WorkerState worker) {
+    partsByKey.replaceAll(
+        (_, part) ->
+            part.holders().size() > 1 && part.holders().contains(worker)
+                ? shareHolders(part.removeCopy(worker))
+                : part);
+  }
+
+  boolean hasCopies() {
+    return hasCopies;
+  }
+
+  /** Returns a digest of the key and size of every part. */
+  String getSha256() {
+    if (cachedSha256 == null) {
+      DigestSink digest = new DigestSink();
+      partsByKey.forEach(
+          (key, part) -> {
+            byte[] bytes =
+                RecordCodec.encode(
+                    InputFile.class, new InputFile(key, part.file().sizeBytes(), ""));
+            digest.write(bytes, 0, bytes.length);
+          });
+      cachedSha256 = digest.finishDigest();
+    }
+    return cachedSha256;
+  }
+
+  SourceSet getSources() {
+    return new SourceSet(List.copyOf(partsByKey.values()), distinct, null);
+  }
+}

@@ -1,0 +1,190 @@
+package com.bilwater.winnow.server.driver.output;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.server.driver.cluster.MachineLedger;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A block of the job, its replicas, and how many it should have. */
+public final class Block {
+  final List<Replica> replicas = new ArrayList<>(2);
+
+  BlockInfo info;
+
+  boolean complete;
+  boolean retired;
+  int targetReplicaCount = 1;
+  boolean durable;
+  int failedCopyCount;
+  long nextCopyMillis;
+
+  /** Whether its writer orders its second replica. */
+  boolean copiedByWriter;
+
+  /** Whether the block is committed input, so that no commit waits for its further replicas. */
+  boolean accepted;
+
+  /** Whether a deletion waits for the verification of the replicas that are kept. */
+  boolean verificationPending;
+
+  Block(BlockInfo info, boolean complete) {
+    this.info = info;
+    this.complete = complete;
+  }
+
+  /** Returns the records in the complete ones of {@code blocks}. */
+  public static long countRecords(List<Block> blocks) {
+    long recordCount = 0;
+    for (Block block : blocks) {
+      recordCount += block.complete ? block.info.recordCount() : 0;
+    }
+    return recordCount;
+  }
+
+  /** Returns the bytes of one replica of each of {@code blocks}. */
+  public static long countBytes(List<Block> blocks) {
+    long byteCount = 0;
+    for (Block block : blocks) {
+      byteCount += block.info.byteCount();
+    }
+    return byteCount;
+  }
+
+  public BlockInfo getInfo() {
+    return info;
+  }
+
+  public boolean isComplete() {
+    return complete;
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  public long getId() {
+    return info.blockId();
+  }
+
+  /** Returns whether the block is an uploaded chunk or a manifest. */
+  public boolean isRaw() {
+    return info.recordCount() == 0 && info.byteCount() > 0;
+  }
+
+  /** Returns whether the block is needed, cannot be recomputed, and has no confirmed replica. */
+  boolean isIrreplaceable() {
+    return durable && !retired && countConfirmedMachines() == 0;
+  }
+
+  /** Lowers the block's replication, which makes its further replicas surplus. */
+  public void limitReplicas(int maxCount) {
+    targetReplicaCount = Math.min(targetReplicaCount, maxCount);
+  }
+
+  public void markAccepted() {
+    accepted = true;
+  }
+
+  /** Returns the worker that stores, or is about to store, the first replica. */
+  public WorkerState getFirstWorker() {
+    return replicas.getFirst().worker;
+  }
+
+  /** Returns the workers with a replica in any state. */
+  public List<WorkerState> listWorkers() {
+    return replicas.stream().map(replica -> replica.worker).toList();
+  }
+
+  /** Returns one worker with a confirmed replica per machine. */
+  public List<WorkerState> listConfirmedWorkers() {
+    Set<MachineLedger> machines = new HashSet<>();
+    return replicas.stream()
+        .filter(replica -> isConfirmed(replica) && machines.add(replica.worker.machine))
+        .map(replica -> replica.worker)
+        .toList();
+  }
+
+  long getCappedRecords() {
+    return info.capped() ? info.recordCount() : 0;
+  }
+
+  @Nullable Replica findReplica(WorkerState worker) {
+    for (Replica replica : replicas) {
+      if (replica.worker.equals(worker)) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a responsive worker holds the block. */
+  public boolean isAvailable() {
+    for (Replica replica : replicas) {
+      if (replica.state == Replica.State.PRESENT && replica.worker.isResponsive()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the workers that hold the block and are not down, the healthy ones first. */
+  public List<WorkerState> getHolders() {
+    List<WorkerState> holders = new ArrayList<>(replicas.size());
+    int healthyCount = 0;
+    for (Replica replica : replicas) {
+      WorkerState worker = replica.worker;
+      if (replica.state == Replica.State.PRESENT && !worker.isDown()) {
+        holders.add(worker.isHealthy() ? healthyCount++ : holders.size(), worker);
+      }
+    }
+    return holders;
+  }
+
+  public List<String> getAddresses() {
+    List<String> addresses = new ArrayList<>(replicas.size());
+    for (WorkerState holder : getHolders()) {
+      addresses.add(holder.getInfo().address());
+    }
+    return addresses;
+  }
+
+  /**
+   * Returns the holders' addresses, with the writer last among the healthy ones: it has sent the
+   * most.
+   */
+  List<String> getCopySources() {
+    return getHolders().reversed().stream()
+        .sorted(Comparator.comparing(holder -> !holder.isHealthy()))
+        .map(holder -> holder.getInfo().address())
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code replica} is confirmed, fsynced if required, and on a worker that is up.
+   */
+  boolean isConfirmed(Replica replica) {
+    return replica.state == Replica.State.PRESENT
+        && (replica.durable || !durable)
+        && replica.worker.isRetainingReplicas();
+  }
+
+  /** Returns the number of distinct machines with a confirmed replica. */
+  public int countConfirmedMachines() {
+    int machineCount = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      Replica replica = replicas.get(index);
+      boolean counted = isConfirmed(replica);
+      for (int earlier = 0; counted && earlier < index; earlier++) {
+        Replica other = replicas.get(earlier);
+        counted = !(other.worker.machine.equals(replica.worker.machine) && isConfirmed(other));
+      }
+      machineCount += counted ? 1 : 0;
+    }
+    return machineCount;
+  }
+}

@@ -1,0 +1,304 @@
+package com.bilwater.winnow.server.driver.output;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.MachineLedger;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The job's blocks and replicas. Every change to them also updates the machines' ledgers. */
+public final class BlockTable {
+
+  private static final long DELETE_TIMEOUT_MILLIS = 10_000;
+  private static final int MIN_DEFERRING_WORKERS = 64;
+  private static final long MAX_DEFERRED_BYTES = 1 << 20;
+
+  /**
+   * Whether the job has room to leave a wide stage's small retired blocks to the collection after
+   * its end, which saves a request per worker and round.
+   */
+  private boolean deletionDeferrable;
+
+  private final DriverContext context;
+  private final Map<Long, Block> blocks = new LinkedHashMap<>();
+  private final Set<Block> changedBlocks = new LinkedHashSet<>();
+  private final Set<WorkerState> deletingWorkers = new HashSet<>();
+  private final Map<WorkerState, Deletions> deletions = new LinkedHashMap<>();
+
+  /** The unreleased reservations of each worker, under which it may hold unknown blocks. */
+  private final Map<WorkerState, Set<Reservation>> reservations = new HashMap<>();
+
+  /** What one worker has yet to delete. */
+  private record Deletions(Set<Block> blocks, List<Reservation> reservations) {
+    boolean isEmpty() {
+      return blocks.isEmpty() && reservations.isEmpty();
+    }
+  }
+
+  BlockTable(DriverContext context) {
+    this.context = context;
+  }
+
+  public Collection<Block> getBlocks() {
+    return blocks.values();
+  }
+
+  /** Returns the blocks whose replication needs a check; the replicator removes them. */
+  public Set<Block> getChangedBlocks() {
+    return changedBlocks;
+  }
+
+  public @Nullable Block findBlock(long blockId) {
+    return blocks.get(blockId);
+  }
+
+  Reservation addReservation(
+      WorkerState worker, long firstBlockId, int blockCount, long recordCount) {
+    Reservation reservation = new Reservation(worker, firstBlockId, blockCount, recordCount);
+    reservations.computeIfAbsent(worker, _ -> new HashSet<>()).add(reservation);
+    return reservation;
+  }
+
+  List<Reservation> listReservations(WorkerState worker) {
+    return List.copyOf(reservations.getOrDefault(worker, Set.of()));
+  }
+
+  /** Ends a reservation whose replicas are all in this table. */
+  void releaseReservation(Reservation reservation) {
+    reservation.releaseCharge();
+    requireNonNull(reservations.get(reservation.worker)).remove(reservation);
+  }
+
+  /**
+   * Ends a reservation once its worker has deleted the blocks that this table does not place there.
+   */
+  void revokeReservation(Reservation reservation) {
+    reservation.state = Reservation.State.REVOKED;
+    getDeletions(reservation.worker).reservations().add(reservation);
+  }
+
+  private Deletions getDeletions(WorkerState worker) {
+    return deletions.computeIfAbsent(
+        worker, _ -> new Deletions(new LinkedHashSet<>(), new ArrayList<>()));
+  }
+
+  /** Creates a raw block that is about to be written on a worker. */
+  public Block allocateRawBlock(WorkerState worker, long byteCount) {
+    Block block = new Block(new BlockInfo(context.createId(), 0, byteCount, false), false);
+    blocks.put(block.getId(), block);
+    addReplica(block, worker, Replica.State.WRITING);
+    return block;
+  }
+
+  /** Records that the first replica of {@code block} has been written. */
+  public void completeBlock(Block block, BlockInfo info) {
+    if (block.complete || block.retired) {
+      return;
+    }
+    Replica replica = block.replicas.getFirst();
+    chargeMachine(block, replica, -1);
+    block.info = info;
+    block.complete = true;
+    replica.state = Replica.State.PRESENT;
+    chargeMachine(block, replica, 1);
+    replica.worker.disk.recordWriteSuccess();
+    changedBlocks.add(block);
+  }
+
+  /** Returns the block that a manifest or an inventory describes, adding it if it is new. */
+  public Block registerBlock(BlockInfo info) {
+    return blocks.computeIfAbsent(info.blockId(), _ -> new Block(info, true));
+  }
+
+  /** Raises the replication of {@code block}. */
+  public void requireReplicas(Block block, int replicaCount, boolean durable) {
+    if (replicaCount > block.targetReplicaCount || (durable && !block.durable)) {
+      block.targetReplicaCount = Math.max(block.targetReplicaCount, replicaCount);
+      block.durable |= durable;
+      changedBlocks.add(block);
+    }
+  }
+
+  Replica addReplica(Block block, WorkerState worker, Replica.State state) {
+    Replica replica = new Replica(worker, state, context.createId());
+    block.replicas.add(replica);
+
+    chargeMachine(block, replica, 1);
+    return replica;
+  }
+
+  private void chargeMachine(Block block, Replica replica, int sign) {
+    replica.worker.disk.addReplicas(sign, sign * block.info.byteCount());
+    MachineLedger machine = replica.worker.machine;
+    machine.addRawBytes(block.isRaw() ? sign * block.info.byteCount() : 0);
+    machine.addStoredRecords(sign * block.getCappedRecords());
+    context.recordHeldRecords(machine);
+  }
+
+  /** Deletes every replica of {@code block}, including those that a later inventory finds. */
+  public void retireBlock(Block block) {
+    block.retired = true;
+    for (Replica replica : block.replicas) {
+      deleteReplica(block, replica);
+    }
+    if (block.replicas.isEmpty()) {
+      blocks.remove(block.getId(), block);
+    }
+  }
+
+  /** Stops using {@code replica}. Its machine stays charged until the deletion is confirmed. */
+  void deleteReplica(Block block, Replica replica) {
+    if (replica.state != Replica.State.DELETING) {
+      replica.state = Replica.State.DELETING;
+      if (block.isRaw()) {
+        replica.worker.machine.addUnaccountedWorker(replica.worker, context.getTimeMillis());
+      }
+      getDeletions(replica.worker).blocks().add(block);
+      changedBlocks.add(block);
+    }
+  }
+
+  /**
+   * Drops the replicas that readers found missing or corrupt.
+   *
+   * @param requestId the id of the reading attempt or request; it says nothing about a later
+   *     replica on the same worker
+   * @return the workers that the readers could not reach
+   */
+  public List<WorkerState> applyReplicaFailures(List<ReplicaFailure> failures, long requestId) {
+    List<WorkerState> unreachableWorkers = new ArrayList<>();
+    for (ReplicaFailure failure : failures) {
+      Block block = blocks.get(failure.blockId());
+      if (block == null) {
+        continue;
+      }
+      for (Replica replica : block.replicas) {
+        if (replica.state == Replica.State.PRESENT
+            && replica.sequence < requestId
+            && replica.worker.getInfo().address().equals(failure.address())) {
+          if (failure.missing()) {
+            replica.worker.recordLostReplica(context.getTimeMillis());
+            deleteReplica(block, replica);
+          } else {
+            unreachableWorkers.add(replica.worker);
+          }
+        }
+      }
+    }
+    return unreachableWorkers;
+  }
+
+  public void setDeletionDeferrable(boolean deferrable) {
+    deletionDeferrable = deferrable;
+  }
+
+  boolean isDeletionPending(WorkerState worker) {
+    return deletingWorkers.contains(worker);
+  }
+
+  /** Sends each reachable worker one request for its queued deletions. */
+  public void sendDeletions() {
+    deletions.entrySet().removeIf(entry -> entry.getValue().isEmpty());
+    long pendingCount =
+        deletions.keySet().stream()
+            .filter(worker -> isDeletionPending(worker) && worker.isHealthy())
+            .count();
+    boolean deferring = deletionDeferrable && deletions.size() >= MIN_DEFERRING_WORKERS;
+    for (Map.Entry<WorkerState, Deletions> entry : deletions.entrySet()) {
+      WorkerState worker = entry.getKey();
+      if (pendingCount < context.settings.requestLimits().getDeletionCount()
+          && !isDeletionPending(worker)
+          && worker.isResponsive()
+          && !(deferring && isNegligible(entry.getValue()))) {
+        sendDeletions(worker, entry.getValue());
+        pendingCount += isDeletionPending(worker) ? 1 : 0;
+      }
+    }
+  }
+
+  private static boolean isNegligible(Deletions queue) {
+    long byteCount = 0;
+    for (Block block : queue.blocks()) {
+      if (!block.retired || !block.complete) {
+        return false;
+      }
+      byteCount += block.info.byteCount();
+    }
+    return byteCount <= MAX_DEFERRED_BYTES && queue.reservations().isEmpty();
+  }
+
+  private void sendDeletions(WorkerState worker, Deletions queue) {
+    // A deletion could overtake an unanswered copy request and leave an uncharged replica.
+    Set<Block> batch = new LinkedHashSet<>(queue.blocks());
+    batch.removeIf(block -> Objects.requireNonNull(block.findReplica(worker)).requestPending);
+    List<Reservation> revoked = List.copyOf(queue.reservations());
+    if (batch.isEmpty() && revoked.isEmpty()) {
+      return;
+    }
+    deletingWorkers.add(worker);
+    List<Long> blockIds = new ArrayList<>(batch.stream().map(Block::getId).toList());
+    revoked.forEach(reservation -> blockIds.addAll(listUnplacedIds(reservation)));
+    Message request =
+        new BlockMessage.DeleteBlocks(
+            context.lease,
+            blockIds,
+            batch.stream().filter(Block::isIrreplaceable).map(Block::getId).toList(),
+            context.createId());
+    context.callWorker(
+        worker,
+        request,
+        DELETE_TIMEOUT_MILLIS,
+        reply -> {
+          if (reply instanceof Message.Ack) {
+            deletingWorkers.remove(worker);
+            queue.blocks().removeAll(batch);
+            queue.reservations().subList(0, revoked.size()).clear();
+            revoked.forEach(this::releaseReservation);
+            batch.forEach(block -> removeReplica(block, worker));
+          } else {
+            context.scheduleAction(DriverContext.TICK_MILLIS, () -> deletingWorkers.remove(worker));
+          }
+        });
+  }
+
+  private List<Long> listUnplacedIds(Reservation reservation) {
+    return LongStream.range(
+            reservation.firstBlockId, reservation.firstBlockId + reservation.blockCount)
+        .filter(
+            blockId -> {
+              Block block = blocks.get(blockId);
+              return block == null || block.findReplica(reservation.worker) == null;
+            })
+        .boxed()
+        .toList();
+  }
+
+  private void removeReplica(Block block, WorkerState worker) {
+    Replica replica = Objects.requireNonNull(block.findReplica(worker));
+    block.replicas.remove(replica);
+
+    if (block.isRaw()) {
+      worker.machine.removeUnaccountedWorker(worker);
+    }
+    chargeMachine(block, replica, -1);
+    if (block.retired && block.replicas.isEmpty()) {
+      blocks.remove(block.getId(), block);
+    }
+  }
+}

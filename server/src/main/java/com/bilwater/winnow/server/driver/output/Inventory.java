@@ -1,0 +1,143 @@
+package com.bilwater.winnow.server.driver.output;
+
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Fences workers and reconciles the block table with their disks: every worker for a successor
+ * driver, and afterwards each worker that restarted or missed a request.
+ */
+public final class Inventory {
+  private static final long TIMEOUT_MILLIS = 5000;
+  private static final long RETRY_MILLIS = 200;
+
+  private static final class RequestState {
+    boolean pending;
+    long nextMillis;
+  }
+
+  private final WorkerMap<RequestState> requests = new WorkerMap<>(RequestState::new);
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private boolean referencesKnown;
+
+  Inventory(DriverContext context, WorkerTable workers, BlockTable blocks) {
+    this.context = context;
+    this.workers = workers;
+    this.blocks = blocks;
+  }
+
+  /** Deletes the blocks that earlier drivers did not commit, now and as they are found. */
+  public void retainOnly(Set<Block> referencedBlocks) {
+    referencesKnown = true;
+    for (Block block : List.copyOf(blocks.getBlocks())) {
+      if (!referencedBlocks.contains(block)) {
+        blocks.retireBlock(block);
+      }
+    }
+  }
+
+  /** Returns whether every healthy worker has reported its blocks. */
+  public boolean isComplete() {
+    return workers.getRing().stream()
+        .allMatch(worker -> worker.isInventoried() || !worker.isHealthy());
+  }
+
+  public void sendRequests() {
+    long requestCount =
+        workers.getRing().stream()
+            .filter(worker -> requests.getValue(worker).pending && worker.isHealthy())
+            .count();
+    long now = context.getTimeMillis();
+    for (WorkerState worker : workers.getRing()) {
+      if (!worker.isInventoried()
+          && !requests.getValue(worker).pending
+          && !worker.isDown()
+          && now >= requests.getValue(worker).nextMillis
+          && requestCount++ < context.settings.requestLimits().getInventoryCount()) {
+        sendRequest(worker);
+      }
+    }
+  }
+
+  private void sendRequest(WorkerState worker) {
+    requests.getValue(worker).pending = true;
+    // A replica that is added or removed while the request is in flight is newer than the reply.
+    Map<Long, Replica> knownReplicas = new HashMap<>();
+    Set<Block> expectedBlocks = new LinkedHashSet<>();
+    if (worker.disk.hasReplicas()) {
+      for (Block block : blocks.getBlocks()) {
+        Replica replica = block.findReplica(worker);
+        if (replica != null) {
+          knownReplicas.put(block.getId(), replica);
+          if (replica.state == Replica.State.PRESENT) {
+            expectedBlocks.add(block);
+          }
+        }
+      }
+    }
+    // Writers report the blocks of their quotas themselves.
+    List<Reservation> reservations = blocks.listReservations(worker);
+    long requestId = context.createId();
+    context.callWorker(
+        worker,
+        new BlockMessage.ListBlocks(context.lease),
+        TIMEOUT_MILLIS,
+        reply -> {
+          requests.getValue(worker).pending = false;
+          requests.getValue(worker).nextMillis = context.getTimeMillis() + RETRY_MILLIS;
+          if (reply instanceof BlockMessage.BlockList list) {
+            worker.recordInventory();
+            for (BlockInfo info : list.blocks()) {
+              if (knownReplicas.containsKey(info.blockId())) {
+                expectedBlocks.remove(blocks.findBlock(info.blockId()));
+                confirmCopy(info.blockId(), knownReplicas.get(info.blockId()));
+              } else if (info.blockId() < requestId
+                  && reservations.stream()
+                      .noneMatch(reservation -> reservation.containsBlock(info.blockId()))) {
+                // Higher ids are of later quotas, or of a successor on a worker that lost its
+                // fence.
+                addReplica(worker, info);
+              }
+            }
+            for (Block block : expectedBlocks) {
+              blocks.deleteReplica(block, Objects.requireNonNull(knownReplicas.get(block.getId())));
+            }
+          } else {
+            worker.recordReachability(false);
+          }
+        });
+  }
+
+  /** Makes a listed {@code replica} readable if the reply to its copy request was missed. */
+  private void confirmCopy(long blockId, Replica replica) {
+    if (replica.replyMissed && replica.state == Replica.State.WRITING) {
+      replica.state = Replica.State.PRESENT;
+      blocks.getChangedBlocks().add(Objects.requireNonNull(blocks.findBlock(blockId)));
+    }
+  }
+
+  private void addReplica(WorkerState worker, BlockInfo info) {
+
+    boolean unreferenced = referencesKnown && blocks.findBlock(info.blockId()) == null;
+    Block block = blocks.registerBlock(info);
+    if (block.findReplica(worker) == null) {
+      blocks.addReplica(block, worker, Replica.State.PRESENT);
+      blocks.getChangedBlocks().add(block);
+    }
+    if (unreferenced || block.retired) {
+      blocks.retireBlock(block);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package com.bilwater.winnow.server.driver.output;
+
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+
+/** The blocks of one job on all workers. */
+public final class JobStorage {
+  public final BlockTable blocks;
+  public final Inventory inventory;
+  public final Placement placement;
+  public final Replicator replicator;
+  public final QuotaTable quotas;
+  public final ReplicaRebalancer replicaRebalancer;
+  public final DiskRebalancer diskRebalancer;
+
+  public JobStorage(DriverContext context, WorkerTable workers) {
+    blocks = new BlockTable(context);
+    inventory = new Inventory(context, workers, blocks);
+    placement = new Placement(context, workers);
+    replicator = new Replicator(context, workers, blocks, placement);
+    quotas = new QuotaTable(context, blocks);
+    replicaRebalancer = new ReplicaRebalancer(blocks, placement, replicator);
+    diskRebalancer = new DiskRebalancer(context, workers, blocks, replicator);
+  }
+
+  /** Returns whether a block's replication waits for a reply or a report of {@code worker}. */
+  public boolean isWaitingFor(WorkerState worker) {
+    return replicator.hasPendingRequest(worker) || quotas.isCopying(worker);
+  }
+}

@@ -1,0 +1,92 @@
+package com.bilwater.winnow.server.driver.output;
+
+import com.bilwater.winnow.server.driver.cluster.MachineLedger;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Frees capacity under the input-fraction cap without losing a required replica. */
+public final class ReplicaRebalancer {
+  private final BlockTable blocks;
+  private final Placement placement;
+  private final Replicator replicator;
+
+  ReplicaRebalancer(BlockTable blocks, Placement placement, Replicator replicator) {
+    this.blocks = blocks;
+    this.placement = placement;
+    this.replicator = replicator;
+  }
+
+  /**
+   * Deletes the replicas that hedged copies, returning workers and rebalancing have made surplus.
+   */
+  public void deleteSurplusReplicas() {
+    blocks.setDeletionDeferrable(false);
+    for (Block block : blocks.getBlocks()) {
+      if (block.replicas.size() <= block.targetReplicaCount) {
+        continue;
+      }
+      List<Replica> replicas =
+          block.replicas.stream()
+              .filter(replica -> block.isConfirmed(replica) && replica.worker.isUsable())
+              .sorted(
+                  Comparator.comparingLong(replica -> replica.worker.machine.getChargedRecords()))
+              .toList();
+      Map<MachineLedger, Replica> keptReplicas = new HashMap<>();
+      for (int index = 0;
+          index < replicas.size() && keptReplicas.size() < block.targetReplicaCount;
+          index++) {
+        keptReplicas.putIfAbsent(replicas.get(index).worker.machine, replicas.get(index));
+      }
+      if (keptReplicas.size() == block.targetReplicaCount) {
+        replicator.deleteSurplus(
+            block,
+            block.replicas.stream()
+                .filter(
+                    replica ->
+                        replica.state == Replica.State.PRESENT
+                            && replica.worker.isUsable()
+                            && !keptReplicas.containsValue(replica))
+                .toList());
+      }
+    }
+  }
+
+  /**
+   * Copies blocks from full machines to the emptiest one, which makes the originals surplus. A
+   * block needs room on several machines, so capacity on a single one is of no use.
+   */
+  public void rebalanceReplicas() {
+
+    long blockRecords = placement.getCap().blockRecords();
+    WorkerState target = placement.findEmptiestWorker();
+    if (target == null) {
+      return;
+    }
+    Set<MachineLedger> relievedMachines = new HashSet<>();
+    for (Block block : blocks.getBlocks()) {
+      if (block.getCappedRecords() > 0
+          && block.replicas.size() == block.targetReplicaCount
+          && placement.canStore(target, block.getCappedRecords() + blockRecords)
+          && block.replicas.stream()
+              .allMatch(
+                  replica ->
+                      block.isConfirmed(replica)
+                          && replica.worker.isUsable()
+                          && !replica.worker.machine.equals(target.machine))
+          && block.replicas.stream()
+              .map(replica -> replica.worker)
+              .anyMatch(
+                  holder ->
+                      placement.isFull(holder)
+                          && !blocks.isDeletionPending(holder)
+                          && relievedMachines.add(holder.machine))) {
+        replicator.copyBlock(block, target);
+      }
+    }
+  }
+}

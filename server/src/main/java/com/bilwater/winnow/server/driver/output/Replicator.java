@@ -1,0 +1,330 @@
+package com.bilwater.winnow.server.driver.output;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.MachineLedger;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.storage.output.StoreLatency;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Brings every block to its target replication. This covers repairs, third replicas and what
+ * writers leave: a worker is told to copy the block from a holder, or to fsync the replica that it
+ * has.
+ */
+public final class Replicator {
+
+  private static final int MAX_COPIES_PER_WORKER = 16;
+
+  /** Leaves a worker's network and disk to tasks and to the copies that a commit waits for. */
+  private static final int MAX_REPAIR_COPIES_PER_WORKER = 4;
+
+  /** The input's third replicas are copied to one in this many machines at a time. */
+  private static final int MACHINES_PER_OPTIONAL_COPY = 16;
+
+  private static final int MAX_UNPLACEABLE_BLOCKS = 256;
+  private static final long COPY_RETRY_MILLIS = 100;
+
+  /** The unanswered requests to one worker. */
+  private static final class PendingRequests {
+    int copyCount;
+
+    /** The copies and fsyncs. */
+    int storeCount;
+  }
+
+  private final WorkerMap<PendingRequests> pendingRequests = new WorkerMap<>(PendingRequests::new);
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private final Placement placement;
+  private final SurplusDeleter surplusDeleter;
+  private final BitSet retainingWorkers = new BitSet();
+  private final StoreLatency latency = new StoreLatency();
+
+  /** The input blocks that lack only their third replica. A pass looks at few of them. */
+  private final SequencedSet<Block> optionalBlocks = new LinkedHashSet<>();
+
+  private int pendingRequestCount;
+  private int reachableReplicaCount;
+  private boolean shortOfCapacity;
+
+  Replicator(DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
+    this.context = context;
+    this.workers = workers;
+    this.blocks = blocks;
+    this.placement = placement;
+    surplusDeleter = new SurplusDeleter(context, blocks);
+  }
+
+  /** Returns whether {@code block} may be referenced by a log entry. */
+  public boolean isReplicated(Block block) {
+    return block.countConfirmedMachines() >= getRequiredCount(block);
+  }
+
+  private int getRequiredCount(Block block) {
+    int minCount = Math.min(block.targetReplicaCount, ReplicaCounts.MIN_DURABLE_REPLICAS);
+    return Math.max(minCount, Math.min(block.targetReplicaCount, workers.getUpMachineCount()));
+  }
+
+  /** Deletes {@code surplusReplicas} of {@code block} once its other replicas prove intact. */
+  void deleteSurplus(Block block, List<Replica> surplusReplicas) {
+    surplusDeleter.deleteReplicas(block, surplusReplicas);
+  }
+
+  /** Returns whether the last pass found no machine for a replica. */
+  public boolean isShortOfCapacity() {
+    return shortOfCapacity;
+  }
+
+  boolean hasPendingRequest(WorkerState worker) {
+    return pendingRequests.getValue(worker).storeCount > 0;
+  }
+
+  public boolean isIdle() {
+    return pendingRequestCount == 0;
+  }
+
+  public int countUnderReplicatedBlocks() {
+    return blocks.getChangedBlocks().size() + optionalBlocks.size();
+  }
+
+  public void sendRequests() {
+    Set<Block> changedBlocks = blocks.getChangedBlocks();
+    boolean workerLost = false;
+    pendingRequestCount = 0;
+    for (WorkerState worker : workers.getRing()) {
+      // Requests to a silent rack would otherwise stop all replication until they time out.
+      pendingRequestCount +=
+          worker.isResponsive() ? pendingRequests.getValue(worker).storeCount : 0;
+      workerLost |= retainingWorkers.get(worker.index) && !worker.isRetainingReplicas();
+      retainingWorkers.set(worker.index, worker.isRetainingReplicas());
+    }
+    int previousReplicaCount = reachableReplicaCount;
+    reachableReplicaCount = Math.min(ReplicaCounts.FULL_REPLICAS, workers.getUpMachineCount());
+    if (workerLost || reachableReplicaCount > previousReplicaCount) {
+      changedBlocks.addAll(blocks.getBlocks());
+    }
+    changedBlocks.forEach(optionalBlocks::remove);
+    changedBlocks.forEach(this::deleteUnneededCopies);
+    changedBlocks.removeIf(block -> !needsReplica(block));
+    shortOfCapacity = false;
+    changedBlocks.stream().filter(Replicator::isOptional).forEach(optionalBlocks::add);
+    changedBlocks.removeIf(Replicator::isOptional);
+    // Commits wait for the first group, and a further failure would lose blocks of the second.
+    List<Block> repairedBlocks = new ArrayList<>();
+    List<Block> redundantBlocks = new ArrayList<>();
+    for (Block block : changedBlocks) {
+      if (block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS) {
+        redundantBlocks.add(block);
+      } else if (block.accepted) {
+        repairedBlocks.add(block);
+      } else {
+        replicateBlock(block);
+      }
+    }
+    repairedBlocks.forEach(this::replicateBlock);
+    redundantBlocks.forEach(this::replicateBlock);
+    replicateOptionalBlocks();
+  }
+
+  private static boolean isOptional(Block block) {
+    return block.accepted && block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS;
+  }
+
+  private void replicateOptionalBlocks() {
+    int requestLimit = Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY);
+    for (int count = Math.min(optionalBlocks.size(), 2 * requestLimit);
+        count > 0 && pendingRequestCount < requestLimit;
+        count--) {
+      Block block = optionalBlocks.removeFirst();
+      if (needsReplica(block) && isOptional(block)) {
+        replicateBlock(block);
+        optionalBlocks.add(block);
+      }
+    }
+  }
+
+  /** Deletes the copies whose reply was missed, once {@code block} has enough other replicas. */
+  private void deleteUnneededCopies(Block block) {
+    for (Replica replica : block.replicas) {
+      if (replica.replyMissed
+          && replica.state == Replica.State.WRITING
+          && !replica.requestPending
+          && !needsReplica(block)) {
+        surplusDeleter.deleteReplicas(block, List.of(replica));
+      }
+    }
+  }
+
+  private boolean needsReplica(Block block) {
+    return !block.retired
+        && !block.copiedByWriter
+        && block.complete
+        && block.targetReplicaCount > 1
+        && !isReplicated(block);
+  }
+
+  private void replicateBlock(Block block) {
+    if (pendingRequestCount >= context.settings.requestLimits().storeCount()
+        || !block.isAvailable()
+        || context.getTimeMillis() < block.nextCopyMillis) {
+      return;
+    }
+    long now = context.getTimeMillis();
+    Set<MachineLedger> expectedMachines = new HashSet<>();
+    int slowCount = 0;
+    for (Replica replica : block.replicas) {
+      WorkerState worker = replica.worker;
+      if (block.isConfirmed(replica)) {
+        expectedMachines.add(worker.machine);
+      } else if (replica.state != Replica.State.DELETING
+          && worker.isRetainingReplicas()
+          && worker.isResponsive()) {
+        if (!replica.requestPending
+            && pendingRequests.getValue(worker).storeCount < 2 * MAX_COPIES_PER_WORKER) {
+          sendRequest(block, replica);
+        }
+        if (replica.requestPending
+            && now - replica.requestMillis > latency.getHedgeMillis(block.info.byteCount())) {
+          worker.disk.recordSlowStore(now);
+        }
+        if (worker.isStoringSlowly(now)) {
+          slowCount++;
+        } else {
+          expectedMachines.add(worker.machine);
+        }
+      }
+    }
+    for (int missingCount = getRequiredCount(block) - expectedMachines.size();
+        missingCount > 0;
+        missingCount--) {
+      WorkerState worker = placement.chooseReplicaWorker(block);
+      // A request to a slow worker is hedged, but only on a healthy one.
+      boolean hedge = missingCount <= slowCount;
+      shortOfCapacity |= worker == null && !hedge;
+      if (worker == null
+          || (hedge && worker.isStoringSlowly(now))
+          || pendingRequests.getValue(worker).copyCount
+              >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)) {
+        return;
+      }
+      copyBlock(block, worker);
+    }
+  }
+
+  /** Returns the first blocks whose missing replica fits no disk that is expected to have space. */
+  List<Block> findUnplaceableBlocks() {
+    return blocks.getChangedBlocks().stream()
+        .filter(block -> needsReplica(block) && block.isAvailable())
+        .filter(block -> block.replicas.stream().noneMatch(replica -> replica.requestPending))
+        .limit(MAX_UNPLACEABLE_BLOCKS)
+        .filter(
+            block -> {
+              WorkerState worker = placement.chooseReplicaWorker(block);
+              return worker == null || worker.disk.estimateFreeBytes() < block.info.byteCount();
+            })
+        .toList();
+  }
+
+  boolean canCopyBlock(Block block, WorkerState target) {
+    return pendingRequests.getValue(target).copyCount < MAX_COPIES_PER_WORKER
+        && target.disk.estimateFreeBytes() >= block.info.byteCount()
+        && placement.canStore(target, block.getCappedRecords())
+        && !Placement.sharesMachine(target, block.replicas);
+  }
+
+  Replica copyBlock(Block block, WorkerState target) {
+    Replica replica = blocks.addReplica(block, target, Replica.State.WRITING);
+    sendRequest(block, replica);
+    return replica;
+  }
+
+  private void sendRequest(Block block, Replica replica) {
+    int copyCount = replica.state == Replica.State.WRITING ? 1 : 0;
+    replica.requestPending = true;
+    replica.requestMillis = context.getTimeMillis();
+    pendingRequests.getValue(replica.worker).copyCount += copyCount;
+    pendingRequests.getValue(replica.worker).storeCount++;
+    pendingRequestCount++;
+    BlockMessage.StoreBlock request =
+        new BlockMessage.StoreBlock(
+            context.lease,
+            block.getId(),
+            block.getCopySources(),
+            block.durable,
+            context.createId());
+    context.callWorker(
+        replica.worker,
+        request,
+        StoreLatency.REQUEST_TIMEOUT_MILLIS,
+        reply -> {
+          replica.requestPending = false;
+          pendingRequests.getValue(replica.worker).copyCount -= copyCount;
+          pendingRequests.getValue(replica.worker).storeCount--;
+          handleReply(block, replica, request, reply);
+        });
+  }
+
+  private void handleReply(
+      Block block, Replica replica, BlockMessage.StoreBlock request, Message reply) {
+    blocks.getChangedBlocks().add(block);
+    if (reply instanceof BlockMessage.StoreOutcome outcome) {
+      List<WorkerState> unreachableSources =
+          blocks.applyReplicaFailures(outcome.replicaFailures(), request.sequence());
+      if (outcome.stored()) {
+        latency.recordLatency(context.getTimeMillis() - replica.requestMillis);
+        if (replica.state == Replica.State.WRITING) {
+          replica.worker.disk.recordWriteSuccess();
+        }
+        if (replica.state != Replica.State.DELETING) {
+          // Moves between full disks must not extend the wait timeout.
+          if (!isReplicated(block)) {
+            context.restartWaitTimeout();
+          }
+          replica.state = Replica.State.PRESENT;
+          replica.durable |= request.durable();
+        }
+        return;
+      }
+      // The first failure may be the target's; a repeated one is attributed to the sources.
+      if (++block.failedCopyCount % 2 == 0) {
+        unreachableSources.forEach(workers::markUnreadable);
+      } else if (!unreachableSources.isEmpty()) {
+        replica.worker.disk.recordWriteFailure(context.getTimeMillis());
+      }
+    } else if (DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK)) {
+      placement.reportShortage();
+    } else if (reply instanceof Message.Failure) {
+      replica.worker.disk.recordWriteFailure(context.getTimeMillis());
+    }
+    block.nextCopyMillis = context.getTimeMillis() + COPY_RETRY_MILLIS;
+    if (reply instanceof Message.Unreachable
+        && replica.state == Replica.State.WRITING
+        && !replica.replyMissed
+        && block.durable
+        && block.countConfirmedMachines() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
+      // The copy may be the last intact replica by now, so the request is repeated once.
+      replica.replyMissed = true;
+      return;
+    }
+    // A replica that could not be fsynced may be the last one, so it stays until others exist.
+    boolean replaceable =
+        reply instanceof BlockMessage.StoreOutcome
+            || (reply instanceof Message.Failure && block.countConfirmedMachines() > 0);
+    if (replica.state == Replica.State.WRITING || replaceable) {
+      blocks.deleteReplica(block, replica);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package com.bilwater.winnow.server.driver.output;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Deletes surplus replicas. A block that cannot be recomputed loses one only after the holders of
+ * the remaining replicas have read those and verified their checksums.
+ */
+final class SurplusDeleter {
+  private static final long VERIFICATION_TIMEOUT_MILLIS = 10_000;
+
+  private final DriverContext context;
+  private final BlockTable blocks;
+  private int pendingBlockCount;
+
+  SurplusDeleter(DriverContext context, BlockTable blocks) {
+    this.context = context;
+    this.blocks = blocks;
+  }
+
+  /** Deletes nothing if a verification fails or too many are pending; the caller asks again. */
+  void deleteReplicas(Block block, List<Replica> surplusReplicas) {
+    if (!block.durable) {
+      surplusReplicas.forEach(replica -> blocks.deleteReplica(block, replica));
+      return;
+    }
+    List<Replica> keptReplicas =
+        block.replicas.stream()
+            .filter(replica -> block.isConfirmed(replica) && !surplusReplicas.contains(replica))
+            .toList();
+    if (surplusReplicas.isEmpty()
+        || block.verificationPending
+        || pendingBlockCount >= context.settings.requestLimits().storeCount()) {
+      return;
+    }
+    block.verificationPending = true;
+    pendingBlockCount++;
+    int targetCount = block.targetReplicaCount;
+    verifyReplicas(
+        block,
+        keptReplicas.iterator(),
+        intact -> {
+          block.verificationPending = false;
+          pendingBlockCount--;
+          if (intact
+              && block.targetReplicaCount <= targetCount
+              && keptReplicas.stream().allMatch(block::isConfirmed)) {
+            surplusReplicas.forEach(replica -> blocks.deleteReplica(block, replica));
+          }
+        });
+  }
+
+  private void verifyReplicas(Block block, Iterator<Replica> replicas, Consumer<Boolean> onResult) {
+    if (!replicas.hasNext()) {
+      onResult.accept(true);
+      return;
+    }
+    Replica replica = replicas.next();
+    context.callWorker(
+        replica.worker,
+        new BlockMessage.VerifyBlock(context.lease.jobId(), block.getId()),
+        VERIFICATION_TIMEOUT_MILLIS,
+        reply -> {
+          if (reply instanceof Message.Ack) {
+            verifyReplicas(block, replicas, onResult);
+            return;
+          }
+          if (DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE)) {
+            blocks.deleteReplica(block, replica);
+          }
+          onResult.accept(false);
+        });
+  }
+}

@@ -1,0 +1,167 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Admission;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.api.InputReport;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.CommitQueue;
+import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.input.InputReloader;
+import com.bilwater.winnow.server.driver.input.LoadedSource;
+import com.bilwater.winnow.server.driver.input.SourceLoader;
+import com.bilwater.winnow.server.driver.input.SourceTask;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
+final class Acceptance implements CommitQueue.Commit {
+  private final DriverContext context;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final InputReloader reloader;
+
+  private final Stage loadStage;
+  private final List<LoadedSource> sources;
+  private final int fileCount;
+  private final long uploadBytes;
+  private final List<String> columns;
+  private final InputStatistics statistics;
+  private final ClusterLimits limits;
+  private final JobPlan plan;
+
+  /**
+   * Plans the job for the {@code machineCount} that its blocks were sized for.
+   *
+   * @param loaders the main input's, then the side input's
+   * @throws WinnowException if the job is refused
+   */
+  Acceptance(
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      InputReloader reloader,
+      Algorithm algorithm,
+      Stage loadStage,
+      List<SourceLoader> loaders,
+      InputStatisticsCollector collector,
+      int machineCount) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.reloader = reloader;
+
+    this.loadStage = loadStage;
+    SourceLoader loader = loaders.getFirst();
+    sources = loaders.stream().map(SourceLoader::describeLoad).toList();
+    columns = loader.getSourceColumns();
+    fileCount = loader.getSources().parts().size();
+    uploadBytes = loader.getUploadBytes();
+    statistics = collector.getStatistics(loader.getSources().countBytes());
+    JobSpec spec = context.assignment.spec();
+    if (statistics.recordCount() < spec.minRecords()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_INCOMPLETE,
+          "%s has %d records in %d files, but --min-records is %d"
+              .formatted(spec.input(), statistics.recordCount(), fileCount, spec.minRecords()));
+    }
+    context.logEvent("loaded " + statistics.recordCount() + " records");
+    // Worker parts are loaded where they are; with fewer tasks, each round would read them
+    // remotely.
+    int writerCount =
+        (int) loadStage.tasks.stream().mapToInt(Task::getLocalityGroup).distinct().count();
+    int maxSlotCount = Math.max(writerCount, loader.getMaxSlotCount());
+    List<ClusterLimits> candidates = new ArrayList<>();
+    for (ClusterLimits tier : workers.listMemoryTiers()) {
+      ClusterLimits fullLimits =
+          new ClusterLimits(
+              tier.workerCount(),
+              machineCount,
+              tier.slotCount(),
+              tier.taskMemoryBytes(),
+              tier.slotMemoryBytes(),
+              tier.maxInputFraction());
+      candidates.add(fullLimits.withMaxSlotCount(maxSlotCount));
+      candidates.add(fullLimits);
+    }
+    // String ids are stored uncompressed, so the size of compressed files does not bound them.
+    InputStatistics loadedStatistics =
+        collector.getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()));
+    limits =
+        candidates.stream()
+            .filter(candidate -> Admission.isAccepted(algorithm, spec, loadedStatistics, candidate))
+            .findFirst()
+            .orElse(candidates.getLast());
+    plan = Admission.admitJob(algorithm, spec, loadedStatistics, limits);
+  }
+
+  private long countLoadedBytes() {
+    return Block.countBytes(loadStage.getBlocks(_ -> true));
+  }
+
+  /** Returns the job's peak disk use, either in its rounds or while its upload is still stored. */
+  long getPlannedDiskBytes() {
+    return Math.max(
+        plan.diskBytes(), uploadBytes + ReplicaCounts.MIN_DURABLE_REPLICAS * countLoadedBytes());
+  }
+
+  Phase createComputePhase(ComputePhase.Factory factory) {
+    return factory.createPhase(loadStage, statistics, limits, plan);
+  }
+
+  @Override
+  public @Nullable Manifest prepareManifest() {
+    if (!lineage.ensureReplicated(loadStage)) {
+      return null;
+    }
+    for (Task task : loadStage.tasks) {
+      scheduler.withdrawTask(task);
+      task.forbidReruns();
+    }
+    return new Manifest.Input(statistics, limits, loadStage.createRecords(), sources);
+  }
+
+  @Override
+  public CatalogMessage.DriverRequest createRequest(ManifestPointer manifest) {
+    InputReport report =
+        new InputReport(
+            columns,
+            fileCount,
+            statistics.byteCount(),
+            statistics.recordCount(),
+            statistics.schema().getMetricName());
+    return new CatalogMessage.AcceptJob(
+        context.lease, manifest, report, plan, limits.taskMemoryBytes(), context.getCounters());
+  }
+
+  @Override
+  public void finishCommit() {
+    loadStage.discardRunTables();
+    loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
+    loadStage.tasks.forEach(task -> ((SourceTask) task).discardSource());
+    context.environment.getListingBudget().releaseReservation(context.lease);
+    reloader.enableReloads(sources);
+  }
+
+  @Override
+  public String describeCommit() {
+    return "accepted with " + statistics.recordCount() + " records";
+  }
+}

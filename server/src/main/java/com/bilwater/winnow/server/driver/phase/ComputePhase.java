@@ -1,0 +1,195 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.CommitQueue;
+import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the job's program round by round. */
+public final class ComputePhase implements Phase {
+  private static final long MAX_SMALL_RESULT_RECORDS = 1 << 16;
+
+  /** Creates the phase of a job whose {@code loadStage} has finished. */
+  public interface Factory {
+    ComputePhase createPhase(
+        Stage loadStage, InputStatistics statistics, ClusterLimits limits, JobPlan plan);
+  }
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final CommitQueue commits;
+  private final Stage loadStage;
+  private final JobProgram program;
+  private final long startMillis;
+  private final RecordCap cap;
+  private final RoundBound lastRound;
+
+  /** The most records that one round adds to the cluster's blocks. */
+  private final long maxRoundRecords;
+
+  /** The records of the input's replicas and of all finished rounds, as if none were retired. */
+  private long writtenRecords;
+
+  private boolean thirdReplicaPending;
+  private int roundCount;
+  private Step step;
+  private @Nullable RoundExecution round;
+
+  /** Creates the program for the finished {@code loadStage}. */
+  public ComputePhase(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      CommitQueue commits,
+      Algorithm algorithm,
+      Stage loadStage,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      JobPlan plan) {
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.commits = commits;
+    this.loadStage = loadStage;
+    lastRound = plan.rounds().getLast();
+    startMillis = context.getTimeMillis();
+    cap = limits.getRecordCap(statistics.recordCount());
+    scheduler.setInputBytes(statistics.byteCount());
+    assignRowNumbers(OutputKind.ROUND_RECORDS);
+    assignRowNumbers(OutputKind.ROUND_STATE);
+    StageOutput input = lineage.addStage(loadStage);
+    program =
+        algorithm.createProgram(
+            context.assignment.spec(),
+            statistics,
+            limits,
+            input.getRuns(OutputKind.ROUND_RECORDS),
+            input.getRuns(OutputKind.ROUND_STATE));
+    step = program.planFirstStep();
+
+    maxRoundRecords =
+        plan.rounds().stream()
+            .mapToLong(
+                bound ->
+                    bound.shuffleRecords() + ReplicaCounts.FULL_REPLICAS * bound.outputRecords())
+            .max()
+            .orElseThrow();
+    writtenRecords = ReplicaCounts.MIN_DURABLE_REPLICAS * statistics.recordCount();
+    thirdReplicaPending =
+        plan.storedRecords() + 2 * statistics.recordCount() <= cap.clusterStoredRecords();
+    if (thirdReplicaPending) {
+      writtenRecords += statistics.recordCount();
+    }
+  }
+
+  private void assignRowNumbers(OutputKind kind) {
+    long rowCount = 0;
+    for (Task task : loadStage.tasks) {
+      if (task.streams.containsKey(kind)) {
+        task.setBaseOffset(rowCount);
+        rowCount += Block.countRecords(task.getBlocks(kind));
+      }
+    }
+  }
+
+  /** Replays a round that an earlier driver committed, and returns the blocks that outlive it. */
+  Set<Block> replayRound(Manifest.Round manifest) {
+    RoundExecution replayed =
+        new RoundExecution(context, workers, storage, lineage, roundCount++, (Step.Round) step);
+    replayed.getCurrentStage().restoreOutputs(manifest.mapTasks(), storage.blocks);
+    replayed.finishMapStage(program);
+    replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), storage.blocks);
+    step = replayed.finishReduceStage(program);
+    writtenRecords += replayed.countCappedReplicaRecords();
+    replayed.retireOutputs();
+    return replayed.getLiveBlocks();
+  }
+
+  @Override
+  public Phase advancePhase() {
+    storage.placement.setCap(cap);
+    if (thirdReplicaPending
+        && commits.isEmpty()
+        && context.getTimeMillis() - startMillis > context.settings.thirdReplicaDelayMillis()) {
+      thirdReplicaPending = false;
+      loadStage
+          .getBlocks(_ -> true)
+          .forEach(
+              block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+    }
+    while (round == null
+        ? hasCapacityForRound() || commits.isEmpty()
+        : round.getCurrentStage().checkFinished()) {
+      if (round == null) {
+        if (step instanceof Step.Finish finish) {
+          return new PublishPhase(context, storage, scheduler, lineage, commits, finish);
+        }
+        startRound((Step.Round) step);
+      } else if (round.isMapping()) {
+        round.finishMapStage(program);
+        scheduler.submitStage(round.getCurrentStage());
+      } else {
+        step = round.finishReduceStage(program);
+        writtenRecords += round.countCappedReplicaRecords();
+        commits.addCommit(round);
+        round = null;
+      }
+    }
+    return this;
+  }
+
+  /** Returns whether the cap lets the next round start before the earlier commits. */
+  private boolean hasCapacityForRound() {
+    return writtenRecords + maxRoundRecords <= cap.clusterStoredRecords();
+  }
+
+  private void startRound(Step.Round plan) {
+    int maxRounds = context.assignment.spec().maxRounds();
+    if (roundCount == maxRounds) {
+      throw new WinnowException(
+          ErrorCode.ROUND_LIMIT_EXCEEDED,
+          "The job did not finish within --max-rounds " + maxRounds);
+    }
+    if (plan.name().equals(lastRound.name())
+        && lastRound.outputRecords() <= MAX_SMALL_RESULT_RECORDS) {
+      // Almost no serial work follows, so this round can wait for cores that other jobs leave idle.
+      scheduler.setInputBytes(0);
+    }
+    storage.blocks.setDeletionDeferrable(hasCapacityForRound());
+    round = new RoundExecution(context, workers, storage, lineage, roundCount++, plan);
+    scheduler.submitStage(round.getCurrentStage());
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return round == null ? lineage.getStages().getLast() : round.getCurrentStage();
+  }
+}

@@ -1,0 +1,280 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.CommitQueue;
+import com.bilwater.winnow.server.driver.commit.DiskReservation;
+import com.bilwater.winnow.server.driver.input.InputReloader;
+import com.bilwater.winnow.server.driver.input.SourceLoader;
+import com.bilwater.winnow.server.driver.input.SourceLocator;
+import com.bilwater.winnow.server.driver.input.Upload;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the input, plans the job, and commits its acceptance. */
+public final class LoadPhase implements Phase {
+  /** The disk space that a job reserves until it has a plan, per byte of its source files. */
+  private static final int ESTIMATED_DISK_FACTOR = 3;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private final CommitQueue commits;
+  private final InputReloader reloader;
+  private final Algorithm algorithm;
+  private final JobSpec spec;
+  private final UploadOffer offer;
+  private final ComputePhase.Factory computeFactory;
+  private int machineCount;
+
+  /** The disk space that must be reserved before loading starts. */
+  private long minDiskBytes;
+
+  private SourceLoader mainLoader;
+  private LoadCapacity capacity;
+  private @Nullable SourceLoader sideLoader;
+
+  /** The second listing, which waits for the workers that the first one skipped without a proof. */
+  private @Nullable SourceLocator completeLocator;
+
+  private @Nullable Stage loadStage;
+  private @Nullable InputStatisticsCollector collector;
+  private @Nullable Acceptance acceptance;
+  private @Nullable DiskReservation reservation;
+  private @Nullable Phase computePhase;
+  private boolean loadAdmitted;
+
+  public LoadPhase(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      CommitQueue commits,
+      InputReloader reloader,
+      Algorithm algorithm,
+      ComputePhase.Factory computeFactory,
+      UploadOffer offer) {
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+    this.commits = commits;
+    this.reloader = reloader;
+    this.algorithm = algorithm;
+    this.computeFactory = computeFactory;
+    this.offer = offer;
+    spec = context.assignment.spec();
+    algorithm.validateSpec(spec);
+    resetLoad(null);
+  }
+
+  /**
+   * Discards what has been loaded, and starts from {@code finishedLocator} or from a new listing.
+   */
+  private void resetLoad(@Nullable SourceLocator finishedLocator) {
+    machineCount = workers.getClusterLimits().machineCount();
+    storage.inventory.retainOnly(Set.of());
+    mainLoader =
+        new SourceLoader(
+            context,
+            workers,
+            scheduler,
+            lineage,
+            algorithm.getInputShape(),
+            finishedLocator != null
+                ? finishedLocator
+                : new SourceLocator(
+                    context,
+                    workers,
+                    storage,
+                    scheduler,
+                    spec.input(),
+                    offer.files(),
+                    offer.forced(),
+                    ListingPurpose.LOAD),
+            null);
+    capacity = new LoadCapacity(context, workers, storage, scheduler, mainLoader, machineCount);
+    sideLoader = null;
+    completeLocator = null;
+    loadStage = null;
+    acceptance = null;
+    reservation = null;
+    loadAdmitted = false;
+    context.requestAdvance();
+  }
+
+  /** Returns the uploads that the job still reads from. */
+  public List<Upload> getActiveUploads() {
+    boolean accepted = computePhase != null && commits.isEmpty();
+    return loadAdmitted && !accepted ? getUploads() : List.of();
+  }
+
+  private List<Upload> getUploads() {
+    return Stream.of(mainLoader.getUpload(), sideLoader == null ? null : sideLoader.getUpload())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
+  public Phase advancePhase() {
+    getActiveUploads().forEach(Upload::refreshChunks);
+    if (acceptance == null) {
+      Stage loaded = advanceLoad();
+      capacity.updateCap(loadStage);
+      if (loaded == null) {
+        capacity.checkCap();
+        capacity.checkDiskSpace();
+        return this;
+      }
+      if (!isProvenComplete()) {
+        if (completeLocator == null) {
+          completeLocator =
+              new SourceLocator(
+                  context, workers, storage, scheduler, spec.input(), ListingPurpose.LOAD_COMPLETE);
+        }
+        if (completeLocator.findSources() == null) {
+          return this;
+        }
+        if (!completeLocator.hasSameParts(mainLoader.getLocator())) {
+          context.logEvent("loads again with the parts of the skipped workers");
+          resetLoad(completeLocator);
+          return this;
+        }
+      }
+      acceptance =
+          new Acceptance(
+              context,
+              workers,
+              scheduler,
+              lineage,
+              reloader,
+              algorithm,
+              loaded,
+              sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader),
+              Objects.requireNonNull(collector),
+              machineCount);
+      long plannedBytes = acceptance.getPlannedDiskBytes();
+      reservation = new DiskReservation(context, workers, plannedBytes, plannedBytes);
+    }
+    if (computePhase == null) {
+      DiskReservation planned = Objects.requireNonNull(reservation);
+      if (planned.isQueued()) {
+        context.logEvent("discards its input until its planned disk space is free");
+        minDiskBytes = acceptance.getPlannedDiskBytes();
+        resetLoad(null);
+        return this;
+      }
+      if (!planned.ensureGranted()) {
+        return this;
+      }
+      computePhase = acceptance.createComputePhase(computeFactory);
+      commits.addCommit(acceptance);
+    }
+    // Uploaded chunks use part of the cap, so the rounds wait until they are gone.
+    List<Upload> uploads = getUploads();
+    if (!uploads.isEmpty()
+        && !(commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
+      if (!commits.isEmpty()) {
+        capacity.checkCap();
+      }
+      return this;
+    }
+    return computePhase;
+  }
+
+  /** Returns whether the loaded input is complete even if its listing skipped workers. */
+  private boolean isProvenComplete() {
+    return mainLoader.getLocator().isProvenComplete()
+        || Objects.requireNonNull(collector).getStatistics(0).recordCount() == spec.minRecords();
+  }
+
+  /** Returns the load stage once it has finished. */
+  private @Nullable Stage advanceLoad() {
+    try {
+      boolean prepared = loadStage == null && mainLoader.prepareLoad();
+      if (admitLoad() && prepared && prepareSideInput()) {
+        startLoad();
+      }
+      return loadStage != null && loadStage.checkFinished() ? loadStage : null;
+    } catch (WinnowException failure) {
+      boolean sideSwitched = sideLoader != null && sideLoader.switchToUpload(failure.getCode());
+      if (!sideSwitched && !mainLoader.switchToUpload(failure.getCode())) {
+        throw failure;
+      }
+      if (loadStage != null) {
+        loadStage.tasks.forEach(scheduler::withdrawTask);
+        loadStage.getBlocks(_ -> true).forEach(storage.blocks::retireBlock);
+        loadStage = null;
+      }
+      return null;
+    }
+  }
+
+  /** Returns whether disk space is reserved for loading, and asks for it once the size is known. */
+  private boolean admitLoad() {
+    if (reservation == null && mainLoader.hasSources()) {
+      long estimatedBytes = ESTIMATED_DISK_FACTOR * mainLoader.getSources().countBytes();
+      reservation =
+          new DiskReservation(
+              context,
+              workers,
+              Math.max(minDiskBytes, mainLoader.getUploadBytes()),
+              Math.max(minDiskBytes, estimatedBytes));
+    }
+    loadAdmitted = loadAdmitted || (reservation != null && reservation.ensureGranted());
+    return loadAdmitted;
+  }
+
+  private boolean prepareSideInput() {
+    if (sideLoader == null && spec.sideInput() != null) {
+      SourceLocator locator =
+          new SourceLocator(
+              context,
+              workers,
+              storage,
+              scheduler,
+              spec.sideInput(),
+              offer.sideFiles(),
+              offer.forced(),
+              ListingPurpose.LOAD_COMPLETE);
+      sideLoader =
+          new SourceLoader(
+              context, workers, scheduler, lineage, algorithm.getInputShape(), locator, mainLoader);
+    }
+    return sideLoader == null || sideLoader.prepareLoad();
+  }
+
+  private void startLoad() {
+    Stage stage = new Stage("loading", Stage.Output.DURABLE);
+    collector = new InputStatisticsCollector(mainLoader.getSchema(), spec.seed());
+    mainLoader.addLoadTasks(stage, collector::mergeState);
+    if (sideLoader != null) {
+      sideLoader.addLoadTasks(stage, _ -> {});
+    }
+    scheduler.setInputBytes(mainLoader.getSources().countBytes());
+    scheduler.submitStage(stage);
+    loadStage = stage;
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return loadStage == null ? mainLoader.getStage() : loadStage;
+  }
+}

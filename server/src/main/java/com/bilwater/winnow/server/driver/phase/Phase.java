@@ -1,0 +1,17 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.server.driver.schedule.Stage;
+
+/** One phase of a job: recovery or loading, then the rounds, then publication. */
+public interface Phase {
+  /** Does whatever the present state allows, and returns the phase that the job is now in. */
+  Phase advancePhase();
+
+  /** Returns the stage whose name and tasks describe the job's progress. */
+  Stage getCurrentStage();
+
+  /** Returns false while committed blocks still have the default target of one replica. */
+  default boolean hasReplicaTargets() {
+    return true;
+  }
+}

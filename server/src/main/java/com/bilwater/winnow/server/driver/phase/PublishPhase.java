@@ -1,0 +1,147 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.commit.CommitQueue;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.RunTask;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Computes the result's digests, brings it to full replication, and publishes it in one entry. */
+final class PublishPhase implements Phase {
+  /** A larger result waits for the rounds' commits, because it may need a whole log entry. */
+  private static final int MAX_BATCHED_RUNS_AND_BLOCKS = 2048;
+
+  /** Lets a digest task format several row ranges at once. */
+  private static final long MAX_DIGEST_BUFFER_RECORDS = 1 << 22;
+
+  private final DriverContext context;
+  private final JobStorage storage;
+
+  private final Lineage lineage;
+  private final CommitQueue commits;
+  private final Step.Finish finish;
+  private final Stage digestStage = new Stage("publishing", Stage.Output.NONE);
+  private final List<Run> resultRuns = new ArrayList<>();
+  private boolean otherOutputsRetired;
+
+  PublishPhase(
+      DriverContext context,
+      JobStorage storage,
+      TaskScheduler scheduler,
+      Lineage lineage,
+      CommitQueue commits,
+      Step.Finish finish) {
+    this.context = context;
+    this.storage = storage;
+
+    this.lineage = lineage;
+    this.commits = commits;
+    this.finish = finish;
+    for (ResultTable table : finish.tables()) {
+      resultRuns.addAll(table.runs());
+      digestStage.tasks.add(
+          new RunTask(
+              digestStage,
+              lineage,
+              table.runs(),
+              List.of(),
+              Task.Resources.createStreaming(
+                  storage.placement.getCap(),
+                  Math.clamp(Runs.countRecords(table.runs()), 1, MAX_DIGEST_BUFFER_RECORDS)),
+              (_, runs) -> new TaskWork.DigestTable(table.columns(), runs)));
+    }
+    scheduler.submitStage(digestStage);
+    context.logEvent("prepares its result");
+    requireFullReplication(lineage.getBlocks(resultRuns));
+  }
+
+  private void requireFullReplication(Set<Block> resultBlocks) {
+    resultBlocks.forEach(
+        block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+  }
+
+  @Override
+  public Phase advancePhase() {
+    if (!otherOutputsRetired && commits.isEmpty()) {
+      otherOutputsRetired = true;
+      lineage.retireOutputs(lineage.getStages().size() - 1, () -> lineage.getBlocks(resultRuns));
+    }
+    if (!digestStage.checkFinished()) {
+      return this;
+    }
+    // Reruns may have replaced some blocks.
+    Set<Block> resultBlocks = lineage.getBlocks(resultRuns);
+    boolean batchable = resultRuns.size() + resultBlocks.size() <= MAX_BATCHED_RUNS_AND_BLOCKS;
+    if (!(batchable ? commits.prepareCommits() : commits.isEmpty())) {
+      return this;
+    }
+    // The plan has no room for third replicas beside the inputs of a rerun.
+    if (!lineage.ensureAvailable(resultRuns)) {
+      return this;
+    }
+    requireFullReplication(resultBlocks);
+    if (resultBlocks.stream().allMatch(storage.replicator::isReplicated)) {
+      List<ResultManifest.Table> tables =
+          digestStage.tasks.stream().map(this::createTable).toList();
+      publishResult(tables, resultBlocks);
+    }
+    return this;
+  }
+
+  private ResultManifest.Table createTable(Task digestTask) {
+    ResultTable table = finish.tables().get(digestTask.index);
+    TaskWork.TableDigest digest = digestTask.decodeSummary(TaskWork.TableDigest.class);
+    List<BlockSlice> slices =
+        table.runs().stream()
+            .flatMap(run -> lineage.getRanges(run).stream())
+            .map(range -> range.toSlice(List.of()))
+            .toList();
+    return new ResultManifest.Table(
+        table.name(),
+        table.columns(),
+        slices,
+        Runs.countRecords(table.runs()),
+        digest.digest(),
+        digest.csvBytes());
+  }
+
+  /** Ends the job with the entry that lists the result and its confirmed replicas. */
+  private void publishResult(List<ResultManifest.Table> tables, Set<Block> blocks) {
+    List<ResultManifest.Replicas> replicas = new ArrayList<>();
+    for (Block block : blocks) {
+      // The catalog counts the listed workers to decide whether a new machine prompts a repair.
+
+      replicas.add(
+          new ResultManifest.Replicas(
+              block.getInfo(),
+              block.listConfirmedWorkers().stream().map(worker -> worker.getInfo().id()).toList()));
+    }
+    ResultManifest manifest =
+        new ResultManifest(
+            tables, replicas, finish.metrics(), storage.placement.getCap().storedRecords());
+    context.logEvent("publishes its result");
+    commits.commitPublication(
+        new CatalogMessage.PublishResult(context.lease, manifest, context.getCounters()));
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return digestStage;
+  }
+}

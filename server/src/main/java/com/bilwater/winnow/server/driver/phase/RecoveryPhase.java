@@ -1,0 +1,173 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.input.InputReloader;
+import com.bilwater.winnow.server.driver.input.SourceTask;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Rebuilds an accepted job's state from its committed manifests and the workers' inventories. */
+public final class RecoveryPhase implements Phase {
+  private static final long READ_TIMEOUT_MILLIS = 5000;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final JobStorage storage;
+  private final InputReloader reloader;
+  private final Algorithm algorithm;
+  private final ComputePhase.Factory computeFactory;
+  private final Stage stage = new Stage("recovering", Stage.Output.NONE);
+  private final List<byte[]> manifests = new ArrayList<>();
+  private final Set<Block> referencedBlocks = new HashSet<>();
+  private final ByteArrayOutputStream readParts = new ByteArrayOutputStream();
+  private int readPartCount;
+  private boolean readPending;
+
+  public RecoveryPhase(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      InputReloader reloader,
+      Algorithm algorithm,
+      ComputePhase.Factory computeFactory) {
+    this.computeFactory = computeFactory;
+    this.context = context;
+    this.workers = workers;
+    this.storage = storage;
+    this.reloader = reloader;
+    this.algorithm = algorithm;
+  }
+
+  @Override
+  public Phase advancePhase() {
+    JobAssignment job = context.assignment;
+    // The rounds of an earlier algorithm version cannot be replayed, so only the input is kept.
+    List<ManifestPointer> pointers =
+        job.algorithmVersion() == algorithm.getVersion()
+            ? job.manifests()
+            : job.manifests().subList(0, 1);
+    while (manifests.size() < pointers.size()) {
+      switch (pointers.get(manifests.size())) {
+        case ManifestPointer.Inline inline -> manifests.add(inline.bytes());
+        case ManifestPointer.Stored stored -> {
+          if (readPartCount < stored.blockIds().size()) {
+            readManifestPart(stored.blockIds().get(readPartCount));
+            return this;
+          }
+          manifests.add(readParts.toByteArray());
+          readParts.reset();
+          readPartCount = 0;
+        }
+      }
+    }
+    return context.ensureVersionPinned(algorithm.getVersion(), this::planJob)
+            && storage.inventory.isComplete()
+        ? replayManifests()
+        : this;
+  }
+
+  private Manifest.Input decodeInput() {
+    return (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
+  }
+
+  private JobPlan planJob() {
+    Manifest.Input input = decodeInput();
+    return algorithm.planJob(context.assignment.spec(), input.statistics(), input.limits());
+  }
+
+  private void readManifestPart(long blockId) {
+    Block block = storage.blocks.findBlock(blockId);
+    if (block == null || !block.isAvailable()) {
+      context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
+    } else if (!readPending) {
+      readPending = true;
+      long requestId = context.createId();
+      WorkerState holder =
+          block.getHolders().stream().filter(WorkerState::isResponsive).findFirst().orElseThrow();
+      Message request = new BlockMessage.GetRawBlock(context.lease.jobId(), blockId);
+      context.callWorker(
+          holder,
+          request,
+          READ_TIMEOUT_MILLIS,
+          reply -> {
+            readPending = false;
+            if (reply instanceof BlockMessage.RawBlock raw) {
+              readParts.writeBytes(raw.bytes());
+              readPartCount++;
+              referencedBlocks.add(block);
+            } else {
+              boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);
+              storage
+                  .blocks
+                  .applyReplicaFailures(
+                      List.of(new ReplicaFailure(blockId, holder.getInfo().address(), missing)),
+                      requestId)
+                  .forEach(workers::markUnreadable);
+            }
+          });
+    }
+  }
+
+  private Phase replayManifests() {
+    referencedBlocks.stream()
+        .sorted(Comparator.comparingLong(Block::getId))
+        .forEach(block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+    Manifest.Input input = decodeInput();
+    Stage loadStage = new Stage("loading", Stage.Output.DURABLE);
+    for (int index = 0; index < input.tasks().size(); index++) {
+      loadStage.tasks.add(SourceTask.createAccepted(loadStage));
+    }
+    loadStage.restoreOutputs(input.tasks(), storage.blocks);
+    reloader.enableReloads(input.sources());
+
+    ComputePhase compute =
+        computeFactory.createPhase(loadStage, input.statistics(), input.limits(), planJob());
+    Set<Block> roundBlocks = Set.of();
+    for (byte[] manifest : manifests.subList(1, manifests.size())) {
+      roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));
+    }
+    retainBlocks(loadStage.getBlocks(_ -> true), true);
+    loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
+    retainBlocks(roundBlocks, false);
+    storage.inventory.retainOnly(referencedBlocks);
+    context.logEvent("resumes after round " + (manifests.size() - 1));
+    return compute;
+  }
+
+  private void retainBlocks(Collection<Block> blocks, boolean durable) {
+    blocks.forEach(
+        block ->
+            storage.blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, durable));
+    referencedBlocks.addAll(blocks);
+  }
+
+  @Override
+  public boolean hasReplicaTargets() {
+    return false;
+  }
+
+  @Override
+  public Stage getCurrentStage() {
+    return stage;
+  }
+}

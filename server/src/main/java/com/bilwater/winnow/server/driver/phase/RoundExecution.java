@@ -1,0 +1,202 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.protocol.api.RoundReport;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.CommitQueue;
+import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.BroadcastTree;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.RunTask;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The two stages of one round, and its commit. */
+final class RoundExecution implements CommitQueue.Commit {
+  private final DriverContext context;
+
+  private final JobStorage storage;
+  private final Lineage lineage;
+  private final int roundIndex;
+  private final String name;
+  private final List<Run> broadcast;
+  private final List<Run> retained;
+  private final long inputRecords;
+  private final Stage mapStage;
+  private final Stage reduceStage;
+  private final long broadcastBytes;
+  private final BroadcastTree broadcastTree;
+  private final long startMillis;
+
+  private long endMillis;
+  private long maxTaskRecords;
+  private long maxTaskMemoryBytes;
+
+  RoundExecution(
+      DriverContext context,
+      WorkerTable workers,
+      JobStorage storage,
+      Lineage lineage,
+      int roundIndex,
+      Step.Round plan) {
+    this.context = context;
+
+    this.storage = storage;
+    this.lineage = lineage;
+    this.roundIndex = roundIndex;
+    name = plan.name();
+    broadcast = plan.broadcast();
+    retained = plan.retained();
+    inputRecords =
+        plan.mapTasks().stream().mapToLong(task -> Runs.countRecords(task.inputs())).sum();
+    String label = "round " + (roundIndex + 1) + ": " + name;
+    mapStage = new Stage(label + " (map)", Stage.Output.RECOMPUTABLE);
+    reduceStage = new Stage(label + " (reduce)", Stage.Output.RECOMPUTABLE);
+    broadcastBytes = lineage.estimateBytes(plan.broadcast());
+    broadcastTree = new BroadcastTree(broadcastBytes, plan.mapTasks().size(), workers.getRing());
+    startMillis = context.getTimeMillis();
+    addTasks(mapStage, plan.mapTasks());
+  }
+
+  Stage getCurrentStage() {
+    return isMapping() ? mapStage : reduceStage;
+  }
+
+  boolean isMapping() {
+    return mapStage.getIndex() == Stage.UNFINISHED_INDEX;
+  }
+
+  /** Plans the reduce stage from the finished map stage. */
+  void finishMapStage(JobProgram program) {
+
+    addTasks(reduceStage, program.planReduceTasks(lineage.addStage(mapStage)));
+  }
+
+  /** Returns the step that follows the finished reduce stage. */
+  Step finishReduceStage(JobProgram program) {
+    endMillis = context.getTimeMillis();
+    // The map output takes megabytes, so it is rebuilt instead of kept during the reduce stage.
+    return program.planNextStep(mapStage.createOutput(), lineage.addStage(reduceStage));
+  }
+
+  private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
+    long maxBufferedRecords = storage.placement.getCap().bufferedRecords();
+    for (TaskPlan task : taskPlans) {
+      if (task.bufferedRecords() > maxBufferedRecords) {
+        throw new IllegalStateException(
+            "%s buffers %d records, above the cap of %d"
+                .formatted(stage.name, task.bufferedRecords(), maxBufferedRecords));
+      }
+      long shuffleRecords = 0;
+      for (Run run : task.inputs()) {
+        shuffleRecords += run.kind().isShuffle() ? run.recordCount() : 0;
+      }
+      maxTaskRecords = Math.max(maxTaskRecords, shuffleRecords);
+      maxTaskMemoryBytes = Math.max(maxTaskMemoryBytes, task.memoryBytes());
+      Task.Resources resources =
+          new Task.Resources(task.memoryBytes(), task.bufferedRecords(), task.maxThreadCount());
+      byte[] arguments = task.arguments();
+      stage.tasks.add(
+          new RunTask(
+              stage,
+              lineage,
+              task.inputs(),
+              broadcast,
+              resources,
+              (worker, inputs) -> createWork(arguments, worker, inputs)));
+    }
+  }
+
+  private TaskWork createWork(
+      byte[] arguments, WorkerState worker, List<TaskWork.LocatedRun> inputs) {
+    JobAssignment job = context.assignment;
+    return new TaskWork.Compute(
+        job.spec().type(),
+        context.getAlgorithmVersion(),
+        arguments,
+        inputs,
+        lineage.locateRuns(broadcast),
+        broadcast.isEmpty() ? List.of() : broadcastTree.getRelays(worker));
+  }
+
+  private List<Block> getBlocks(Predicate<OutputKind> kinds) {
+    List<Block> blocks = mapStage.getBlocks(kinds);
+    blocks.addAll(reduceStage.getBlocks(kinds));
+    return blocks;
+  }
+
+  /** Returns the records that the round's blocks count against the cap at full replication. */
+  long countCappedReplicaRecords() {
+    return Block.countRecords(getBlocks(kind -> kind == OutputKind.SHUFFLE_RECORDS))
+        + ReplicaCounts.FULL_REPLICAS
+            * Block.countRecords(getBlocks(kind -> kind == OutputKind.ROUND_RECORDS));
+  }
+
+  /** Returns the round output that later rounds may read: this round's, and what it retains. */
+  Set<Block> getLiveBlocks() {
+    Set<Block> blocks = lineage.getBlocks(retained);
+    blocks.addAll(getBlocks(kind -> !kind.isShuffle()));
+    return blocks;
+  }
+
+  @Override
+  public @Nullable Manifest prepareManifest() {
+    boolean mapReplicated = lineage.ensureReplicated(mapStage);
+    return lineage.ensureReplicated(reduceStage) && mapReplicated
+        ? new Manifest.Round(mapStage.createRecords(), reduceStage.createRecords())
+        : null;
+  }
+
+  @Override
+  public CatalogMessage.DriverRequest createRequest(ManifestPointer manifest) {
+    RoundReport report =
+        new RoundReport(
+            name,
+            inputRecords,
+            Block.countRecords(getBlocks(kind -> !kind.isShuffle())),
+            maxTaskRecords,
+            Block.countBytes(getBlocks(OutputKind::isShuffle)),
+            broadcastBytes,
+            (endMillis - startMillis) / 1e3,
+            mapStage.tasks.size() + reduceStage.tasks.size(),
+            maxTaskMemoryBytes,
+            Math.max(mapStage.getMaxRunMillis(), reduceStage.getMaxRunMillis()) / 1e3);
+    return new CatalogMessage.CommitRound(
+        context.lease, roundIndex, manifest, report, context.getCounters());
+  }
+
+  /** Frees the memory and the blocks that the round's commit has made unnecessary. */
+  void retireOutputs() {
+    mapStage.discardRunTables();
+    reduceStage.discardRunTables();
+    lineage.retireOutputs(reduceStage.getIndex(), this::getLiveBlocks);
+  }
+
+  @Override
+  public void finishCommit() {
+    retireOutputs();
+  }
+
+  @Override
+  public String describeCommit() {
+    return "committed round " + (roundIndex + 1);
+  }
+}

@@ -1,0 +1,201 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.output.Placement;
+import com.bilwater.winnow.server.driver.output.QuotaTable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts that may still run, and the cores, buffers and quotas that they hold. */
+final class AttemptTable {
+  /** Exceeds the minute after which a worker cancels an attempt that its driver does not poll. */
+  private static final long ATTEMPT_EXPIRY_MILLIS = 70_000;
+
+  private static final long EXPIRY_CHECK_MILLIS = 1000;
+
+  private final DriverContext context;
+  private final Placement placement;
+  private final QuotaTable quotas;
+  private final QuotaAllocator allocator;
+  private final WorkerMap<WorkerLoad> loads;
+  private final WorkerSelector selector;
+  private final Map<Long, TaskAttempt> attempts = new HashMap<>();
+  private long nextExpiryCheckMillis;
+
+  AttemptTable(
+      DriverContext context,
+      JobStorage storage,
+      QuotaAllocator allocator,
+      WorkerMap<WorkerLoad> loads,
+      WorkerSelector selector) {
+    this.context = context;
+    this.allocator = allocator;
+    this.loads = loads;
+    this.selector = selector;
+    placement = storage.placement;
+    quotas = storage.quotas;
+  }
+
+  @Nullable TaskAttempt findAttempt(long attemptId) {
+    return attempts.get(attemptId);
+  }
+
+  /**
+   * Releases what {@code attempt} holds. Its output is registered if it counts, and otherwise left
+   * to {@link #discardOutput}.
+   */
+  void endAttempt(TaskAttempt attempt, AttemptStatus status) {
+    attempts.remove(attempt.id);
+    attempt.task.attempts.remove(attempt);
+    WorkerLoad load = loads.getValue(attempt.worker);
+    load.attempts.remove(attempt);
+    load.usedSlotCount -= attempt.slotCount;
+    if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
+      // The peak of held records includes these blocks beside the attempt's buffers.
+      registerStreams(attempt, requireNonNull(status.output()));
+    } else if (status.runMillis() < 0 && status.failure() != null) {
+      quotas.closeQuotas(attempt.output);
+    }
+    attempt.worker.machine.addBufferedRecords(-attempt.getBufferedRecords());
+    attempt.worker.machine.addReservedRecords(-attempt.prefetchRecords);
+  }
+
+  void discardOutput(TaskAttempt attempt) {
+    quotas.discardOutput(attempt.output);
+  }
+
+  /**
+   * Ends the cancelled attempts of workers that stay down. Their buffers would otherwise remain
+   * charged, and block the other workers of their machines.
+   */
+  void expireAttempts(long now) {
+    if (now < nextExpiryCheckMillis) {
+      return;
+    }
+    nextExpiryCheckMillis = now + EXPIRY_CHECK_MILLIS;
+    for (TaskAttempt attempt : List.copyOf(attempts.values())) {
+      if (attempt.cancelled
+          && attempt.worker.isDown()
+          && now - loads.getValue(attempt.worker).lastPollMillis > ATTEMPT_EXPIRY_MILLIS) {
+        endAttempt(
+            attempt,
+            new AttemptStatus(
+                attempt.id, AttemptStatus.State.FAILED, -1, 0, null, null, List.of()));
+        discardOutput(attempt);
+      }
+    }
+  }
+
+  /**
+   * Starts {@code task} on the best of {@code candidates}, unless there is none or an input is
+   * unavailable.
+   */
+  boolean launchAttempt(Task task, List<WorkerState> candidates) {
+    long now = context.getTimeMillis();
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    if (!task.prepareInputs()) {
+      task.nextLaunchMillis = now + DriverContext.TICK_MILLIS;
+      return false;
+    }
+    WorkerState worker = selector.chooseWorker(task, candidates);
+    TaskAttempt attempt =
+        new TaskAttempt(
+            context.createId(), task, worker, task.getResources(placement.getCap()), now);
+    attempts.put(attempt.id, attempt);
+    task.attempts.add(attempt);
+    WorkerLoad load = loads.getValue(worker);
+    load.attempts.add(attempt);
+    load.usedSlotCount += attempt.slotCount;
+    load.lastLaunchMillis = now;
+    load.updateRequired = true;
+    worker.machine.addBufferedRecords(attempt.resources.bufferedRecords());
+    attempt.prefetchRecords = selector.getPrefetchRecords(task, worker);
+    worker.machine.addReservedRecords(attempt.prefetchRecords);
+    attempt.initialQuota = allocator.grantInitialQuota(attempt);
+    context.recordHeldRecords(worker.machine);
+    return true;
+  }
+
+  void cancelAttempt(TaskAttempt attempt) {
+    attempt.cancelled = true;
+    attempt.task.attempts.remove(attempt);
+    loads.getValue(attempt.worker).updateRequired = true;
+    // An open quota stays reserved until its writer has stopped or is lost.
+    if (attempt.worker.isResponsive()) {
+      quotas.discardBlocks(attempt.output);
+    } else {
+      quotas.discardOutput(attempt.output);
+    }
+  }
+
+  /** Returns the task's newest attempt on a responsive worker, and abandons those on lost ones. */
+  @Nullable TaskAttempt findResponsiveAttempt(Task task) {
+    TaskAttempt responsive = null;
+    for (int index = task.attempts.size() - 1; index >= 0; index--) {
+      TaskAttempt attempt = task.attempts.get(index);
+      if (attempt.worker.isLost()) {
+        cancelAttempt(attempt);
+      } else if (responsive == null && attempt.worker.isResponsive()) {
+        responsive = attempt;
+      }
+    }
+    return responsive;
+  }
+
+  /** Returns the reply to {@code request}. */
+  Message requestQuota(DriverMessage.RequestQuota request) {
+    TaskAttempt attempt = attempts.get(request.attemptId());
+    if (attempt != null && !attempt.cancelled) {
+      Message reply = allocator.requestQuota(attempt, request);
+      if (reply != null) {
+        return reply;
+      }
+      cancelAttempt(attempt);
+    }
+    return new Message.Failure(
+        new Reason(ErrorCode.CANCELLED, "Attempt " + request.attemptId() + " was cancelled"));
+  }
+
+  private void registerStreams(TaskAttempt attempt, TaskOutput output) {
+    for (TaskOutput.Stream stream : output.streams()) {
+      for (BlockInfo info : stream.blocks()) {
+        quotas.registerBlock(attempt.output, new DriverMessage.WrittenBlock(stream.kind(), info));
+      }
+    }
+    quotas.closeQuotas(attempt.output);
+  }
+
+  /**
+   * Marks the workers of the remote blocks that {@code attempt} failed to write, or else its own.
+   */
+  void recordWriteFailures(TaskAttempt attempt, ErrorCode code, List<ReplicaFailure> failures) {
+    List<WorkerState> targets =
+        failures.stream()
+            .map(failure -> attempt.output.findTarget(failure.blockId()))
+            .filter(Objects::nonNull)
+            .toList();
+    if (code == ErrorCode.INSUFFICIENT_DISK) {
+      (targets.isEmpty() ? List.of(attempt.worker) : targets).forEach(context::recordDiskFailure);
+    } else {
+      targets.forEach(target -> target.disk.recordWriteFailure(context.getTimeMillis()));
+    }
+  }
+}

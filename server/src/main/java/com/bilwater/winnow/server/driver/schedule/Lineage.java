@@ -1,0 +1,201 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.BlockRange;
+import com.bilwater.winnow.server.driver.output.BlockTable;
+import com.bilwater.winnow.server.driver.output.Replicator;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Maps runs to the blocks that hold them now, and recomputes the ones that are lost.
+ *
+ * <p>A run is a record range of a task's stream, and every attempt writes the same stream. So a
+ * rerun's blocks replace the lost ones without any change to the plans that read them. A rerun
+ * whose own inputs are lost or retired recomputes those first, back to the loaded input.
+ */
+public final class Lineage {
+  private final DriverContext context;
+  private final BlockTable blocks;
+  private final TaskScheduler scheduler;
+  private final Replicator replicator;
+  private final InputRecovery reloader;
+  private final List<Stage> stages = new ArrayList<>();
+
+  private int lastRetiredStageIndex;
+  private Supplier<Set<Block>> liveBlocks = Set::of;
+
+  public Lineage(
+      DriverContext context,
+      BlockTable blocks,
+      TaskScheduler scheduler,
+      Replicator replicator,
+      InputRecovery reloader) {
+    this.context = context;
+    this.blocks = blocks;
+    this.scheduler = scheduler;
+    this.replicator = replicator;
+    this.reloader = reloader;
+  }
+
+  /** Appends a finished stage, the load first, and returns its output. */
+  public StageOutput addStage(Stage stage) {
+    stage.index = stages.size();
+    stages.add(stage);
+    return stage.createOutput();
+  }
+
+  public List<Stage> getStages() {
+    return stages;
+  }
+
+  /** Returns the index of the reduce stage of the first finished round that is not committed. */
+  public int findUncommittedStageIndex() {
+    int stageIndex = lastRetiredStageIndex + 2;
+    return stageIndex < stages.size() ? stageIndex : Stage.UNFINISHED_INDEX;
+  }
+
+  /** Retires the output of the rounds' stages up to {@code lastStageIndex}, except live blocks. */
+  public void retireOutputs(int lastStageIndex, Supplier<Set<Block>> newLiveBlocks) {
+    lastRetiredStageIndex = lastStageIndex;
+    liveBlocks = newLiveBlocks;
+    List<Task> reruns =
+        scheduler.getActiveTasks().stream()
+            .filter(task -> task.stage.index > 0 && task.stage.index <= lastStageIndex)
+            .toList();
+    // Later stages read only the input and the live blocks.
+    if (!reruns.isEmpty() && liveBlocks.get().stream().allMatch(Block::isAvailable)) {
+      reruns.forEach(scheduler::withdrawTask);
+    }
+    retireRecomputedOutputs();
+  }
+
+  /** Retires the output of retired stages that is neither live nor read by an unfinished task. */
+  public void retireRecomputedOutputs() {
+    Set<Block> unusedBlocks = new LinkedHashSet<>();
+    for (int index = 1; index <= lastRetiredStageIndex; index++) {
+      stages.get(index).getBlocks(_ -> true).stream()
+          .filter(block -> !block.isRetired())
+          .forEach(unusedBlocks::add);
+    }
+    unusedBlocks.removeAll(liveBlocks.get());
+    for (Task task : scheduler.getActiveTasks()) {
+      if (task.stage.index <= lastRetiredStageIndex
+          && !unusedBlocks.isEmpty()
+          && task instanceof RunTask reader) {
+        unusedBlocks.removeAll(reader.getInputBlocks());
+      }
+    }
+    unusedBlocks.forEach(blocks::retireBlock);
+  }
+
+  private Task getProducer(Run run) {
+    return reloader.selectProducer(stages.get(run.stage()).tasks.get(run.task()));
+  }
+
+  public List<BlockRange> getRanges(Run run) {
+    Task producer = getProducer(run);
+    List<BlockRange> ranges = new ArrayList<>(1);
+    long start = run.offset() - producer.baseOffset;
+    long remainingCount = run.recordCount();
+    for (Block block : producer.getBlocks(run.kind())) {
+      if (remainingCount == 0) {
+        break;
+      }
+      long count = Math.min(remainingCount, block.getInfo().recordCount() - start);
+      if (count > 0) {
+        ranges.add(new BlockRange(block, start, count));
+        remainingCount -= count;
+      }
+      start = Math.max(0, start - block.getInfo().recordCount());
+    }
+    if (remainingCount > 0) {
+      throw new IllegalStateException(run + " extends past the end of its stream");
+    }
+    return ranges;
+  }
+
+  public Set<Block> getBlocks(List<Run> runs) {
+    Set<Block> runBlocks = new LinkedHashSet<>();
+    runs.forEach(run -> getRanges(run).forEach(range -> runBlocks.add(range.block())));
+    return runBlocks;
+  }
+
+  public long estimateBytes(List<Run> runs) {
+    long byteCount = 0;
+    for (Run run : runs) {
+      for (BlockRange range : getRanges(run)) {
+        byteCount += range.estimateBytes();
+      }
+    }
+    return byteCount;
+  }
+
+  public List<TaskWork.LocatedRun> locateRuns(List<Run> runs) {
+    List<TaskWork.LocatedRun> locatedRuns = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      List<BlockSlice> slices = new ArrayList<>(1);
+      for (BlockRange range : getRanges(run)) {
+        slices.add(range.toSlice(range.block().getAddresses()));
+      }
+      locatedRuns.add(new TaskWork.LocatedRun(run, slices));
+    }
+    return locatedRuns;
+  }
+
+  /** Returns whether {@code runs} can be read, and starts the recovery of those that cannot. */
+  public boolean ensureAvailable(List<Run> runs) {
+    boolean available = true;
+    for (Run run : runs) {
+      for (BlockRange range : getRanges(run)) {
+        available &= ensureAvailable(getProducer(run), range.block());
+      }
+    }
+    return available;
+  }
+
+  private boolean ensureAvailable(Task producer, Block block) {
+    if (block.isAvailable()) {
+      return true;
+    }
+    if (producer.rerunnable) {
+      scheduler.rerunTask(producer, block);
+    } else {
+      reloader.requestReload(producer);
+      List<String> ids = block.listWorkers().stream().map(worker -> worker.getInfo().id()).toList();
+      context.reportWait(
+          ErrorCode.INPUT_LOST,
+          "a replica of input block "
+              + block.getId()
+              + (ids.isEmpty() ? "" : ", last seen on " + ids));
+    }
+    return false;
+  }
+
+  /** Returns whether the round output of {@code stage} is replicated, and recovers what is lost. */
+  public boolean ensureReplicated(Stage stage) {
+    boolean replicated = true;
+    for (Task task : stage.tasks) {
+      for (Map.Entry<OutputKind, List<Block>> stream : task.streams.entrySet()) {
+        for (Block block : stream.getKey().isShuffle() ? List.<Block>of() : stream.getValue()) {
+          if (!replicator.isReplicated(block)) {
+            replicated = false;
+            ensureAvailable(task, block);
+          }
+        }
+      }
+    }
+    return replicated;
+  }
+}

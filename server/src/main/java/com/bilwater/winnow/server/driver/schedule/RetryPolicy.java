@@ -1,0 +1,67 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+
+/** Decides how often a task is retried. Each failure uses up a share of a fixed budget. */
+final class RetryPolicy {
+  private static final int FAILURE_BUDGET = 120;
+
+  private static final long MAX_BACKOFF_MILLIS = 2000;
+
+  private RetryPolicy() {}
+
+  /** Delays the next attempt of {@code task}, or sets its failure once the budget is used up. */
+  static void recordFailure(
+      Task task, WorkerState worker, Reason reason, long now, long waitTimeoutMillis) {
+    if (reason.code() == ErrorCode.INPUT_THROTTLED) {
+      task.firstThrottledMillis = Math.min(task.firstThrottledMillis, now);
+      task.failureWeight +=
+          now - task.firstThrottledMillis >= waitTimeoutMillis ? FAILURE_BUDGET : 0;
+    }
+    task.failedWorkers.add(worker);
+    if (task.tryOtherWorker(worker, reason.code())) {
+      return;
+    }
+    int weight = getFailureWeight(reason.code());
+    task.failureWeight += weight;
+    task.nextLaunchMillis = now + getBackoffMillis(task.failedWorkers.size());
+    if (task.failureWeight >= FAILURE_BUDGET) {
+      task.failure =
+          weight == FAILURE_BUDGET
+              ? task.describeFailure(reason)
+              : new Reason(
+                  reason.code(),
+                  "%s failed %d times, last on %s: %s"
+                      .formatted(
+                          task.getLabel(),
+                          task.failedWorkers.size(),
+                          worker.getInfo().id(),
+                          reason.message()));
+    }
+  }
+
+  /** Returns the share of {@link #FAILURE_BUDGET} that a failure with {@code code} uses. */
+  private static int getFailureWeight(ErrorCode code) {
+    return switch (code) {
+      // Another node or a full disk is at fault, not the task.
+      case BLOCK_UNAVAILABLE,
+          INSUFFICIENT_DISK,
+          CLUSTER_UNAVAILABLE,
+          CANCELLED,
+          STALE_EPOCH,
+          DRIVER_FAILED ->
+          1;
+      // Retried until the wait timeout.
+      case INPUT_THROTTLED -> 0;
+      case TASK_FAILED, INCOMPATIBLE_VERSION -> FAILURE_BUDGET / 10;
+      case INTERNAL_ERROR, INPUT_UNREADABLE -> FAILURE_BUDGET / 4;
+      default -> FAILURE_BUDGET;
+    };
+  }
+
+  private static long getBackoffMillis(int failureCount) {
+    return Math.min(MAX_BACKOFF_MILLIS, 25L * (failureCount - 1) * (failureCount - 1));
+  }
+}

@@ -1,0 +1,113 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.BlockRange;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A task that reads runs. Its output is deterministic, which each rerun's digest confirms. */
+public final class RunTask extends Task {
+  /** Creates the work of an attempt on {@code worker}. */
+  public interface WorkFactory {
+    TaskWork createWork(WorkerState worker, List<TaskWork.LocatedRun> inputs);
+  }
+
+  private final Lineage lineage;
+  private final PackedRuns inputs;
+  private final List<Run> broadcast;
+  private final Resources resources;
+  private final WorkFactory workFactory;
+  private final long workBytes;
+
+  public RunTask(
+      Stage stage,
+      Lineage lineage,
+      List<Run> inputs,
+      List<Run> broadcast,
+      Resources resources,
+      WorkFactory workFactory) {
+    super(stage);
+    this.lineage = lineage;
+    this.inputs = new PackedRuns(inputs);
+    this.broadcast = broadcast;
+    this.resources = resources;
+    this.workFactory = workFactory;
+    workBytes = lineage.estimateBytes(inputs);
+    cappedInputRecords =
+        inputs.stream().filter(run -> run.kind().isCapped()).mapToLong(Run::recordCount).sum();
+    inputLocalityGroup =
+        inputs.stream()
+            .max(Comparator.comparingLong(Run::recordCount))
+            .map(Run::localityGroup)
+            .orElse(-1);
+  }
+
+  @Override
+  protected Resources getResources(RecordCap cap) {
+    return resources;
+  }
+
+  @Override
+  protected long getWorkBytes() {
+    return workBytes;
+  }
+
+  @Override
+  protected boolean prepareInputs() {
+    boolean broadcastAvailable = lineage.ensureAvailable(broadcast);
+    return lineage.ensureAvailable(inputs.unpackRuns()) && broadcastAvailable;
+  }
+
+  Set<Block> getInputBlocks() {
+    Set<Block> blocks = lineage.getBlocks(inputs.unpackRuns());
+    blocks.addAll(lineage.getBlocks(broadcast));
+    return blocks;
+  }
+
+  @Override
+  protected Map<WorkerState, Long> getLocalBytes() {
+    Map<WorkerState, Long> localBytes = new LinkedHashMap<>();
+    for (Run run : inputs.unpackRuns()) {
+      for (BlockRange range : lineage.getRanges(run)) {
+        for (WorkerState holder : range.block().getHolders()) {
+          localBytes.merge(holder, range.estimateBytes(), Long::sum);
+        }
+      }
+    }
+    return localBytes;
+  }
+
+  @Override
+  public List<WorkerState> getRequiredWorkers() {
+    return List.of();
+  }
+
+  @Override
+  protected TaskWork createWork(WorkerState worker) {
+    return workFactory.createWork(worker, lineage.locateRuns(inputs.unpackRuns()));
+  }
+
+  @Override
+  protected TaskOutput acceptOutput(TaskOutput attemptOutput) {
+    if (output != null
+        && (output.digest() != attemptOutput.digest()
+            || !Arrays.equals(output.summary(), attemptOutput.summary()))) {
+      throw new WinnowException(
+          ErrorCode.NONDETERMINISTIC_TASK,
+          "A rerun of %s differs from its first output (digests %x and %x)"
+              .formatted(getLabel(), attemptOutput.digest(), output.digest()));
+    }
+    return attemptOutput;
+  }
+}

@@ -1,0 +1,141 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+
+/**
+ * Moves queued attempts to idle workers, and duplicates attempts that are slow, critical or on a
+ * failing worker.
+ */
+final class SpeculationPolicy {
+  private static final long MIN_QUEUE_MILLIS = 40;
+
+  private static final long MOVE_RESERVATION_MILLIS = 100;
+
+  private static final int MAX_MOVES = 4;
+
+  private static final long SPECULATION_BACKOFF_MILLIS = 5000;
+
+  private static final int MAX_CONCURRENT_ATTEMPTS = 3;
+
+  /** The rerun of a task that reads this much would delay its job by several seconds. */
+  private static final long MIN_CRITICAL_TASK_BYTES = 256 << 20;
+
+  private static final int MAX_CRITICAL_TASKS = 2;
+
+  private static final double CRITICAL_TASK_FACTOR = 1.5;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final WorkerMap<WorkerLoad> loads;
+  private final WorkerSelector selector;
+  private final AttemptTable attempts;
+  private final Map<Stage, StageTimes> timesByStage = new WeakHashMap<>();
+  private long nextSpeculationMillis;
+
+  SpeculationPolicy(
+      DriverContext context,
+      WorkerTable workers,
+      WorkerMap<WorkerLoad> loads,
+      WorkerSelector selector,
+      AttemptTable attempts) {
+    this.context = context;
+    this.workers = workers;
+    this.loads = loads;
+    this.selector = selector;
+    this.attempts = attempts;
+  }
+
+  /** Starts no duplicate for a while, because storage is short. */
+  void suspendDuplicates() {
+    nextSpeculationMillis = context.getTimeMillis() + SPECULATION_BACKOFF_MILLIS;
+  }
+
+  StageTimes getTimes(Stage stage) {
+    return timesByStage.computeIfAbsent(stage, _ -> new StageTimes(loads));
+  }
+
+  /** Marks the first of {@code tasksBySize} if most workers will wait for them. */
+  void markCriticalTasks(List<Task> tasksBySize) {
+    double meanBytes = tasksBySize.stream().mapToLong(Task::getWorkBytes).average().orElse(0);
+    boolean narrow = workers.isNarrowStage(tasksBySize.size());
+    for (Task task : tasksBySize.subList(0, Math.min(MAX_CRITICAL_TASKS, tasksBySize.size()))) {
+      task.critical =
+          task.getWorkBytes()
+              >= Math.max(MIN_CRITICAL_TASK_BYTES, narrow ? 0 : CRITICAL_TASK_FACTOR * meanBytes);
+    }
+  }
+
+  void moveOrDuplicateAttempt(TaskAttempt attempt, long now) {
+    Task task = attempt.task;
+    boolean suspect = selector.isSuspect(attempt.worker, task.getWorkBytes());
+    if (attempt.state == AttemptStatus.State.QUEUED) {
+      moveAttempt(attempt, now);
+    } else if (now >= nextSpeculationMillis
+        && task.attempts.size() < (suspect ? MAX_CONCURRENT_ATTEMPTS : 2)
+        && (suspect || task.critical || getTimes(task.stage).isStraggler(attempt, now))
+        && attempts.launchAttempt(
+            task,
+            suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {
+      context.countRerun(true);
+      task.critical = false;
+    }
+  }
+
+  /**
+   * Moves a queued attempt. A healthy worker must first confirm that it has dequeued the attempt,
+   * which may have started since its last status. A suspect worker is not waited for.
+   */
+  private void moveAttempt(TaskAttempt attempt, long now) {
+    Task task = attempt.task;
+    if (task.moveCount >= MAX_MOVES) {
+      return;
+    }
+    long queuedMillis = attempt.statusMillis - attempt.launchMillis - MIN_QUEUE_MILLIS;
+    if (selector.isSuspect(attempt.worker, task.getWorkBytes())) {
+      if (attempts.launchAttempt(task, selector.findFreeWorkers(task, false))) {
+        task.moveCount++;
+        attempts.cancelAttempt(attempt);
+      }
+    } else if (attempt.moveTarget == null && queuedMillis > 0) {
+      List<WorkerState> candidates = selector.findIdleWorkers(task);
+      if (!candidates.isEmpty()
+          && queuedMillis > estimateTransferMillis(attempt, candidates)
+          && task.prepareInputs()) {
+        attempt.moveTarget = selector.chooseWorker(task, candidates);
+        loads.getValue(attempt.moveTarget).reservedUntilMillis = now + MOVE_RESERVATION_MILLIS;
+        loads.getValue(attempt.worker).updateRequired = true;
+      }
+    }
+  }
+
+  /** Launches a dequeued task on {@code target}, or else leaves it to the next pass. */
+  void finishMove(Task task, WorkerState target) {
+    task.moveCount++;
+    selector.startPass();
+    if (!selector.canLaunch(task, target) || !attempts.launchAttempt(task, List.of(target))) {
+      // The next launch repeats no work, so it is not a rerun.
+      task.launched = !task.attempts.isEmpty();
+    }
+  }
+
+  /**
+   * Returns the time that the best of {@code candidates} needs to fetch what is local to {@code
+   * attempt}.
+   */
+  private static long estimateTransferMillis(TaskAttempt attempt, List<WorkerState> candidates) {
+    Map<WorkerState, Long> localBytes = attempt.task.getLocalBytes();
+    long candidateBytes = 0;
+    for (WorkerState candidate : candidates) {
+      candidateBytes = Math.max(candidateBytes, localBytes.getOrDefault(candidate, 0L));
+    }
+    return attempt.worker.estimateTransferMillis(
+        localBytes.getOrDefault(attempt.worker, 0L) - candidateBytes);
+  }
+}

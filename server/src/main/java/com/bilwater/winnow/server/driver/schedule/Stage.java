@@ -1,0 +1,180 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.server.driver.output.AttemptOutput;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.BlockTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Tasks that run side by side: the load, or the map or reduce side of a round. */
+public final class Stage {
+  public static final int UNFINISHED_INDEX = Integer.MAX_VALUE;
+
+  /** What the tasks of a stage store. */
+  public enum Output {
+    NONE,
+    RECOMPUTABLE,
+    DURABLE
+  }
+
+  public final String name;
+  public final List<Task> tasks = new ArrayList<>();
+
+  /** Whether the tasks write blocks. */
+  final boolean writesBlocks;
+
+  /** Whether the round output of the tasks must be fsynced. */
+  public final boolean durable;
+
+  /** The stage's position in the lineage, once it has finished. */
+  int index = UNFINISHED_INDEX;
+
+  /** The totals of the {@code ROUND_RECORDS} that its finished tasks have written. */
+  private long roundRecordCount;
+
+  private long roundByteCount;
+
+  /** The longest run time among the first successful attempts. */
+  private long maxRunMillis;
+
+  /** The number of leading tasks that are known to have an output. */
+  private int finishedPrefixLength;
+
+  public Stage(String name, Output output) {
+    this.name = name;
+    writesBlocks = output != Output.NONE;
+    durable = output == Output.DURABLE;
+  }
+
+  /**
+   * Returns whether every task has an output.
+   *
+   * @throws WinnowException with the failure of the first failed task, once all before it have
+   *     finished, so that a malformed input is always refused for its first error
+   */
+  public boolean checkFinished() {
+    // A listing replaces the tasks of its stage.
+    if (finishedPrefixLength > tasks.size()
+        || (finishedPrefixLength > 0 && tasks.getFirst().output == null)) {
+      finishedPrefixLength = 0;
+    }
+    for (; finishedPrefixLength < tasks.size(); finishedPrefixLength++) {
+      Task task = tasks.get(finishedPrefixLength);
+      if (task.failure != null) {
+        throw new WinnowException(task.failure);
+      }
+      if (task.output == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public long getRoundRecordCount() {
+    return roundRecordCount;
+  }
+
+  public long getRoundByteCount() {
+    return roundByteCount;
+  }
+
+  public long getMaxRunMillis() {
+    return maxRunMillis;
+  }
+
+  /** Adds the first successful attempt of one of its tasks to the totals. */
+  void recordSuccess(AttemptOutput output, long runMillis) {
+    roundRecordCount += output.getRoundRecordCount();
+    roundByteCount += output.getRoundByteCount();
+    maxRunMillis = Math.max(maxRunMillis, runMillis);
+  }
+
+  public int countFinishedTasks() {
+    return (int) tasks.stream().filter(task -> task.output != null).count();
+  }
+
+  /** Returns the blocks of the streams whose kind matches {@code kinds}. */
+  public List<Block> getBlocks(Predicate<OutputKind> kinds) {
+    List<Block> blocks = new ArrayList<>();
+    for (Task task : tasks) {
+      task.streams.forEach(
+          (kind, stream) -> {
+            if (kinds.test(kind)) {
+              blocks.addAll(stream);
+            }
+          });
+    }
+    return blocks;
+  }
+
+  /** Returns the output of the finished stage. */
+  public StageOutput createOutput() {
+    List<Run> runs = new ArrayList<>();
+    List<byte[]> summaries = new ArrayList<>();
+    for (Task task : tasks) {
+      summaries.add(task.getOutput().summary());
+      for (TaskOutput.Stream stream : task.getOutput().streams()) {
+        long offset = task.baseOffset;
+        for (int run = 0; run < stream.runPartitions().length; run++) {
+          long recordCount = stream.runRecordCounts()[run];
+          runs.add(
+              new Run(
+                  index,
+                  task.index,
+                  stream.kind(),
+                  offset,
+                  recordCount,
+                  stream.runPartitions()[run],
+                  task.localityGroup));
+          offset += recordCount;
+        }
+      }
+    }
+    return new StageOutput(runs, summaries);
+  }
+
+  /** Keeps only what a rerun is compared with: each output's summary and digest. */
+  public void discardRunTables() {
+    for (Task task : tasks) {
+      task.output =
+          new TaskOutput(List.of(), task.getOutput().summary(), task.getOutput().digest());
+    }
+  }
+
+  public List<TaskRecord> createRecords() {
+    return tasks.stream()
+        .map(task -> new TaskRecord(task.getOutput(), task.localityGroup))
+        .toList();
+  }
+
+  /** Gives the tasks the outputs that an earlier driver committed. */
+  public void restoreOutputs(List<TaskRecord> records, BlockTable blocks) {
+    if (records.size() != tasks.size()) {
+      throw new WinnowException(
+          ErrorCode.NONDETERMINISTIC_TASK,
+          "%s was committed with %d tasks but is now planned with %d"
+              .formatted(name, records.size(), tasks.size()));
+    }
+    for (Task task : tasks) {
+      TaskRecord record = records.get(task.index);
+      task.output = record.output();
+      task.localityGroup = record.localityGroup();
+      task.launched = true;
+      for (TaskOutput.Stream stream : record.output().streams()) {
+        task.streams.put(
+            stream.kind(), stream.blocks().stream().map(blocks::registerBlock).toList());
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.ArrayList;
+
+/** The run times of a stage's tasks, which identify stragglers and slow workers. */
+final class StageTimes {
+  private static final long MIN_STRAGGLER_MILLIS = 300;
+  private static final double STRAGGLER_FACTOR = 2.5;
+
+  /**
+   * The last tasks of a wide stage are duplicated sooner, because most workers are free by then.
+   */
+  private static final double TAIL_SHARE = 0.15;
+
+  private static final long MIN_TAIL_STRAGGLER_MILLIS = 60;
+  private static final double TAIL_STRAGGLER_FACTOR = 1.6;
+  private static final int MIN_WIDE_TASK_COUNT = 32;
+
+  private record Sample(WorkerState worker, long runMillis, long workBytes) {}
+
+  private final WorkerMap<WorkerLoad> loads;
+  private final ArrayList<Sample> samples = new ArrayList<>();
+  private int taskCount;
+  private int finishedCount;
+  private int timedCount;
+
+  private double totalRunMillis;
+  private double totalWorkBytes;
+
+  StageTimes(WorkerMap<WorkerLoad> loads) {
+    this.loads = loads;
+  }
+
+  /** Records the first successful attempt of a task, and how long its other attempts have run. */
+  void recordSuccess(TaskAttempt attempt, long runMillis, long nowMillis, boolean representative) {
+    long workBytes = attempt.task.getWorkBytes();
+    finishedCount++;
+    taskCount = attempt.task.stage.tasks.size();
+    if (representative) {
+      timedCount++;
+      totalRunMillis += (double) runMillis;
+      totalWorkBytes += (double) workBytes;
+    }
+    if (taskCount < MIN_WIDE_TASK_COUNT) {
+      return;
+    }
+    if (representative) {
+      samples.add(new Sample(attempt.worker, runMillis, workBytes));
+    }
+    for (TaskAttempt other : attempt.task.attempts) {
+      long elapsedMillis = other.estimateRunMillis(nowMillis);
+      if (representative && elapsedMillis > runMillis) {
+        // The attempt is about to be cancelled, on average halfway through its work.
+        samples.add(new Sample(other.worker, 2 * elapsedMillis, workBytes));
+      }
+    }
+    if (finishedCount == taskCount) {
+      for (Sample sample : samples) {
+        loads
+            .getValue(sample.worker())
+            .recordRunTime(sample.runMillis(), getExpectedMillis(sample.workBytes()));
+      }
+      samples.clear();
+      samples.trimToSize();
+    }
+  }
+
+  /** Returns whether the stage is wide and only its last tasks are unfinished. */
+  private boolean isInTail() {
+    return taskCount >= MIN_WIDE_TASK_COUNT && taskCount - finishedCount <= TAIL_SHARE * taskCount;
+  }
+
+  /** Returns whether {@code attempt} takes much longer than the finished half or more. */
+  boolean isStraggler(TaskAttempt attempt, long nowMillis) {
+    if (timedCount == 0 || 2 * finishedCount < taskCount) {
+      return false;
+    }
+    double expectedMillis = getExpectedMillis(attempt.task.getWorkBytes());
+    long runMillis = attempt.estimateRunMillis(nowMillis);
+    return isInTail()
+        ? runMillis > MIN_TAIL_STRAGGLER_MILLIS + TAIL_STRAGGLER_FACTOR * expectedMillis
+        : attempt.state == AttemptStatus.State.RUNNING
+            && runMillis > MIN_STRAGGLER_MILLIS + STRAGGLER_FACTOR * expectedMillis;
+  }
+
+  private double getExpectedMillis(long workBytes) {
+    return totalRunMillis * Math.max(1.0 / timedCount, workBytes / Math.max(1, totalWorkBytes));
+  }
+}

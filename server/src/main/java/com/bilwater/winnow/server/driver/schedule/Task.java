@@ -1,0 +1,168 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.Block;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A unit of work, its attempts, and the output of the one attempt that counts. */
+public abstract class Task {
+  /** What an attempt needs on its worker. */
+  public record Resources(long memoryBytes, long bufferedRecords, int maxThreadCount) {
+    private static final long MAX_STREAMING_RECORDS = 1 << 17;
+
+    /** Returns the resources of a task that only passes records through its buffers. */
+    public static Resources createStreaming(RecordCap cap) {
+      return createStreaming(cap, MAX_STREAMING_RECORDS);
+    }
+
+    public static Resources createStreaming(RecordCap cap, long maxRecords) {
+      return new Resources(0, Math.min(maxRecords, cap.bufferedRecords() / 2), 1);
+    }
+  }
+
+  public final Stage stage;
+  public final int index;
+
+  /** The attempts that have neither ended nor been cancelled. */
+  public final List<TaskAttempt> attempts = new ArrayList<>(1);
+
+  public final List<WorkerState> failedWorkers = new ArrayList<>();
+  public final Map<OutputKind, List<Block>> streams = new EnumMap<>(OutputKind.class);
+
+  /** The unavailable blocks for which the task is being rerun. */
+  final List<Block> missingBlocks = new ArrayList<>();
+
+  @Nullable TaskOutput output;
+  @Nullable Reason failure;
+  long firstThrottledMillis = Long.MAX_VALUE;
+  int localityGroup;
+
+  /** The locality group of its largest input run, or -1. */
+  int inputLocalityGroup = -1;
+
+  /** The capped records of the runs that it reads. */
+  long cappedInputRecords;
+
+  /** The stream offset of the task's first record; nonzero only in the loaded input. */
+  long baseOffset;
+
+  boolean rerunnable = true;
+  boolean launched;
+
+  /** Whether its stage will wait for it alone, so that it gets a duplicate from its start. */
+  boolean critical;
+
+  int failureWeight;
+  int moveCount;
+  long nextLaunchMillis;
+
+  protected Task(Stage stage) {
+    this.stage = stage;
+    index = stage.tasks.size();
+  }
+
+  protected abstract Resources getResources(RecordCap cap);
+
+  /** Returns an estimate of the bytes that the task reads. */
+  protected abstract long getWorkBytes();
+
+  /** Returns a guess of the capped records that the task writes. */
+  protected long estimateOutputRecords() {
+    return cappedInputRecords;
+  }
+
+  /** Returns whether all inputs can be read, and requests the recovery of those that cannot. */
+  protected abstract boolean prepareInputs();
+
+  /** Returns the input bytes that each worker holds. */
+  protected abstract Map<WorkerState, Long> getLocalBytes();
+
+  /** Returns the only workers that can run the task, or an empty list if any can. */
+  public abstract List<WorkerState> getRequiredWorkers();
+
+  /** Returns whether {@code worker} has shown that it cannot run the task. */
+  protected boolean isExcluded(WorkerState worker) {
+    return false;
+  }
+
+  /** Returns whether a failure on {@code worker} may be that worker's alone, and so is free. */
+  protected boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
+    return false;
+  }
+
+  /** Returns the reason with which the task ends after {@code reason} on its last worker. */
+  protected Reason describeFailure(Reason reason) {
+    return reason;
+  }
+
+  protected abstract TaskWork createWork(WorkerState worker);
+
+  /** Receives each successful attempt's output, and returns the part to keep. */
+  protected abstract TaskOutput acceptOutput(TaskOutput attemptOutput);
+
+  public final boolean isFinished() {
+    return output != null;
+  }
+
+  public final @Nullable Reason getFailure() {
+    return failure;
+  }
+
+  public final int getLocalityGroup() {
+    return localityGroup;
+  }
+
+  public final long getBaseOffset() {
+    return baseOffset;
+  }
+
+  public final void setBaseOffset(long offset) {
+    baseOffset = offset;
+  }
+
+  public final boolean isRerunnable() {
+    return rerunnable;
+  }
+
+  /** Makes its output irreplaceable, except by an {@link InputRecovery}. */
+  public final void forbidReruns() {
+    rerunnable = false;
+  }
+
+  public final String getLabel() {
+    return stage.name + " task=" + index;
+  }
+
+  public final TaskOutput getOutput() {
+    return Objects.requireNonNull(output);
+  }
+
+  public final boolean isOutputAvailable() {
+    return streams.values().stream().flatMap(List::stream).allMatch(Block::isAvailable);
+  }
+
+  public final <T> T decodeSummary(Class<T> type) {
+    return RecordCodec.decode(type, getOutput().summary());
+  }
+
+  public final List<Block> getBlocks(OutputKind kind) {
+    return streams.getOrDefault(kind, List.of());
+  }
+
+  /** Returns whether the time of an attempt with this output predicts that of the other tasks. */
+  protected boolean isTimeRepresentative(TaskOutput attemptOutput) {
+    return true;
+  }
+}

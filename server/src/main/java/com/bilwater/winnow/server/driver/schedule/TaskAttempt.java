@@ -1,0 +1,76 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.AttemptOutput;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a task on one worker. */
+public final class TaskAttempt {
+  final long id;
+  final Task task;
+  final WorkerState worker;
+  final Task.Resources resources;
+  final long launchMillis;
+
+  /** The cores of its worker that it uses. */
+  final int slotCount;
+
+  public final AttemptOutput output;
+
+  /** The records of each stream that may wait for a remote write, charged to the machine. */
+  final Map<OutputKind, Long> writeBufferRecords = new EnumMap<>(OutputKind.class);
+
+  /** The part of its machine's share for blocks that the attempt's readers use. */
+  long prefetchRecords;
+
+  @Nullable BlockQuota initialQuota;
+  int grantCount;
+  DriverMessage.@Nullable QuotaGrant lastGrant;
+
+  /** The last state that the worker reported; UNKNOWN until it confirms the start. */
+  AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
+
+  long runMillis;
+  long progress;
+  long progressMillis;
+  long statusMillis;
+  boolean cancelled;
+
+  /** The idle worker that gets the task if this attempt can be dequeued before it starts. */
+  @Nullable WorkerState moveTarget;
+
+  TaskAttempt(long id, Task task, WorkerState worker, Task.Resources resources, long launchMillis) {
+    this.id = id;
+    this.task = task;
+    this.worker = worker;
+    this.launchMillis = launchMillis;
+    this.resources = resources;
+    slotCount = Math.clamp(resources.maxThreadCount(), 1, worker.getInfo().slotCount());
+    progressMillis = launchMillis;
+    output = new AttemptOutput(worker, task.stage.durable);
+  }
+
+  /** Returns the run time if nothing has changed since the last status. A late start counts too. */
+  long estimateRunMillis(long nowMillis) {
+    return switch (state) {
+      case UNKNOWN -> nowMillis - launchMillis;
+      case RUNNING -> runMillis + nowMillis - statusMillis;
+      default -> 0;
+    };
+  }
+
+  /** Returns the records for which the machine is charged until the attempt ends. */
+  long getBufferedRecords() {
+    long recordCount = resources.bufferedRecords();
+    for (long streamRecords : writeBufferRecords.values()) {
+      recordCount += streamRecords;
+    }
+    return recordCount;
+  }
+}

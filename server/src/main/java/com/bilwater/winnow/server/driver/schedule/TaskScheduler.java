@@ -1,0 +1,361 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ReplicaFailure;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.BlockTable;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.output.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Runs tasks until each has one successful attempt, and retries those that fail. */
+public final class TaskScheduler {
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+
+  private final WorkerSelector selector;
+  private final Placement placement;
+  private final QuotaAllocator allocator;
+  private final AttemptTable attempts;
+  private final SpeculationPolicy speculation;
+  private final AttemptDispatcher dispatcher;
+  private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
+  private final Set<Task> activeTasks = new LinkedHashSet<>();
+  private final WaitingTasks waitingTasks = new WaitingTasks();
+
+  /** The active tasks that have left {@link #waitingTasks}, or are reruns. */
+  private final Set<Task> startedTasks = new LinkedHashSet<>();
+
+  /** Outputs that a rerun has replaced, which running attempts may still be reading. */
+  private final List<Block> supersededBlocks = new ArrayList<>();
+
+  /** In this pass no worker is free for a task that buffers as many records. */
+  private long blockedRecords;
+
+  public TaskScheduler(DriverContext context, WorkerTable workers, JobStorage storage) {
+    this.context = context;
+    this.workers = workers;
+    blocks = storage.blocks;
+    placement = storage.placement;
+    selector = new WorkerSelector(context, workers, placement, loads);
+    allocator = new QuotaAllocator(storage.quotas, placement);
+    attempts = new AttemptTable(context, storage, allocator, loads, selector);
+    speculation = new SpeculationPolicy(context, workers, loads, selector, attempts);
+    dispatcher = new AttemptDispatcher(context, workers, storage, loads, this::applyStatus);
+  }
+
+  /** Sets the size of the job. Larger jobs have longer critical paths and run first. */
+  public void setInputBytes(long inputBytes) {
+    dispatcher.setInputBytes(inputBytes);
+  }
+
+  /** Returns the reply to {@code request}. */
+  public Message requestQuota(DriverMessage.RequestQuota request) {
+    return attempts.requestQuota(request);
+  }
+
+  /** Returns whether a request for quota was deferred since the last call. */
+  public boolean pollDeferral() {
+    return allocator.pollDeferral();
+  }
+
+  public void submitStage(Stage stage) {
+    activeTasks.addAll(stage.tasks);
+    context.countTasks(stage.tasks.size());
+    List<Task> tasks = new ArrayList<>(stage.tasks);
+    if (stage.writesBlocks && !stage.durable) {
+      tasks.sort(Comparator.comparingLong(Task::getWorkBytes).reversed());
+      speculation.markCriticalTasks(tasks);
+      // A task that has lost its local worker must not take another task's.
+      tasks.sort(Comparator.comparing(selector::isDisplaced));
+    }
+    tasks.forEach(waitingTasks::addTask);
+  }
+
+  /** Runs a new task that repeats the work of another, and so counts as a rerun. */
+  public void submitRepetition(Task task) {
+    task.launched = true;
+    activeTasks.add(task);
+    startedTasks.add(task);
+    context.requestAdvance();
+  }
+
+  /** Runs a finished task again, unless {@code missingBlock} becomes available first. */
+  void rerunTask(Task task, Block missingBlock) {
+    if (task.failure != null) {
+      throw new WinnowException(task.failure);
+    }
+    if (!task.missingBlocks.contains(missingBlock)) {
+      task.missingBlocks.add(missingBlock);
+    }
+    if (activeTasks.add(task)) {
+      startedTasks.add(task);
+      context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
+      context.requestAdvance();
+    }
+  }
+
+  /** Stops running {@code task}; an earlier output stays. */
+  public void withdrawTask(Task task) {
+    activeTasks.remove(task);
+    startedTasks.remove(task);
+    task.missingBlocks.clear();
+    List.copyOf(task.attempts).forEach(attempts::cancelAttempt);
+  }
+
+  public Set<Task> getActiveTasks() {
+    return activeTasks;
+  }
+
+  public Set<Task> getStartedTasks() {
+    return startedTasks;
+  }
+
+  /**
+   * Returns the number of entries that {@link #launchAttempts} scans without launching anything.
+   */
+  public int countScannedTasks() {
+    return startedTasks.size() + waitingTasks.countQueues();
+  }
+
+  /** Starts what can run in the stages up to {@code maxStageIndex}. */
+  public void launchAttempts(int maxStageIndex) {
+    long now = context.getTimeMillis();
+    attempts.expireAttempts(now);
+    selector.startPass();
+    blockedRecords = Long.MAX_VALUE;
+    for (Task task : List.copyOf(startedTasks)) {
+      advanceTask(task, maxStageIndex, now);
+    }
+    waitingTasks.offerTasks(
+        task -> {
+          if (activeTasks.contains(task) && !startedTasks.contains(task)) {
+            advanceTask(task, maxStageIndex, now);
+            if (task.attempts.isEmpty() && task.nextLaunchMillis <= now) {
+              return false;
+            }
+            startedTasks.add(task);
+          }
+          return true;
+        });
+    dispatcher.sendUpdates();
+  }
+
+  private void advanceTask(Task task, int maxStageIndex, long now) {
+    if (!task.missingBlocks.isEmpty() && task.missingBlocks.stream().allMatch(Block::isAvailable)) {
+      withdrawTask(task);
+      return;
+    }
+    TaskAttempt current = attempts.findResponsiveAttempt(task);
+    if (now < task.nextLaunchMillis) {
+      return;
+    }
+    if (task.stage.index > maxStageIndex) {
+      // Requests the lost inputs, so that earlier stages are recomputed only once.
+      task.prepareInputs();
+      task.nextLaunchMillis = now + DriverContext.TICK_MILLIS;
+      return;
+    }
+    boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
+    if (current != null) {
+      speculation.moveOrDuplicateAttempt(current, now);
+    } else if (!unrestricted
+        || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
+      List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);
+      if (freeWorkers.isEmpty()) {
+        blockedRecords =
+            unrestricted ? task.getResources(placement.getCap()).bufferedRecords() : blockedRecords;
+        reportMissingWorkers(task);
+      } else if (attempts.launchAttempt(task, freeWorkers)) {
+        if (task.launched) {
+          context.countRerun(false);
+        }
+        task.launched = true;
+      }
+    }
+  }
+
+  private void reportMissingWorkers(Task task) {
+    if (!selector.hasEligibleWorker(task)) {
+      List<String> ids =
+          task.getRequiredWorkers().stream().map(worker -> worker.getInfo().id()).toList();
+      context.reportWait(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          ids.isEmpty()
+              ? "a worker that is up and has %d bytes of task memory"
+                  .formatted(task.getResources(placement.getCap()).memoryBytes())
+              : "one of the workers " + ids + ", whose local input parts no other worker can read");
+    }
+  }
+
+  public void applyNotification(DriverMessage.AttemptFinished notification) {
+    TaskAttempt attempt = attempts.findAttempt(notification.status().attemptId());
+    if (attempt != null && notification.workerIdle()) {
+      loads.getValue(attempt.worker).idleReportMillis = context.getTimeMillis();
+    }
+    applyStatus(notification.status());
+  }
+
+  /** Applies what a worker reported about an attempt. Late and repeated reports are ignored. */
+  private void applyStatus(AttemptStatus status) {
+    TaskAttempt attempt = attempts.findAttempt(status.attemptId());
+    if (attempt == null) {
+      return;
+    }
+    WorkerState moveTarget = attempt.moveTarget;
+    if (moveTarget != null && status.state() != AttemptStatus.State.QUEUED) {
+      loads.getValue(moveTarget).reservedUntilMillis = Long.MIN_VALUE;
+      attempt.moveTarget = null;
+    }
+    if (status.state() == AttemptStatus.State.QUEUED
+        || status.state() == AttemptStatus.State.RUNNING) {
+      applyProgress(attempt, status);
+      return;
+    }
+    attempts.endAttempt(attempt, status);
+    List<WorkerState> unreachableSources =
+        blocks.applyReplicaFailures(status.replicaFailures(), attempt.id);
+    if (status.state() == AttemptStatus.State.SUCCEEDED && !attempt.cancelled) {
+      finishTask(attempt, Objects.requireNonNull(status.output()), status.runMillis());
+      return;
+    }
+    if (!attempt.cancelled && moveTarget != null && status.runMillis() < 0) {
+      speculation.finishMove(attempt.task, moveTarget);
+    } else if (!attempt.cancelled) {
+      unreachableSources.forEach(workers::markUnreadable);
+      recordFailure(
+          attempt,
+          Objects.requireNonNullElse(
+              status.failure(), new Reason(ErrorCode.TASK_FAILED, "The worker restarted")),
+          status.replicaFailures());
+    }
+    attempts.discardOutput(attempt);
+  }
+
+  private void applyProgress(TaskAttempt attempt, AttemptStatus status) {
+    long now = context.getTimeMillis();
+    if (attempt.state != AttemptStatus.State.RUNNING || status.progress() != attempt.progress) {
+      attempt.progressMillis = now;
+    }
+    // A late reply to a start does not show that the attempt has been queued for long.
+    attempt.statusMillis =
+        attempt.state == AttemptStatus.State.UNKNOWN && status.state() == AttemptStatus.State.QUEUED
+            ? attempt.launchMillis
+            : now;
+    attempt.state = status.state();
+    attempt.runMillis = status.runMillis();
+    attempt.progress = status.progress();
+    if (!attempt.cancelled && now - attempt.progressMillis > context.settings.waitTimeoutMillis()) {
+      attempts.cancelAttempt(attempt);
+      recordFailure(
+          attempt,
+          new Reason(
+              ErrorCode.TASK_FAILED, "No progress for " + (now - attempt.progressMillis) + " ms"),
+          List.of());
+    }
+  }
+
+  private void finishTask(TaskAttempt attempt, TaskOutput output, long runMillis) {
+    Task task = attempt.task;
+    if (task.output == null) {
+      task.localityGroup = attempt.worker.index;
+      task.stage.recordSuccess(attempt.output, runMillis);
+      speculation
+          .getTimes(task.stage)
+          .recordSuccess(
+              attempt, runMillis, context.getTimeMillis(), task.isTimeRepresentative(output));
+    }
+    context.logAttempt(
+        task.getLabel(),
+        attempt.worker,
+        runMillis,
+        context.getTimeMillis() - attempt.launchMillis - runMillis);
+    task.output = task.acceptOutput(output);
+    for (List<Block> stream : task.streams.values()) {
+      stream.forEach(block -> block.limitReplicas(1));
+      supersededBlocks.addAll(stream);
+    }
+    task.streams.clear();
+    for (TaskOutput.Stream stream : output.streams()) {
+      task.streams.put(
+          stream.kind(),
+          stream.blocks().stream().map(info -> attempt.output.getBlock(info.blockId())).toList());
+    }
+    withdrawTask(task);
+    context.recordProgress();
+  }
+
+  private void recordFailure(
+      TaskAttempt attempt, Reason reason, List<ReplicaFailure> replicaFailures) {
+    Task task = attempt.task;
+    long now = context.getTimeMillis();
+    context.logEvent(
+        "%s failed on %s with %s"
+            .formatted(task.getLabel(), attempt.worker.getInfo().id(), reason.code()));
+    attempts.recordWriteFailures(attempt, reason.code(), replicaFailures);
+    RetryPolicy.recordFailure(
+        task, attempt.worker, reason, now, context.settings.waitTimeoutMillis());
+    if (task.failure != null) {
+      if (task.output != null) {
+        throw new WinnowException(task.failure);
+      }
+      task.stage.tasks.subList(task.index, task.stage.tasks.size()).forEach(this::withdrawTask);
+    }
+  }
+
+  /** Cancels the attempts and retires the output of the active stages after {@code stageIndex}. */
+  public void discardTasksAfter(int stageIndex) {
+    for (Stage stage : activeTasks.stream().map(task -> task.stage).distinct().toList()) {
+      if (stage.index > stageIndex) {
+        stage.tasks.forEach(task -> List.copyOf(task.attempts).forEach(attempts::cancelAttempt));
+        stage.getBlocks(OutputKind::isCapped).forEach(blocks::retireBlock);
+      }
+    }
+  }
+
+  /**
+   * Frees the capacity that the plan does not count: duplicate attempts, unused quotas and damaged
+   * outputs.
+   */
+  public void releaseUnplannedCapacity() {
+    speculation.suspendDuplicates();
+    supersededBlocks.forEach(blocks::retireBlock);
+    supersededBlocks.clear();
+    allocator.reportShortage();
+    for (Task task : activeTasks) {
+      TaskAttempt kept = attempts.findResponsiveAttempt(task);
+      if (kept != null
+          && kept.initialQuota != null
+          && kept.state == AttemptStatus.State.QUEUED
+          && kept.moveTarget == null) {
+        // It is dequeued and launched again without a quota.
+        kept.moveTarget = kept.worker;
+        loads.getValue(kept.worker).updateRequired = true;
+      }
+      for (TaskAttempt attempt : List.copyOf(task.attempts)) {
+        if (kept != null && !attempt.equals(kept)) {
+          attempts.cancelAttempt(attempt);
+        }
+      }
+      task.streams.values().forEach(stream -> stream.forEach(blocks::retireBlock));
+    }
+  }
+}

@@ -1,0 +1,378 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerMap;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the worker for an attempt, by load, locality and health.
+ *
+ * <p>A task compares only the holders of its input and the least loaded workers, which a heap
+ * provides. So a pass over T tasks and W workers takes O(W + T log W).
+ */
+final class WorkerSelector {
+  /** A second attempt per core waits in the worker's queue, so no core waits for the driver. */
+  private static final int MAX_ATTEMPTS_PER_SLOT = 2;
+
+  /** The driver's messages to this many workers load its host like one attempt. */
+  private static final int WORKERS_PER_DRIVER_SLOT = 100;
+
+  private static final int COMPARED_WORKER_COUNT = 4;
+
+  /**
+   * A late heartbeat counts against a worker once it has lasted this share of the time to move a
+   * task's input.
+   */
+  private static final int SUSPECT_GRACE_DIVISOR = 16;
+
+  private static final double MAX_SLOWDOWN = 3;
+  private static final long SLOW_WORKER_RETRY_MILLIS = 30_000;
+
+  /** The cost of waiting for one task, to which the other costs are relative. */
+  private static final double BUSY_COST = 2;
+
+  private static final double IDLE_BONUS = 0.4;
+  private static final double PREFETCH_BONUS = 1;
+  private static final double CONNECTED_BONUS = 0.5;
+  private static final int MIN_WIDE_FAN_IN = 48;
+  private static final double FAILED_COST = 100;
+  private static final long MIN_LOCALITY_BYTES = 1 << 20;
+
+  /** A transfer of this length makes waiting behind a task cheaper than a remote read. */
+  private static final double SLOW_TRANSFER_MILLIS = 100;
+
+  /**
+   * Keeps a wide stage from choosing among replicas at random, which leaves the last tasks without
+   * a free holder.
+   */
+  private static final double WRITER_BONUS = 0.5;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final Placement placement;
+  private final WorkerMap<WorkerLoad> loads;
+
+  /** By task index, the last worker that read from many peers, and so has connections to them. */
+  private final Map<Integer, WorkerState> fanInWorkers = new HashMap<>();
+
+  /** A free worker, and its load when it entered the heap. */
+  private record Candidate(WorkerState worker, int usedSlotCount, double cost, int tieBreaker)
+      implements Comparable<Candidate> {
+    @Override
+    public int compareTo(Candidate other) {
+      return cost == other.cost
+          ? Integer.compare(tieBreaker, other.tieBreaker)
+          : Double.compare(cost, other.cost);
+    }
+  }
+
+  // Computed on demand, and valid for one pass.
+  private @Nullable Queue<Candidate> freeCandidates;
+  private @Nullable List<WorkerState> idleCandidates;
+  private @Nullable Task locatedTask;
+  private @Nullable Set<String> sampledIdleIds;
+  private Map<WorkerState, Long> locatedBytes = Map.of();
+
+  WorkerSelector(
+      DriverContext context,
+      WorkerTable workers,
+      Placement placement,
+      WorkerMap<WorkerLoad> loads) {
+    this.loads = loads;
+    this.context = context;
+    this.workers = workers;
+    this.placement = placement;
+  }
+
+  /** Discards what was derived from the earlier state of workers and blocks. */
+  void startPass() {
+    sampledIdleIds = null;
+    freeCandidates = null;
+    idleCandidates = null;
+    locatedTask = null;
+  }
+
+  private Map<WorkerState, Long> getLocalBytes(Task task) {
+    if (!task.equals(locatedTask)) {
+      locatedTask = task;
+      locatedBytes = task.getLocalBytes();
+    }
+    return locatedBytes;
+  }
+
+  /**
+   * Returns false if {@code worker} needs remote input and has a broken path to one of its holders.
+   */
+  private boolean reachesInput(Task task, WorkerState worker) {
+    return !workers.hasBrokenPaths()
+        || getLocalBytes(task).getOrDefault(worker, 0L) >= task.getWorkBytes()
+        || getLocalBytes(task).keySet().stream()
+            .allMatch(holder -> workers.isReachable(worker, holder));
+  }
+
+  private boolean isIdle(WorkerState worker) {
+    if (sampledIdleIds == null) {
+      sampledIdleIds = new HashSet<>(context.environment.getClusterView().idleWorkerIds());
+    }
+    return loads
+        .getValue(worker)
+        .isIdle(
+            sampledIdleIds.contains(worker.getInfo().id()),
+            workers.getRing().size(),
+            context.getTimeMillis());
+  }
+
+  private boolean isWideStage(Task task) {
+    return 2 * task.stage.tasks.size() > workers.getRing().size();
+  }
+
+  /**
+   * Returns whether {@code task} is part of a wide stage and the writer of its input cannot run it.
+   */
+  boolean isDisplaced(Task task) {
+    WorkerState writer = workers.findByIndex(task.inputLocalityGroup);
+    return isWideStage(task)
+        && (writer == null || !writer.isUsable() || isAvoided(writer, task.getWorkBytes()));
+  }
+
+  /**
+   * Returns whether a task with {@code localBytes} of input on {@code worker} should run elsewhere.
+   */
+  boolean isSuspect(WorkerState worker, long localBytes) {
+    return worker.isDegraded()
+        || (!worker.isHealthy()
+            && context.getTimeMillis() - worker.getLastHealthyMillis()
+                >= worker.estimateTransferMillis(localBytes) / SUSPECT_GRACE_DIVISOR);
+  }
+
+  private List<WorkerState> getCandidates(Task task) {
+    return task.getRequiredWorkers().isEmpty() ? workers.getRing() : task.getRequiredWorkers();
+  }
+
+  private boolean isEligible(Task task, WorkerState worker) {
+    // Parts on a draining worker's own disk can be read nowhere else.
+    return (task.getRequiredWorkers().isEmpty() ? worker.isUsable() : worker.isResponsive())
+        && !task.isExcluded(worker)
+        && task.getResources(placement.getCap()).memoryBytes()
+            <= worker.getInfo().taskMemoryBytes();
+  }
+
+  /** Returns whether any worker could run {@code task}, now or after its other attempts. */
+  boolean hasEligibleWorker(Task task) {
+    return getCandidates(task).stream().anyMatch(worker -> isEligible(task, worker));
+  }
+
+  private boolean hasFreeSlot(WorkerState worker) {
+    return loads.getValue(worker).usedSlotCount
+        < MAX_ATTEMPTS_PER_SLOT * worker.getInfo().slotCount();
+  }
+
+  boolean canLaunch(Task task, WorkerState worker) {
+    if (!hasFreeSlot(worker)
+        || !isEligible(task, worker)
+        || !placement.canBuffer(worker, task.getResources(placement.getCap()).bufferedRecords())) {
+      return false;
+    }
+    for (TaskAttempt attempt : task.attempts) {
+      if (attempt.worker.equals(worker)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the best workers that can start {@code task} now. Suspect and very slow workers are
+   * included only if {@code allowSuspect} is set and they are the majority, as in an overloaded
+   * cluster.
+   */
+  List<WorkerState> findFreeWorkers(Task task, boolean allowSuspect) {
+    if (task.getRequiredWorkers().isEmpty()
+        && !placement.canExtendPrefetch(task.cappedInputRecords)) {
+      List<WorkerState> freeWorkers = findLeastLoadedWorkers(task);
+      if (!freeWorkers.isEmpty()) {
+        addPreferredWorkers(task, freeWorkers);
+      }
+      if (!freeWorkers.isEmpty() || !allowSuspect) {
+        return freeWorkers;
+      }
+    }
+    return scanWorkers(task, allowSuspect);
+  }
+
+  private List<WorkerState> findLeastLoadedWorkers(Task task) {
+    if (freeCandidates == null) {
+      freeCandidates =
+          new PriorityQueue<>(
+              workers.getRing().stream()
+                  .filter(
+                      worker -> worker.isUsable() && hasFreeSlot(worker) && !isAvoided(worker, 0))
+                  .map(this::createCandidate)
+                  .toList());
+    }
+    List<WorkerState> freeWorkers = new ArrayList<>();
+    List<Candidate> removedCandidates = new ArrayList<>();
+    while (freeWorkers.size() < COMPARED_WORKER_COUNT && !freeCandidates.isEmpty()) {
+      Candidate candidate = freeCandidates.remove();
+      WorkerState worker = candidate.worker();
+      if (candidate.usedSlotCount() == loads.getValue(worker).usedSlotCount) {
+        removedCandidates.add(candidate);
+        if (canLaunch(task, worker) && reachesInput(task, worker)) {
+          freeWorkers.add(worker);
+        }
+      } else if (hasFreeSlot(worker)) {
+        freeCandidates.add(createCandidate(worker));
+      }
+    }
+    freeCandidates.addAll(removedCandidates);
+    return freeWorkers;
+  }
+
+  private Candidate createCandidate(WorkerState worker) {
+    return new Candidate(
+        worker,
+        loads.getValue(worker).usedSlotCount,
+        getLoadCost(worker, false),
+        context.random.nextInt());
+  }
+
+  /** Adds the free workers that hold input of {@code task}, or have connections to its holders. */
+  private void addPreferredWorkers(Task task, List<WorkerState> freeWorkers) {
+
+    Map<WorkerState, Long> localBytes = getLocalBytes(task);
+    Stream.concat(localBytes.keySet().stream(), Stream.ofNullable(fanInWorkers.get(task.index)))
+        .filter(
+            worker ->
+                canLaunch(task, worker) && !isAvoided(worker, localBytes.getOrDefault(worker, 0L)))
+        .forEach(freeWorkers::add);
+  }
+
+  private List<WorkerState> scanWorkers(Task task, boolean allowSuspect) {
+    List<WorkerState> freeWorkers = new ArrayList<>();
+
+    int healthySurplus = 0;
+    for (WorkerState worker : getCandidates(task)) {
+      if (isEligible(task, worker)) {
+        healthySurplus += isAvoided(worker, 0) ? -1 : 1;
+      }
+      if (canLaunch(task, worker)) {
+        freeWorkers.add(worker);
+      }
+    }
+    if (!allowSuspect || healthySurplus >= 0) {
+      freeWorkers.removeIf(worker -> isAvoided(worker, 0));
+    }
+    return freeWorkers;
+  }
+
+  private boolean isAvoided(WorkerState worker, long localBytes) {
+    return isSuspect(worker, localBytes)
+        || (loads.getValue(worker).getSlowdown() > MAX_SLOWDOWN
+            && context.getTimeMillis() - loads.getValue(worker).lastLaunchMillis
+                < SLOW_WORKER_RETRY_MILLIS);
+  }
+
+  /** Returns the healthy workers that can start {@code task} and have no work of any job. */
+  List<WorkerState> findIdleWorkers(Task task) {
+    if (idleCandidates == null) {
+      idleCandidates = workers.getRing().stream().filter(this::isIdle).toList();
+    }
+    List<WorkerState> idleWorkers = new ArrayList<>();
+    long now = context.getTimeMillis();
+    for (WorkerState worker :
+        task.getRequiredWorkers().isEmpty() ? idleCandidates : task.getRequiredWorkers()) {
+      if (isIdle(worker)
+          && now >= loads.getValue(worker).reservedUntilMillis
+          && worker.isHealthy()
+          && loads.getValue(worker).usedSlotCount < worker.getInfo().slotCount()
+          && reachesInput(task, worker)
+          && canLaunch(task, worker)) {
+        idleWorkers.add(worker);
+      }
+    }
+    return idleWorkers;
+  }
+
+  /** Returns the best of {@code candidates}, which is not empty. Ties are broken at random. */
+  WorkerState chooseWorker(Task task, List<WorkerState> candidates) {
+    Map<WorkerState, Long> localBytes = getLocalBytes(task);
+    double workBytes = (double) Math.max(MIN_LOCALITY_BYTES, task.getWorkBytes());
+
+    boolean wideStage = isWideStage(task);
+    double localityBonus =
+        1
+            + Math.min(
+                BUSY_COST,
+                candidates.getFirst().estimateTransferMillis(task.getWorkBytes())
+                    / SLOW_TRANSFER_MILLIS);
+    boolean wideFanIn = localBytes.size() >= MIN_WIDE_FAN_IN;
+    WorkerState connected = wideFanIn ? fanInWorkers.get(task.index) : null;
+    double prefetchBonus =
+        placement.canExtendPrefetch(task.cappedInputRecords) ? PREFETCH_BONUS : 0;
+    int start = context.random.nextInt(candidates.size());
+    WorkerState best = candidates.get(start);
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (int step = 0; step < candidates.size(); step++) {
+      WorkerState worker = candidates.get((start + step) % candidates.size());
+      double cost =
+          getLoadCost(worker, wideStage)
+              - prefetchBonus * placement.getPrefetchShare(worker)
+              - (worker.equals(connected) ? CONNECTED_BONUS : 0)
+              + FAILED_COST
+                  * (Collections.frequency(task.failedWorkers, worker)
+                      + (reachesInput(task, worker) ? 0 : 1));
+      if (localBytes.containsKey(worker)) {
+        cost -= localityBonus * localBytes.getOrDefault(worker, 0L) / workBytes;
+        cost -= wideStage && worker.index == task.inputLocalityGroup ? WRITER_BONUS : 0;
+      }
+      if (cost < bestCost) {
+        best = worker;
+        bestCost = cost;
+      }
+    }
+    if (wideFanIn) {
+      fanInWorkers.put(task.index, best);
+    }
+    return best;
+  }
+
+  private double getLoadCost(WorkerState worker, boolean wideStage) {
+    int driverLoad =
+        worker.getInfo().id().equals(context.environment.getHost().id())
+            ? Math.min(MAX_ATTEMPTS_PER_SLOT, workers.getRing().size() / WORKERS_PER_DRIVER_SLOT)
+            : 0;
+    return BUSY_COST
+            * (loads.getValue(worker).usedSlotCount + driverLoad)
+            / worker.getInfo().slotCount()
+        + getSlowdownCost(worker, wideStage)
+        - (isIdle(worker) ? IDLE_BONUS : 0);
+  }
+
+  long getPrefetchRecords(Task task, WorkerState worker) {
+    return placement.canExtendPrefetch(task.cappedInputRecords)
+        ? placement.getPrefetchRecords(worker)
+        : 0;
+  }
+
+  /** In a wide stage the alternative to a slow worker is a second task on another one. */
+  private double getSlowdownCost(WorkerState worker, boolean wideStage) {
+    double slowdown = loads.getValue(worker).getSlowdown();
+    if (slowdown > 2) {
+      return BUSY_COST * (slowdown - 1);
+    }
+    return wideStage ? 0 : slowdown - 1;
+  }
+}

@@ -1,0 +1,43 @@
+package com.bilwater.winnow.server.driver.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class SpareWorkerCounterTest {
+  @Test
+  void equalsAFullScanAfterEveryChange() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<WorkerState> workers = new ArrayList<>();
+    SpareWorkerCounter counter = new SpareWorkerCounter(workers);
+    WorkerInfo info = new WorkerInfo("", 1, "", "", "", "", 1, 1, 1, WorkerInfo.State.UP);
+    for (int index = 0; index < 12; index++) {
+      MachineLedger machine =
+          index % 3 == 1 ? workers.getLast().machine : new MachineLedger(counter);
+      workers.add(new WorkerState(index, info, machine, true));
+    }
+
+    for (int step = 0; step < 2000; step++) {
+      WorkerState changed = workers.get(random.nextInt(workers.size()));
+      long recordCount = random.nextInt(10) - changed.machine.getChargedRecords();
+      if (step % 20 == 0) {
+        changed.assessHealth(
+            random.nextBoolean() ? WorkerHealth.OVERDUE : WorkerHealth.HEALTHY, false, 0, 0);
+        counter.invalidateCount();
+      } else if (random.nextBoolean()) {
+        changed.machine.addStoredRecords(recordCount);
+      } else {
+        changed.machine.addReservedRecords(recordCount);
+      }
+      long maxRecords = step / 250;
+      assertThat(workers)
+          .filteredOn(
+              worker -> worker.isUsable() && worker.machine.getChargedRecords() <= maxRecords)
+          .hasSize(counter.countWorkers(maxRecords));
+    }
+  }
+}
