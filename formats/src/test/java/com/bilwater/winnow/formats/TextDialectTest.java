@@ -41,6 +41,8 @@ class TextDialectTest {
     createEdges(text).assertRefused(INPUT_AMBIGUOUS, "--delimiter comma or --delimiter whitespace");
     assertThat(createEdges().addPart("roads.CSV", text).readRows())
         .startsWith(List.of("Main Street 1", "5"));
+    createEdges("Perth,WA Sydney 7\nCairns,QLD Sydney 9\n")
+        .assertRefused(INPUT_AMBIGUOUS, "--delimiter comma or --delimiter whitespace");
     createEdges().addPart("a.csv", "1 2 0,5\n").assertRefused(INPUT_AMBIGUOUS, "--delimiter");
     assertThat(createEdges().addPart("a.tsv", "gi|10\tgi|20\t1\n").readRows())
         .containsExactly(List.of("gi|10", "gi|20", 1.0));

@@ -189,12 +189,25 @@ class FaultScenariosIT {
   @Test
   void jobWithoutAnyReplicaFailsWithReason() throws Exception {
     submitUntil(Fault.Phase.ROUND_1);
+    Files.delete(Path.of(job.getSpec().input()));
+    replaceAllWorkerDisks();
+
+    assertFailure(JobState.FAILED, ErrorCode.INPUT_LOST);
+  }
+
+  @Test
+  void successorReloadsEveryLostBlockFromTheSource() throws Exception {
+    submitUntil(Fault.Phase.ROUND_1);
+    replaceAllWorkerDisks();
+
+    assertExpectedResult();
+  }
+
+  private void replaceAllWorkerDisks() throws Exception {
     destroyMachines(cluster.getWorkers());
     for (NodeProcess worker : cluster.getWorkers()) {
       worker.startProcess();
     }
-
-    assertFailure(JobState.FAILED, ErrorCode.INPUT_LOST);
   }
 
   @Test

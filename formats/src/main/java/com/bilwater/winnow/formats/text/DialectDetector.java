@@ -54,6 +54,7 @@ final class DialectDetector {
           "p\\s+([a-z]+\\s+[0-9]+\\s+[0-9]+(\n.*)?|\\S+\\s+[0-9]+\\s+[0-9]+\n[ae]\\s.*)");
   private static final Pattern NETWORKX_EDGE = Pattern.compile("\\S+ \\S+ \\{('.*)?\\}\\s*");
   private static final Pattern THOUSANDS_COMMA = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
+  private static final Pattern NUMBERED_NAME = Pattern.compile(".*\\s[0-9]+");
   private static final int MAX_HEADER_ROW = 20;
   private static final long HEADER_SCORE = 1L << 40;
 
@@ -203,7 +204,19 @@ final class DialectDetector {
                         && row.fields().stream()
                             .allMatch(
                                 field -> !field.contains(",") || NumberParser.isNumber(field)));
-    if (declared ? numeric : endsWithDecimalComma && !numeric) {
+    // Perth,WA Sydney 7 is a weighted edge, or an unweighted one to "WA Sydney 7". In Gate 1,Gate 2
+    // the first name shows that the number is part of the second.
+    boolean endsWithWeight =
+        holdsForMost(
+                splitRows,
+                row ->
+                    row.getWidth() == 2
+                        && row.countNumbers() == 0
+                        && !NUMBERED_NAME.matcher(row.getField(0)).matches())
+            && holdsForMost(
+                spacedRows,
+                row -> row.getWidth() == 3 && NumberParser.isNumber(row.fields().getLast()));
+    if (declared ? numeric : (endsWithDecimalComma || endsWithWeight) && !numeric) {
       throw InputErrors.createAmbiguous(
           text.describeLine(splitRows.getLast().offset()),
           "the delimiter may be %s or whitespace; pass --delimiter %s or --delimiter whitespace"
