@@ -115,7 +115,13 @@ class WorkerNodeTest {
     assertThat(sendGet("/v1/jobs/0/result?table=other").body()).contains("must be one of [result]");
     assertThat(sendGet("/v1/jobs/1/result").statusCode()).isEqualTo(404);
     assertThat(sendGet("/v1/jobs/x/result").statusCode()).isEqualTo(400);
-    assertThat(sendGet("/metrics").body())
+    StringBuilder metrics = new StringBuilder();
+    for (WorkerInfo worker : cluster.getWorkers()) {
+      metrics.append(
+          sendRequest("GET", worker.httpUrl() + "/metrics", "", credentials.getClientToken())
+              .body());
+    }
+    assertThat(metrics)
         .containsPattern("\nwinnow_worker_attempts_total\\{outcome=\"SUCCEEDED\"} [1-9]");
   }
 
