@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * secret costs no public-key operation.
  */
 final class Handshake {
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
   static final int MAGIC_NUMBER = 0x57494E57;
   static final int GREETING_BYTES = 25;
   static final int PROOF_BYTES = 32;
