@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.transport;
 
+import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import java.io.EOFException;
 import java.io.IOException;
@@ -115,7 +116,10 @@ final class SocketStream implements ByteStream {
     long offset = position;
     long endOffset = position + byteCount;
     while (offset < endOffset) {
-      long sentBytes = file.transferTo(offset, endOffset - offset, channel);
+      long sentBytes;
+      try (DiskPermit _ = DiskPermit.acquirePermit()) {
+        sentBytes = file.transferTo(offset, endOffset - offset, channel);
+      }
       if (sentBytes == 0) {
         // The JDK makes the descriptor non-blocking for virtual threads and timed reads, and
         // transferTo does not wait for buffer space. An ordinary write does.
@@ -164,7 +168,10 @@ final class SocketStream implements ByteStream {
       throws IOException {
     long offset = position;
     while (destination.hasRemaining()) {
-      int byteCount = file.read(destination, offset);
+      int byteCount;
+      try (DiskPermit _ = DiskPermit.acquirePermit()) {
+        byteCount = file.read(destination, offset);
+      }
       if (byteCount < 0) {
         throw new EOFException("The file of a body ends before offset " + offset);
       }

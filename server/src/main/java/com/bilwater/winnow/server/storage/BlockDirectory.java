@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.protocol.message.BlockInfo;
@@ -138,7 +139,7 @@ public final class BlockDirectory {
 
   /** Deletes {@code file} and releases its reservation. */
   void deleteFile(Path file, long reservedBytes) {
-    try {
+    try (DiskPermit _ = DiskPermit.acquirePermit()) {
       Files.deleteIfExists(file);
       usedBytes.addAndGet(-reservedBytes);
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -102,7 +103,10 @@ final class BlockStore {
   /** Opens a block's file. One that is absent, truncated or of another block is discarded. */
   OpenBlock openBlock(StoredBlock block) throws IOException {
     try {
-      FileChannel file = FileChannel.open(directory.getFilePath(block));
+      FileChannel file;
+      try (DiskPermit _ = DiskPermit.acquirePermit()) {
+        file = FileChannel.open(directory.getFilePath(block));
+      }
       try {
         BlockTrailer trailer = BlockTrailer.readFrom(file);
         if (!trailer.getKey().equals(block.getKey())) {

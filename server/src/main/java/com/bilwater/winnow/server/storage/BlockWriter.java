@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
@@ -149,7 +150,7 @@ final class BlockWriter implements BlockSink {
   }
 
   private void writeBytes(MemorySegment bytes) {
-    try {
+    try (DiskPermit _ = DiskPermit.acquirePermit()) {
       directory.reserveBytes(bytes.byteSize());
       byteCount += bytes.byteSize();
       if (file == null) {

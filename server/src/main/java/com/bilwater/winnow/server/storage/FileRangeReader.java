@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,8 @@ final class FileRangeReader implements BodyReader {
   public void readFully(ByteBuffer destination) throws IOException {
     while (destination.hasRemaining()) {
       int byteCount;
-      try {
+      DiskPermit permit = DiskPermit.acquirePermit();
+      try (permit) {
         byteCount = file.read(destination, offset);
       } catch (IOException e) {
         // An interrupt closes the channel.

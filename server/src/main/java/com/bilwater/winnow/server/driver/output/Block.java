@@ -132,6 +132,18 @@ public final class Block {
     return false;
   }
 
+  /** Returns whether a responsive worker that is not degraded holds the block. */
+  public boolean hasReliableHolder() {
+    for (Replica replica : replicas) {
+      if (replica.state == Replica.State.PRESENT
+          && replica.worker.isResponsive()
+          && !replica.worker.isDegraded()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the workers that hold the block and are not down, the healthy ones first. */
   public List<WorkerState> getHolders() {
     List<WorkerState> holders = new ArrayList<>(replicas.size());

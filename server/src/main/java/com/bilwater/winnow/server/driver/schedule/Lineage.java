@@ -26,6 +26,12 @@ import java.util.function.Supplier;
  * whose own inputs are lost or retired recomputes those first, back to the loaded input.
  */
 public final class Lineage {
+  private static final long RERUN_BYTES_PER_MILLI = 80_000;
+  private static final long DEGRADED_BYTES_PER_MILLI = 5_000;
+
+  /** The expected delay of reading anything from a degraded worker. */
+  private static final long DEGRADED_READ_MILLIS = 1000;
+
   private final DriverContext context;
   private final BlockTable blocks;
   private final TaskScheduler scheduler;
@@ -159,10 +165,37 @@ public final class Lineage {
     boolean available = true;
     for (Run run : runs) {
       for (BlockRange range : getRanges(run)) {
-        available &= ensureAvailable(getProducer(run), range.block());
+        Task producer = getProducer(run);
+        available &=
+            ensureAvailable(producer, range.block()) && !awaitsRerun(producer, range.block());
       }
     }
     return available;
+  }
+
+  /**
+   * Returns whether readers wait for a rerun, because that should take less time than reading
+   * {@code block} from a degraded worker.
+   */
+  private boolean awaitsRerun(Task producer, Block block) {
+    if (block.hasReliableHolder()
+        || !(producer instanceof RunTask)
+        || producer.stage.index <= lastRetiredStageIndex) {
+      return false;
+    }
+    if (producer.rerunDeadlineMillis < 0) {
+      long outputBytes = producer.streams.values().stream().mapToLong(Block::countBytes).sum();
+      long rerunMillis = producer.getWorkBytes() / RERUN_BYTES_PER_MILLI;
+      boolean worthwhile =
+          rerunMillis <= DEGRADED_READ_MILLIS + outputBytes / DEGRADED_BYTES_PER_MILLI;
+      producer.rerunDeadlineMillis =
+          worthwhile ? context.getTimeMillis() + 2 * (rerunMillis + DEGRADED_READ_MILLIS) : 0;
+    }
+    if (context.getTimeMillis() >= producer.rerunDeadlineMillis) {
+      return false;
+    }
+    scheduler.rerunTask(producer, block);
+    return true;
   }
 
   private boolean ensureAvailable(Task producer, Block block) {

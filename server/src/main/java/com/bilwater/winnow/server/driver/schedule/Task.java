@@ -68,6 +68,12 @@ public abstract class Task {
   int moveCount;
   long nextLaunchMillis;
 
+  /**
+   * Until when its readers wait for a rerun instead of reading from a degraded worker, or -1 before
+   * the first such rerun.
+   */
+  long rerunDeadlineMillis = -1;
+
   protected Task(Stage stage) {
     this.stage = stage;
     index = stage.tasks.size();

@@ -160,7 +160,9 @@ public final class TaskScheduler {
   }
 
   private void advanceTask(Task task, int maxStageIndex, long now) {
-    if (!task.missingBlocks.isEmpty() && task.missingBlocks.stream().allMatch(Block::isAvailable)) {
+    if (!task.missingBlocks.isEmpty()
+        && task.missingBlocks.stream()
+            .allMatch(task.stage.durable ? Block::isAvailable : Block::hasReliableHolder)) {
       withdrawTask(task);
       return;
     }

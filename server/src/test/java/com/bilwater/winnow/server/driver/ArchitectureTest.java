@@ -1,0 +1,84 @@
+package com.bilwater.winnow.server.driver;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The driver's packages depend on each other in one direction. */
+class ArchitectureTest {
+  private static final String ROOT = JobDriver.class.getPackageName();
+  private static final int MAX_CYCLE_FILES = 3;
+
+  /** Each package may use only the earlier ones. */
+  private static final List<String> LAYERS =
+      List.of(
+          ROOT + ".cluster",
+          ROOT + ".output",
+          ROOT + ".schedule",
+          ROOT + ".input",
+          ROOT + ".commit",
+          ROOT + ".phase",
+          ROOT);
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages(ROOT);
+
+  @Test
+  void packagesUseOnlyLowerLayers() {
+    assertThat(CLASSES).extracting(JavaClass::getPackageName).hasSameElementsAs(LAYERS);
+    for (int index = 1; index < LAYERS.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(LAYERS.subList(0, index).toArray(String[]::new))
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage(LAYERS.get(index))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void onlyItsOwnPackageAssignsAField() {
+    fields().that().arePublic().or().areProtected().should().beFinal().check(CLASSES);
+  }
+
+  @Test
+  void dependencyCyclesAreSmall() {
+    Map<String, Set<String>> reachableFiles = new HashMap<>();
+    for (JavaClass type : CLASSES) {
+      Set<String> targets = reachableFiles.computeIfAbsent(getFileName(type), _ -> new HashSet<>());
+      type.getDirectDependenciesFromSelf().stream()
+          .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+          .filter(target -> target.getPackageName().startsWith(ROOT))
+          .forEach(target -> targets.add(getFileName(target)));
+    }
+    reachableFiles.forEach(
+        (intermediate, targets) ->
+            reachableFiles.values().stream()
+                .filter(files -> files.contains(intermediate))
+                .forEach(files -> files.addAll(targets)));
+
+    reachableFiles.forEach(
+        (file, targets) ->
+            assertThat(targets)
+                .filteredOn(target -> reachableFiles.get(target).contains(file))
+                .hasSizeLessThanOrEqualTo(MAX_CYCLE_FILES));
+  }
+
+  private static String getFileName(JavaClass type) {
+    return type.getName().replaceFirst("[$].*", "");
+  }
+}
