@@ -33,12 +33,17 @@ public final class MatchingAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 1;
+    return 2;
   }
 
   @Override
   public InputShape getInputShape() {
     return InputShape.EDGES;
+  }
+
+  @Override
+  public boolean needsUnseededVertexCount() {
+    return true;
   }
 
   @Override

@@ -32,6 +32,12 @@ final class MatchingPlan {
   private static final int MAX_WINDOW_COUNT = 64;
   private static final int MAX_ONE_LEVEL_FETCHES = 4000;
 
+  /**
+   * The unseeded vertex count defines the weight order, unless it is below this fraction of the
+   * seeded bound. That is 7 standard errors, so the ids were selected by the fixed hash key.
+   */
+  private static final double MIN_UNSEEDED_COUNT_RATIO = 0.92;
+
   /** Two replicas each of the input, the merged runs and the pairs. */
   private static final int TWO_LEVEL_INPUT_COPIES = 6;
 
@@ -44,6 +50,7 @@ final class MatchingPlan {
   private final ClusterLimits limits;
   private final long recordCount;
   private final long vertexCount;
+  private final long orderVertexCount;
   private final long distinctEdgeCount;
   private final TaskSizes sizes;
   private final WindowCostModel costModel;
@@ -69,8 +76,11 @@ final class MatchingPlan {
             weighted,
             options.weightRange().includeRoundedLimits(statistics.schema()));
     vertexCount = graph.domain().maxVertexCount();
-    distinctEdgeCount =
-        (long) Math.min((double) recordCount, vertexCount * (vertexCount - 1.0) / 2);
+    orderVertexCount =
+        statistics.unseededVertexCount() < MIN_UNSEEDED_COUNT_RATIO * vertexCount
+            ? vertexCount
+            : statistics.unseededVertexCount();
+    distinctEdgeCount = boundDistinctEdges(vertexCount);
     sizes =
         TaskSizes.chooseSizes(
             graph, recordCount, limits, options.prefersLightEdges() && !samplesWeights());
@@ -78,7 +88,7 @@ final class MatchingPlan {
     long loadLimit =
         Math.max(
             limits.taskMemoryBytes() / EdgeBuffer.getEdgeBytes(graph.getBufferDomain()),
-            LOAD_EDGES_PER_VERTEX * vertexCount);
+            LOAD_EDGES_PER_VERTEX * Math.max(vertexCount, orderVertexCount));
     long lightEdgeCount = Math.min(distinctEdgeCount, getLightEdgeLimit());
     if (options.prefersLightEdges() && lightEdgeCount > loadLimit) {
       throw new WinnowException(
@@ -110,6 +120,10 @@ final class MatchingPlan {
                 <= limits.getRecordCap(recordCount).clusterStoredRecords();
   }
 
+  private long boundDistinctEdges(long maxVertexCount) {
+    return (long) Math.min((double) recordCount, maxVertexCount * (maxVertexCount - 1.0) / 2);
+  }
+
   /** Returns whether the job runs as a {@link TwoLevelMergeProgram}. */
   boolean mergesInTwoLevels() {
     return twoLevelMerge;
@@ -136,12 +150,13 @@ final class MatchingPlan {
    * Returns the most distinct edges that the weight phase matches. It is the same on any cluster.
    */
   long getLightEdgeLimit() {
-    return Math.max(MIN_LIGHT_EDGE_LIMIT, LOAD_EDGES_PER_VERTEX * vertexCount);
+    return Math.max(MIN_LIGHT_EDGE_LIMIT, LOAD_EDGES_PER_VERTEX * orderVertexCount);
   }
 
   /** Returns whether the weight phase needs a limit edge because it may not cover all edges. */
   boolean samplesWeights() {
-    return options.prefersLightEdges() && distinctEdgeCount > getLightEdgeLimit();
+    return options.prefersLightEdges()
+        && boundDistinctEdges(orderVertexCount) > getLightEdgeLimit();
   }
 
   MatchingOptions getOptions() {

@@ -5,10 +5,11 @@ import java.util.List;
 /**
  * Divides the ranks into windows that each hold at most {@code windowEdges} distinct live edges.
  *
- * <p>After greedy matching of the smallest fraction p of the ranks, the unmatched vertices induce
- * no edge of that prefix. A fixed vertex set with s edges has that property with probability (1 -
- * p)^s, and there are 2^n sets. So at most (n ln 2 + t) / -ln(1 - p) edges are live, except with
- * probability e^-t. Their ranks are uniform above p, so a Chernoff bound limits a window's share.
+ * <p>Let each edge arrive at the exponential time -ln(1 - p) of its rank fraction p. Every live
+ * edge that arrives becomes a pair, so pairs form at a rate equal to the live edge count, which
+ * never grows. If s edges are live at time T, the pairs therefore dominate a Poisson count of mean
+ * sT, and there are at most n/2. So s is at most (n/2 + a deviation) / T, except with probability
+ * e^-t. The live edges' ranks are uniform above p, so a Chernoff bound limits a window's share.
  * With t = 27, each of the at most three bounds per round fails with probability below 2e-12.
  *
  * @param preferredEnds ascending fractions of all ranks at which windows end even if more would fit
@@ -25,12 +26,13 @@ record RankSchedule(
   }
 
   private double getWidestEnd(double start) {
+    double maxPairs = vertexCount / 2.0;
     double liveEdges =
         start == 0
             ? edgeCount
             : Math.min(
                 (double) edgeCount,
-                (vertexCount * StrictMath.log(2) + TAIL_EXPONENT) / -StrictMath.log1p(-start));
+                (maxPairs + getDeviation(maxPairs)) / -StrictMath.log1p(-start));
     if (liveEdges <= windowEdges) {
       return 1;
     }

@@ -66,6 +66,11 @@ public final class NamedVertexAlgorithm implements Algorithm {
   }
 
   @Override
+  public boolean needsUnseededVertexCount() {
+    return graphAlgorithm.needsUnseededVertexCount();
+  }
+
+  @Override
   public void validateSpec(JobSpec spec) {
     graphAlgorithm.validateSpec(spec);
   }
@@ -203,6 +208,7 @@ public final class NamedVertexAlgorithm implements Algorithm {
         Long.MAX_VALUE,
         statistics.maxVertexCount(),
         statistics.minValues(),
-        statistics.maxValues());
+        statistics.maxValues(),
+        statistics.unseededVertexCount());
   }
 }

@@ -17,6 +17,7 @@ import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Admission;
+import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,6 +78,14 @@ class MatchingPlanTest {
         30_000_000_000L,
         4_000_000,
         new ClusterLimits(2000, 2000, 32_000, 48L << 30, 3L << 30, 0.01));
+  }
+
+  @Test
+  void weightedFleetJobLeavesOneRoundForNames() {
+    ClusterLimits limits =
+        createLimits(1000, TLS_WORKER_TASK_BYTES - TaskContext.MIN_READ_BUFFER_BYTES, 0.02);
+    InputStatistics statistics = createStatistics(1_000_000_000, 4_000_000, true, true);
+    assertEquals(5, countRounds(SPEC.withMaxRounds(5), statistics, limits));
   }
 
   @Test

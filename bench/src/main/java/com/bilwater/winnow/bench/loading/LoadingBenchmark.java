@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -49,12 +50,14 @@ public final class LoadingBenchmark {
   }
 
   private void printRates() {
-    InputStatisticsCollector expected = new InputStatisticsCollector(layout.schema(), 0);
+    InputStatisticsCollector expected =
+        new InputStatisticsCollector(layout.schema(), SketchOptions.DEFAULTS);
     double coldSeconds = timePass(expected::addBatch);
     double[] parseSeconds = new double[PASS_COUNT];
     double[] loadSeconds = new double[PASS_COUNT];
     for (int pass = 0; pass < PASS_COUNT; pass++) {
-      InputStatisticsCollector actual = new InputStatisticsCollector(layout.schema(), 0);
+      InputStatisticsCollector actual =
+          new InputStatisticsCollector(layout.schema(), SketchOptions.DEFAULTS);
       parseSeconds[pass] = timePass(_ -> {});
       loadSeconds[pass] = timePass(actual::addBatch);
       if (!Arrays.equals(actual.encodeState(), expected.encodeState())) {

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -107,7 +108,8 @@ public final class TaskBenchmark {
     InputReader reader = new InputReader(LocalInputStore.createUnrestricted());
     InputLayout layout =
         reader.inspectInput(List.of(file), algorithm.getInputShape(), InputOptions.DEFAULTS);
-    InputStatisticsCollector statistics = new InputStatisticsCollector(layout.schema(), 0);
+    InputStatisticsCollector statistics =
+        new InputStatisticsCollector(layout.schema(), SketchOptions.DEFAULTS);
     MemoryStream input = getStream(new MemoryStream.Key(0, 0, OutputKind.ROUND_RECORDS));
     timer.switchPhase("parse");
     timer.addWork(file.sizeBytes());

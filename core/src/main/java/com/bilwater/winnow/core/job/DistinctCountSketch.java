@@ -17,6 +17,7 @@ final class DistinctCountSketch {
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
   private static final int SPARSE_ENTRY_BYTES = Short.BYTES + 1;
   private static final long HASH_PURPOSE = 2000;
+  private static final long UNSEEDED_HASH_KEY = 0x5be0cd19137e2179L;
   private static final int HASH_GROUP_SIZE = 512;
   private static final double RELATIVE_MARGIN = 1.06;
   private static final int ADDITIVE_MARGIN = 16;
@@ -25,8 +26,17 @@ final class DistinctCountSketch {
   private final long[] hashes = new long[HASH_GROUP_SIZE];
   private final long hashKey;
 
-  DistinctCountSketch(long seed) {
-    hashKey = Hashing.deriveKey(seed, HASH_PURPOSE);
+  private DistinctCountSketch(long hashKey) {
+    this.hashKey = hashKey;
+  }
+
+  static DistinctCountSketch createSeeded(long seed) {
+    return new DistinctCountSketch(Hashing.deriveKey(seed, HASH_PURPOSE));
+  }
+
+  /** Returns a sketch with a fixed key, whose bound fails for values that are selected by it. */
+  static DistinctCountSketch createUnseeded() {
+    return new DistinctCountSketch(UNSEEDED_HASH_KEY);
   }
 
   /** Hashes in a loop of its own, which the compiler vectorizes. */

@@ -13,6 +13,8 @@ import java.util.List;
  *     which fails with probability below 1e-9
  * @param minValues the minimum of each FLOAT64 column, in column order; 0 for an empty input
  * @param maxValues the maximum of each FLOAT64 column
+ * @param unseededVertexCount like {@code maxVertexCount}, but from a fixed hash key, so it is too
+ *     low for some inputs; 0 unless {@link SketchOptions} requests it
  */
 public record InputStatistics(
     InputSchema schema,
@@ -22,4 +24,17 @@ public record InputStatistics(
     long maxId,
     long maxVertexCount,
     List<Double> minValues,
-    List<Double> maxValues) {}
+    List<Double> maxValues,
+    long unseededVertexCount) {
+  public InputStatistics(
+      InputSchema schema,
+      long recordCount,
+      long byteCount,
+      long minId,
+      long maxId,
+      long maxVertexCount,
+      List<Double> minValues,
+      List<Double> maxValues) {
+    this(schema, recordCount, byteCount, minId, maxId, maxVertexCount, minValues, maxValues, 0);
+  }
+}

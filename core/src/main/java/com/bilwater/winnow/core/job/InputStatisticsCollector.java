@@ -2,33 +2,40 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
 /**
  * Collects {@link InputStatistics}. Merging is commutative and associative, so the result is
- * independent of how the input was split. The state takes 16 KiB plus 16 bytes per FLOAT64 column.
- * Not thread-safe.
+ * independent of how the input was split. The state takes 16 KiB per sketch plus 16 bytes per
+ * FLOAT64 column. Not thread-safe.
  */
 public final class InputStatisticsCollector {
   private static final byte STATE_VERSION = 1;
 
   private final InputSchema schema;
   private final List<ColumnType> types;
-  private final DistinctCountSketch vertexSketch;
+
+  /** The seeded sketch, and optionally the unseeded one. */
+  private final List<DistinctCountSketch> vertexSketches = new ArrayList<>();
+
   private final double[] minValues;
   private final double[] maxValues;
   private long recordCount;
   private long minId = Long.MAX_VALUE;
   private long maxId = Long.MIN_VALUE;
 
-  /** Creates a collector. Those whose states are merged must have the same job {@code seed}. */
-  public InputStatisticsCollector(InputSchema schema, long seed) {
-    vertexSketch = new DistinctCountSketch(seed);
+  public InputStatisticsCollector(InputSchema schema, SketchOptions options) {
+    vertexSketches.add(DistinctCountSketch.createSeeded(options.seed()));
+    if (options.addsUnseededCount()) {
+      vertexSketches.add(DistinctCountSketch.createUnseeded());
+    }
     this.schema = schema;
     types = schema.getTypes();
     minValues = new double[Collections.frequency(types, ColumnType.FLOAT64)];
@@ -44,11 +51,15 @@ public final class InputStatisticsCollector {
     for (int column = 0; column < types.size(); column++) {
       switch (types.get(column)) {
         case INT64 -> {
-          extendIdRange(batch.getLongs(column), rowCount);
-          vertexSketch.addLongs(batch.getLongs(column), rowCount);
+          long[] ids = batch.getLongs(column);
+          extendIdRange(ids, rowCount);
+          vertexSketches.forEach(sketch -> sketch.addLongs(ids, rowCount));
         }
         case FLOAT64 -> extendValueRange(valueIndex++, batch.getDoubles(column), rowCount);
-        case STRING -> vertexSketch.addStrings(batch.getStrings(column), rowCount);
+        case STRING -> {
+          StringColumn names = batch.getStrings(column);
+          vertexSketches.forEach(sketch -> sketch.addStrings(names, rowCount));
+        }
       }
     }
   }
@@ -77,14 +88,17 @@ public final class InputStatisticsCollector {
 
   /** Encodes the state for {@link #mergeState}; a small split takes 3 bytes per distinct id. */
   public byte[] encodeState() {
-    byte[] sketchState = vertexSketch.encodeState();
+    List<byte[]> sketchStates =
+        vertexSketches.stream().map(DistinctCountSketch::encodeState).toList();
+    int sketchBytes = sketchStates.stream().mapToInt(bytes -> bytes.length).sum();
     ByteBuffer state =
-        ByteBuffer.allocate(1 + (3 + 2 * minValues.length) * Long.BYTES + sketchState.length);
+        ByteBuffer.allocate(1 + (3 + 2 * minValues.length) * Long.BYTES + sketchBytes);
     state.put(STATE_VERSION).putLong(recordCount).putLong(minId).putLong(maxId);
     for (int index = 0; index < minValues.length; index++) {
       state.putDouble(minValues[index]).putDouble(maxValues[index]);
     }
-    return state.put(sketchState).array();
+    sketchStates.forEach(state::put);
+    return state.array();
   }
 
   /** Adds the records of another collector with the same schema. Merge each split exactly once. */
@@ -104,26 +118,30 @@ public final class InputStatisticsCollector {
       minValues[index] = Math.min(minValues[index], state.getDouble());
       maxValues[index] = Math.max(maxValues[index], state.getDouble());
     }
-    vertexSketch.mergeState(state);
+    vertexSketches.forEach(sketch -> sketch.mergeState(state));
   }
 
   /** Returns the statistics of an input whose files have {@code byteCount} bytes. */
   public InputStatistics getStatistics(long byteCount) {
-    int idColumnCount = types.size() - minValues.length;
-    long maxVertexCount = Math.min(vertexSketch.getUpperBound(), idColumnCount * recordCount);
     boolean hasIds = minId <= maxId;
-    if (hasIds && Long.compareUnsigned(maxId - minId, maxVertexCount) < 0) {
-      maxVertexCount = maxId - minId + 1;
-    }
     return new InputStatistics(
         schema,
         recordCount,
         byteCount,
         hasIds ? minId : 0,
         hasIds ? maxId : 0,
-        maxVertexCount,
+        boundVertexCount(vertexSketches.getFirst()),
         listExtremes(minValues),
-        listExtremes(maxValues));
+        listExtremes(maxValues),
+        vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0);
+  }
+
+  private long boundVertexCount(DistinctCountSketch sketch) {
+    int idColumnCount = types.size() - minValues.length;
+    long bound = Math.min(sketch.getUpperBound(), idColumnCount * recordCount);
+    return minId <= maxId && Long.compareUnsigned(maxId - minId, bound) < 0
+        ? maxId - minId + 1
+        : bound;
   }
 
   private List<Double> listExtremes(double[] values) {

@@ -17,6 +17,11 @@ public interface Algorithm {
 
   InputShape getInputShape();
 
+  /** Returns whether results depend on {@link InputStatistics#unseededVertexCount}. */
+  default boolean needsUnseededVertexCount() {
+    return false;
+  }
+
   /**
    * Checks what can be known before loading, including that no parameter is unknown.
    *

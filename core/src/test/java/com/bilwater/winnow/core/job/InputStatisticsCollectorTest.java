@@ -39,7 +39,8 @@ class InputStatisticsCollectorTest {
     Arrays.setAll(batch.getLongs(1), row -> ids[row]);
     Arrays.setAll(batch.getDoubles(2), row -> ids[row]);
     batch.setRowCount(ids.length);
-    InputStatisticsCollector collector = new InputStatisticsCollector(schema, seed);
+    InputStatisticsCollector collector =
+        new InputStatisticsCollector(schema, new SketchOptions(seed, false));
     collector.addBatch(batch);
     return collector;
   }
@@ -86,7 +87,8 @@ class InputStatisticsCollectorTest {
   @Test
   void boundsDistinctStringIds() {
     InputSchema schema = createSchema(ColumnType.STRING);
-    InputStatisticsCollector collector = new InputStatisticsCollector(schema, 0);
+    InputStatisticsCollector collector =
+        new InputStatisticsCollector(schema, SketchOptions.DEFAULTS);
     RecordBatch batch = new RecordBatch(schema.getTypes(), 1);
     batch.setRowCount(1);
     for (int row = 0; row < 30_000; row++) {

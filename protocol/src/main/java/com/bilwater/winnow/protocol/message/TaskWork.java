@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import java.util.List;
@@ -70,9 +71,10 @@ public sealed interface TaskWork {
 
   /**
    * Parses {@code splits} in order into one run of {@code kind}. The summary is the state of an
-   * {@code InputStatisticsCollector} with {@code seed}. The output needs no digest.
+   * {@code InputStatisticsCollector} with {@code sketch}. The output needs no digest.
    */
-  record LoadInput(Inspection inspection, List<SourceSplit> splits, OutputKind kind, long seed)
+  record LoadInput(
+      Inspection inspection, List<SourceSplit> splits, OutputKind kind, SketchOptions sketch)
       implements TaskWork {}
 
   /** A run and the block ranges that hold it. */

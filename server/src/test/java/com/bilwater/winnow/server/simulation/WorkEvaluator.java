@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -20,7 +21,7 @@ final class WorkEvaluator {
   static final InputSchema SCHEMA =
       new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), false, false, 0);
   private static final byte[] EMPTY_STATISTICS =
-      new InputStatisticsCollector(SCHEMA, 0).encodeState();
+      new InputStatisticsCollector(SCHEMA, SketchOptions.DEFAULTS).encodeState();
   private static final int STATISTICS_RECORD_COUNT_OFFSET = 1;
 
   final Set<ReplicaFailure> failures = new LinkedHashSet<>();

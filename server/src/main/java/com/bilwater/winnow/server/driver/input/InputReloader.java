@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
@@ -193,7 +194,7 @@ public final class InputReloader implements InputRecovery {
                     source.inspection(),
                     SourceSet.locateSplits(ranges, worker, null),
                     source.kind(),
-                    context.assignment.spec().seed()),
+                    SketchOptions.DEFAULTS),
             _ -> {});
     reload.setBaseOffset(task.getBaseOffset());
     stage.tasks.add(reload);

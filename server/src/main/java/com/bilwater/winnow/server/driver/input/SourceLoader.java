@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -219,7 +220,8 @@ public final class SourceLoader {
   }
 
   /** Appends this input's load tasks to {@code loadStage}. */
-  public void addLoadTasks(Stage loadStage, Consumer<byte[]> statisticsConsumer) {
+  public void addLoadTasks(
+      Stage loadStage, SketchOptions sketch, Consumer<byte[]> statisticsConsumer) {
     TaskWork.Inspection found = Objects.requireNonNull(inspection);
     OutputKind kind = getOutputKind();
     for (List<SourceSet.FileRange> group : groups) {
@@ -229,10 +231,7 @@ public final class SourceLoader {
               describeSource(group, Long.MAX_VALUE),
               worker ->
                   new TaskWork.LoadInput(
-                      found,
-                      SourceSet.locateSplits(group, worker, getUpload()),
-                      kind,
-                      context.assignment.spec().seed()),
+                      found, SourceSet.locateSplits(group, worker, getUpload()), kind, sketch),
               statisticsConsumer));
     }
   }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -263,10 +264,13 @@ public final class LoadPhase implements Phase {
 
   private void startLoad() {
     Stage stage = new Stage("loading", Stage.Output.DURABLE);
-    collector = new InputStatisticsCollector(mainLoader.getSchema(), spec.seed());
-    mainLoader.addLoadTasks(stage, collector::mergeState);
+    SketchOptions sketch =
+        new SketchOptions(
+            spec.seed(), mainLoader.getSchema().weighted() && algorithm.needsUnseededVertexCount());
+    collector = new InputStatisticsCollector(mainLoader.getSchema(), sketch);
+    mainLoader.addLoadTasks(stage, sketch, collector::mergeState);
     if (sideLoader != null) {
-      sideLoader.addLoadTasks(stage, _ -> {});
+      sideLoader.addLoadTasks(stage, sketch, _ -> {});
     }
     scheduler.setInputBytes(mainLoader.getSources().countBytes());
     scheduler.submitStage(stage);

@@ -100,7 +100,7 @@ final class InputTask {
 
   byte[] loadInput(TaskWork.LoadInput work, RecordWriter writer) {
     InputStatisticsCollector statistics =
-        new InputStatisticsCollector(work.inspection().schema(), work.seed());
+        new InputStatisticsCollector(work.inspection().schema(), work.sketch());
     readSplits(
         work.inspection(),
         work.splits(),
