@@ -36,19 +36,24 @@ public final class EdgeBuffer {
     words = memory.allocateBytes("edge buffer", capacity * edgeBytes);
   }
 
-  private EdgeBuffer(EdgeBuffer buffer) {
-    capacity = buffer.capacity;
+  private EdgeBuffer(EdgeBuffer buffer, long start) {
+    capacity = buffer.capacity - start;
     packed = buffer.packed;
     edgeBytes = buffer.edgeBytes;
     minId = buffer.minId;
-    words = buffer.words;
+    words = buffer.words.asSlice(start * edgeBytes);
   }
 
   /**
    * Returns an empty buffer on the same memory, through which another thread accesses positions.
    */
   EdgeBuffer createView() {
-    return new EdgeBuffer(this);
+    return new EdgeBuffer(this, 0);
+  }
+
+  /** Returns an empty buffer on the unused capacity of this one. */
+  public EdgeBuffer createRemainder() {
+    return new EdgeBuffer(this, size);
   }
 
   /** Returns 16 if the ids span at most 2^32 values, and otherwise 24. */

@@ -67,6 +67,9 @@ final class CostModel {
   /** The speed that each further thread adds to a merge, relative to the first. */
   private static final double MERGE_THREAD_EFFICIENCY = 0.7;
 
+  /** The time of a range that reads {@linkplain JoinRuns join runs}, relative to that without. */
+  private static final double JOIN_RUN_FRACTION = 0.85;
+
   private static final int MAX_RANGE_COUNT = 16;
   private static final long MIN_RANGE_RECORDS = 8192;
 
@@ -114,8 +117,8 @@ final class CostModel {
                 taskCount,
                 mapNanos,
                 (double) map.taskRecords());
-    if (pass.scope() instanceof Scope.Prefix) {
-      records = Math.min(records, (double) Scope.Prefix.getEdgeCount(pass.getDomain()));
+    if (pass.scope() instanceof Scope.Prefix prefix) {
+      records = Math.min(records, (double) prefix.edgeCount());
     }
     for (int index = 1; index < pass.stages().size() && (index == 1 || runCount > 1); index++) {
       Stage stage = pass.stages().get(index);
@@ -154,12 +157,17 @@ final class CostModel {
           taskCount == 1 && stage.operation() instanceof Operation.Merge
               ? Math.min(MAX_RANGE_COUNT, pass.recordCount() / MIN_RANGE_RECORDS)
               : 1;
+      double joinFraction =
+          index == 1 && map.operation() instanceof Operation.Select select && select.writesJoinRun()
+              ? JOIN_RUN_FRACTION
+              : 1;
       for (int count = 2; count <= maxRangeCount; count *= 2) {
         // The highest range still reads every edge.
         double rangeNanos =
-            Math.max(
-                readNanos / Math.min(2, stage.operation().threadCount()),
-                taskNanos * TaskInput.estimateTimeFraction(count));
+            joinFraction
+                * Math.max(
+                    readNanos / Math.min(2, stage.operation().threadCount()),
+                    taskNanos * TaskInput.estimateTimeFraction(count));
         double splitCost =
             estimateStage(pass.scope(), stage.operation(), groups, count, rangeNanos, records)
                 + (count - 1) * (RANGE_NANOS + SERVING_FRACTION * readNanos);
@@ -275,7 +283,8 @@ final class CostModel {
   private static double estimateComputation(
       Operation operation, VertexGroups groups, double taskRecords) {
     if (operation instanceof Operation.Select select) {
-      return taskRecords * READ_NANOS + select.maxEdgeCount() * FOREST_EDGE_NANOS;
+      return taskRecords * READ_NANOS
+          + select.maxEdgeCount() * (FOREST_EDGE_NANOS + (select.writesJoinRun() ? SCAN_NANOS : 0));
     }
     if (!(operation instanceof Operation.Scan scan)) {
       return taskRecords * MERGE_NANOS + estimateForest(groups.getPartitionDomain(), taskRecords);

@@ -104,7 +104,7 @@ final class ForestTask {
             context,
             scanner.readerBytes(),
             (split, index) ->
-                scanner.readInputs(split, true, edges -> joinEdges.accept(edges, index)));
+                JoinRuns.readEdges(scanner, split, edges -> joinEdges.accept(edges, index)));
     context.getMemory().releaseTo(allocatedBytes);
   }
 

@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * still follow it within the round limit and the cluster's storage.
  */
 final class MsfPlanner {
-  /** A prefix is expected to divide the vertex count by this, as on clustered graphs. */
-  private static final int EXPECTED_CONTRACTION = 16;
+  /** The sizes of a prefix, in edges per vertex; journal/msf-parallel-merges.md compares others. */
+  private static final List<Integer> PREFIX_DEGREES = List.of(2, 3);
+
+  /** Each edge per vertex of a prefix is expected to divide the component count by this. */
+  private static final double EXPECTED_CONTRACTION = 4;
 
   private final JobSpec spec;
   private final ClusterLimits limits;
@@ -53,10 +56,11 @@ final class MsfPlanner {
    */
   MsfPlan choosePlan() {
     Pass wholeGraph = wholeGraphPlanner.choosePass(spec.maxRounds());
-    if (recordCount < 2 * Scope.Prefix.getEdgeCount(domain)) {
-      return createPlan(null, wholeGraph);
-    }
-    return Stream.concat(Stream.of(createPlan(null, wholeGraph)), listPrefixPlans().stream())
+    Stream<MsfPlan> prefixPlans =
+        listPrefixes()
+            .filter(prefix -> recordCount >= 2 * prefix.edgeCount())
+            .flatMap(prefix -> listPrefixPlans(prefix).stream());
+    return Stream.concat(Stream.of(createPlan(null, wholeGraph)), prefixPlans)
         .map(plan -> Map.entry(plan, estimateCost(plan)))
         .min(Map.Entry.comparingByValue())
         .orElseThrow()
@@ -68,10 +72,20 @@ final class MsfPlanner {
     return wholeGraphPlanner.listPasses().stream().map(pass -> createPlan(null, pass)).toList();
   }
 
-  /** Returns the cheapest prefix of each round count, with the cheapest admissible fallback. */
+  private Stream<Scope.Prefix> listPrefixes() {
+    return PREFIX_DEGREES.stream()
+        .map(degree -> new Scope.Prefix(degree * domain.maxVertexCount()));
+  }
+
+  /** Returns the plans with a prefix of any size, whatever the edge count. */
   List<MsfPlan> listPrefixPlans() {
+    return listPrefixes().flatMap(prefix -> listPrefixPlans(prefix).stream()).toList();
+  }
+
+  /** Returns the cheapest prefix of each round count, with the cheapest admissible fallback. */
+  private List<MsfPlan> listPrefixPlans(Scope.Prefix scope) {
     Map<Integer, Pass> prefixes = new TreeMap<>();
-    for (Pass prefix : createPassPlanner(new Scope.Prefix()).listPasses()) {
+    for (Pass prefix : createPassPlanner(scope).listPasses()) {
       prefixes.putIfAbsent(prefix.getRoundCount(), prefix);
     }
     List<Pass> fallbacks = wholeGraphPlanner.listPasses();
@@ -107,11 +121,16 @@ final class MsfPlanner {
   }
 
   private double estimateCost(MsfPlan plan) {
-    if (plan.prefix() == null) {
+    if (plan.prefix() == null || !(plan.prefix().scope() instanceof Scope.Prefix prefix)) {
       return plan.wholeGraph().cost();
     }
     long vertexCount = domain.maxVertexCount();
-    int componentCount = (int) Math.ceilDiv(vertexCount, EXPECTED_CONTRACTION);
+    int componentCount =
+        (int)
+            Math.ceil(
+                vertexCount
+                    / StrictMath.pow(
+                        EXPECTED_CONTRACTION, (double) prefix.edgeCount() / vertexCount));
     Scope.Contraction expected =
         new Scope.Contraction(
             domain, vertexCount, componentCount, vertexCount - 2L * componentCount, false);

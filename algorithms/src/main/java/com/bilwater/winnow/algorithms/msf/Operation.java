@@ -80,13 +80,21 @@ sealed interface Operation {
   /**
    * Sorts the lightest edges of an unsorted input: at most {@code maxEdgeCount}, and about 7/8 of
    * that.
+   *
+   * @param prefixEdgeCount the edges of all tasks that the next stage reads
+   * @param writesJoinRun whether the task also writes a {@link JoinRuns join run}
    */
-  record Select(InputScanner scanner, int maxEdgeCount) implements Operation {
+  record Select(InputScanner scanner, int maxEdgeCount, long prefixEdgeCount, boolean writesJoinRun)
+      implements Operation {
     /** The buffer holds this many times the output. */
     static final int BUFFER_FACTOR = 2;
 
     long getCapacity() {
       return (long) BUFFER_FACTOR * maxEdgeCount;
+    }
+
+    Select withJoinRun() {
+      return new Select(scanner, maxEdgeCount, prefixEdgeCount, true);
     }
 
     @Override

@@ -232,14 +232,17 @@ final class OperationSizer {
    * Returns a selection of {@code edgeCount} of {@code recordCount} edges, or of the most that fit
    * {@code memoryBytes}.
    */
-  Operation.Select sizeSelect(long recordCount, long edgeCount, long memoryBytes) {
+  Operation.Select sizeSelect(
+      Scope.Prefix prefix, long recordCount, long edgeCount, long memoryBytes) {
     InputScanner scanner = sizeScanner(recordCount, memoryBytes);
     long freeBytes = memoryBytes - scanner.readerBytes() - 2 * TaskMemory.ALIGNMENT_BYTES;
     long capacity = Math.min(freeBytes / EdgeBuffer.getEdgeBytes(domain), getFreeRecords(scanner));
     return new Operation.Select(
         scanner,
         Math.clamp(
-            Math.min(edgeCount, capacity / Operation.Select.BUFFER_FACTOR), 1, Integer.MAX_VALUE));
+            Math.min(edgeCount, capacity / Operation.Select.BUFFER_FACTOR), 1, Integer.MAX_VALUE),
+        prefix.edgeCount(),
+        false);
   }
 
   private InputScanner sizeScanner(long recordCount, long memoryBytes) {

@@ -136,7 +136,7 @@ final class PassPlanner {
         listDistinct(slotBytes, limits.taskMemoryBytes() - scope.getExtraBytes())) {
       for (long taskCount : listMapTaskCounts()) {
         switch (scope) {
-          case Scope.Prefix _ -> addSelectingPasses(passes, scanBytes, taskCount);
+          case Scope.Prefix prefix -> addSelectingPasses(passes, prefix, scanBytes, taskCount);
           // Groups of ids would split the components, so a contraction has only merge trees.
           case Scope.Contraction _ ->
               addScanningPasses(passes, scanBytes, taskCount, singleGroup, true);
@@ -154,8 +154,9 @@ final class PassPlanner {
         .toList();
   }
 
-  private void addSelectingPasses(List<Pass> passes, long scanBytes, long waveTaskCount) {
-    long prefixRecords = Scope.Prefix.getEdgeCount(singleGroup.domain());
+  private void addSelectingPasses(
+      List<Pass> passes, Scope.Prefix prefix, long scanBytes, long waveTaskCount) {
+    long prefixRecords = prefix.edgeCount();
     double factor =
         Math.clamp(
             recordCount / SCANNED_EDGES_PER_SELECTED_EDGE / prefixRecords,
@@ -169,13 +170,20 @@ final class PassPlanner {
       long evenShare = Math.ceilDiv(prefixRecords, taskCount);
       Operation.Select select =
           sizer.sizeSelect(
-              Math.ceilDiv(recordCount, taskCount), (long) (factor * evenShare), scanBytes);
+              prefix, Math.ceilDiv(recordCount, taskCount), (long) (factor * evenShare), scanBytes);
       if (select.maxEdgeCount() >= evenShare && taskCount <= recordCount) {
         addReduceStages(
             passes,
             Stage.createSelect(select, singleGroup, recordCount, taskCount),
             singleGroup,
             scanBytes);
+        if (taskCount > 1) {
+          addReduceStages(
+              passes,
+              Stage.createSelect(select.withJoinRun(), singleGroup, recordCount, taskCount),
+              singleGroup,
+              scanBytes);
+        }
         return;
       }
     }

@@ -81,8 +81,9 @@ final class PassProgram {
   List<TaskPlan> planNextStage(StageOutput output) {
     SortedRuns sortedRuns = summarized ? SortedRuns.decodeOutput(output) : null;
     List<Run> runs = output.runs();
-    if (sortedRuns != null && isSelecting()) {
-      sortedRuns = sortedRuns.selectPrefix(Scope.Prefix.getEdgeCount(pass.getDomain()));
+    if (sortedRuns != null
+        && pass.stages().get(stageIndex).operation() instanceof Operation.Select select) {
+      sortedRuns = sortedRuns.selectPrefix(select.prefixEdgeCount());
       runs = sortedRuns.getRuns();
       end = sortedRuns.getEnd();
     }

@@ -40,6 +40,10 @@ final class QuantileCollector {
     }
   }
 
+  long getStep() {
+    return step;
+  }
+
   SortedRuns.Summary createSummary(Edge limit) {
     return new SortedRuns.Summary(
         roundDown(limit), step, quantiles.stream().map(this::roundDown).toList());

@@ -7,16 +7,10 @@ sealed interface Scope {
   /** All edges. */
   record WholeGraph() implements Scope {}
 
-  /** The lightest edges. Their forest is the beginning of the result. */
-  record Prefix() implements Scope {
-    /** The size of a prefix; journal/msf-contraction.md compares others. */
-    private static final int EDGES_PER_VERTEX = 3;
-
-    /** Returns the number of edges that a prefix should have. */
-    static long getEdgeCount(VertexDomain domain) {
-      return EDGES_PER_VERTEX * domain.maxVertexCount();
-    }
-  }
+  /**
+   * At most {@code edgeCount} of the lightest edges. Their forest is the beginning of the result.
+   */
+  record Prefix(long edgeCount) implements Scope {}
 
   /**
    * The graph in which each component of a prefix's forest is one vertex. Its forest is the rest of

@@ -61,8 +61,17 @@ final class SelectTask {
       lowerLimit(getTargetCount());
     }
     TaskOutput output = new TaskOutput(task, context);
-    sorter.drainEdges(edges -> output.writeEdges(edges, task.partition()));
+    sorter.drainEdges(
+        edges -> {
+          if (select.writesJoinRun()) {
+            buffer.appendEdges(edges, 0);
+          }
+          output.writeEdges(edges, task.partition());
+        });
     output.endRun();
+    if (select.writesJoinRun()) {
+      JoinRuns.writeRun(task, context, buffer, output.getQuantileStep());
+    }
     return output.encodeSummary(limit);
   }
 

@@ -7,13 +7,18 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The sorted runs of a stage, which the driver slices by edge order from their quantiles alone. */
 final class SortedRuns {
   private final List<Summary> summaries;
   private final List<Run> runs;
+
+  /** The {@linkplain JoinRuns join runs} by task; empty if the tasks wrote none. */
+  private final Map<Integer, Run> joinRuns;
 
   /** The quantiles that precede the end of the runs, and then that end, in ascending order. */
   private final List<Edge> limits;
@@ -27,7 +32,9 @@ final class SortedRuns {
    */
   record Summary(Edge limit, long step, List<Edge> quantiles) {}
 
-  private SortedRuns(List<Summary> summaries, List<Run> runs, List<Edge> limits) {
+  private SortedRuns(
+      List<Summary> summaries, List<Run> runs, Map<Integer, Run> joinRuns, List<Edge> limits) {
+    this.joinRuns = joinRuns;
     this.summaries = summaries;
     this.runs = runs;
     this.limits = limits;
@@ -42,8 +49,17 @@ final class SortedRuns {
         summaries.stream()
             .flatMap(summary -> summary.quantiles().stream())
             .filter(edge -> edge.compareTo(end) < 0);
+    List<Run> runs = new ArrayList<>();
+    Map<Integer, Run> joinRuns = new HashMap<>();
+    for (Run run : output.runs()) {
+      if (run.partition() == JoinRuns.PARTITION) {
+        joinRuns.put(run.task(), run);
+      } else {
+        runs.add(run);
+      }
+    }
     return new SortedRuns(
-        summaries, output.runs(), Stream.concat(quantiles, Stream.of(end)).sorted().toList());
+        summaries, runs, joinRuns, Stream.concat(quantiles, Stream.of(end)).sorted().toList());
   }
 
   /** Returns slices that contain all edges that precede {@link #getEnd}, and few others. */
@@ -67,9 +83,9 @@ final class SortedRuns {
       }
     }
     return low < 0
-        ? new SortedRuns(summaries, List.of(), List.of(Edge.MIN))
+        ? new SortedRuns(summaries, List.of(), joinRuns, List.of(Edge.MIN))
         : new SortedRuns(
-            summaries, sliceRange(Edge.MIN, limits.get(low)), limits.subList(0, low + 1));
+            summaries, sliceRange(Edge.MIN, limits.get(low)), joinRuns, limits.subList(0, low + 1));
   }
 
   /** Returns slices with all edges from {@code start} to {@code end}, exclusive, and few others. */
@@ -83,10 +99,10 @@ final class SortedRuns {
     return slices;
   }
 
-  /** Returns the slices that {@link #sliceRange} skips. Their edges precede {@code start}. */
+  /** Returns the edges that {@link #sliceRange} skips, in no order. They precede {@code start}. */
   List<Run> sliceBefore(Edge start) {
     return runs.stream()
-        .map(run -> run.slice(0, getMinCountBefore(run, start)))
+        .map(run -> joinRuns.getOrDefault(run.task(), run).slice(0, getMinCountBefore(run, start)))
         .filter(slice -> slice.recordCount() > 0)
         .toList();
   }

@@ -61,7 +61,8 @@ record Stage(
         groups,
         Math.ceilDiv(recordCount, taskCount),
         taskCount,
-        limitProduct(taskCount, select.maxEdgeCount(), recordCount),
+        limitProduct(taskCount, select.maxEdgeCount(), recordCount)
+            * (select.writesJoinRun() ? 2 : 1),
         taskCount,
         taskCount);
   }
@@ -98,8 +99,8 @@ record Stage(
 
   /** Returns the most output records that the next stage reads. */
   long getReadRecords() {
-    return operation instanceof Operation.Select
-        ? Math.min(outputRecords, Scope.Prefix.getEdgeCount(groups.domain()))
+    return operation instanceof Operation.Select select
+        ? Math.min(outputRecords, select.prefixEdgeCount())
         : outputRecords;
   }
 

@@ -83,6 +83,11 @@ final class TaskOutput {
         : new byte[0];
   }
 
+  /** Returns the distance between the quantiles of the summary. */
+  long getQuantileStep() {
+    return quantiles.getStep();
+  }
+
   BigInteger getExactWeight() {
     return totalWeight.getExactSum();
   }
