@@ -61,7 +61,7 @@ final class CostModel {
   /** Above the cost of a task, so that a merge is split only for a clear gain. */
   private static final double RANGE_NANOS = 1.5e7;
 
-  /** The time that a repeated read takes from other jobs, relative to its duration. */
+  /** The most time that a repeated read takes from other jobs, relative to its duration. */
   private static final double SERVING_FRACTION = 0.1;
 
   /** The speed that each further thread adds to a merge, relative to the first. */
@@ -136,10 +136,10 @@ final class CostModel {
       double outputRecords =
           Math.min(records, taskCount * groups.getPartitionDomain().maxVertexCount());
       int pageRows = pass.getOutputPageRows(index - 1);
-      double readNanos =
-          records * edgeTransferNanos
-              + runCount * RUN_NANOS
+      double requestNanos =
+          runCount * RUN_NANOS
               + estimateHandshakes(runCount + countRemoteBlocks(records, runCount), taskCount);
+      double readNanos = records * edgeTransferNanos + requestNanos;
       double transferNanos =
           readNanos
               + 2 * outputRecords * edgeTransferNanos
@@ -157,20 +157,22 @@ final class CostModel {
           taskCount == 1 && stage.operation() instanceof Operation.Merge
               ? Math.min(MAX_RANGE_COUNT, pass.recordCount() / MIN_RANGE_RECORDS)
               : 1;
+      double servingNanos =
+          SERVING_FRACTION * requestNanos
+              + Math.min(SERVING_FRACTION, 0.5 / limits.machineCount())
+                  * (readNanos - requestNanos);
       double joinFraction =
           index == 1 && map.operation() instanceof Operation.Select select && select.writesJoinRun()
               ? JOIN_RUN_FRACTION
               : 1;
       for (int count = 2; count <= maxRangeCount; count *= 2) {
-        // The highest range still reads every edge.
+        // The highest range still reads every edge, which a single thread does from few machines.
+        double minNanos = stage.operation().threadCount() == 1 ? readNanos : 0;
         double rangeNanos =
-            joinFraction
-                * Math.max(
-                    readNanos / Math.min(2, stage.operation().threadCount()),
-                    taskNanos * TaskInput.estimateTimeFraction(count));
+            joinFraction * Math.max(minNanos, taskNanos * TaskInput.estimateTimeFraction(count));
         double splitCost =
             estimateStage(pass.scope(), stage.operation(), groups, count, rangeNanos, records)
-                + (count - 1) * (RANGE_NANOS + SERVING_FRACTION * readNanos);
+                + (count - 1) * (RANGE_NANOS + servingNanos);
         if (splitCost < stageCost) {
           stageCost = splitCost;
           rangeCount = count;
