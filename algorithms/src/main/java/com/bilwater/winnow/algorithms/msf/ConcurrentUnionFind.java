@@ -4,8 +4,8 @@ package com.bilwater.winnow.algorithms.msf;
  * One thread's view of disjoint sets that several threads join at once. A root has no size. Which
  * vertex becomes a root depends on timing; the sets and the total of the seen counts do not.
  *
- * <p>Threads either all {@linkplain #joinSets join}, which links the higher slot under the lower by
- * compare-and-set, or all {@linkplain #reserveRoot reserve}, or all {@linkplain #linkReservedRoot
+ * <p>Threads either all {@linkplain #joinSets join}, which links an unseen vertex under a seen one
+ * and otherwise the higher slot under the lower, by compare-and-set, or all {@linkplain #reserveRoot reserve}, or all {@linkplain #linkReservedRoot
  * link}. None of these can create a cycle.
  */
 final class ConcurrentUnionFind extends UnionFind {
@@ -22,20 +22,21 @@ final class ConcurrentUnionFind extends UnionFind {
 
   @Override
   boolean joinSets(int firstSlot, int secondSlot) {
-    int parent = firstSlot;
-    int child = secondSlot;
-    while (parent != child) {
-      int lower = Math.min(parent, child);
-      child = Math.max(parent, child);
-      parent = lower;
-      int parentValue = vertices.getValue(parent);
-      int childValue = vertices.getValue(child);
-      if ((parentValue | childValue) >= 0 && replaceValue(child, childValue, ~parent)) {
-        markVertex(parent);
+    int first = firstSlot;
+    int second = secondSlot;
+    while (first != second) {
+      int firstValue = vertices.getValue(first);
+      int secondValue = vertices.getValue(second);
+      if ((firstValue | secondValue) < 0) {
+        first = findRoot(first);
+        second = findRoot(second);
+      } else if ((firstValue | secondValue) == 0) {
+        markVertex(Math.min(first, second));
+      } else if (firstValue == 0 || (secondValue != 0 && first > second)
+          ? replaceValue(first, firstValue, ~second)
+          : replaceValue(second, secondValue, ~first)) {
         return true;
       }
-      parent = findRoot(parent);
-      child = findRoot(child);
     }
     return false;
   }

@@ -17,7 +17,10 @@ import java.lang.foreign.MemorySegment;
 final class ContractionFilter {
   private final LabelTable labels;
   private final int componentCount;
-  private final MemorySegment bottlenecks;
+  
+/** Each key is stored XOR the largest, so that 0 means that a label has no path yet. */
+private final MemorySegment bottlenecks;
+
   private final int[] candidates = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] lowerLabels = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] higherLabels = new int[EdgeBatch.MAX_CAPACITY];
@@ -28,9 +31,7 @@ final class ContractionFilter {
     this.labels = labels;
     componentCount = contraction.componentCount();
     bottlenecks = memory.allocateBytes("bottlenecks", (contraction.getMaxLabel() + 1) * Long.BYTES);
-    for (int label = 0; label <= contraction.getMaxLabel(); label++) {
-      setBottleneck(label, Long.MAX_VALUE);
-    }
+    bottlenecks.fill((byte) 0);
     setBottleneck(Scope.Contraction.LARGEST_LABEL, Long.MIN_VALUE);
   }
 
@@ -95,10 +96,10 @@ final class ContractionFilter {
   }
 
   private long getBottleneck(int label) {
-    return bottlenecks.get(JAVA_LONG_UNALIGNED, (long) label * Long.BYTES);
+    return bottlenecks.get(JAVA_LONG_UNALIGNED, (long) label * Long.BYTES) ^ Long.MAX_VALUE;
   }
 
   private void setBottleneck(int label, long key) {
-    bottlenecks.set(JAVA_LONG_UNALIGNED, (long) label * Long.BYTES, key);
+    bottlenecks.set(JAVA_LONG_UNALIGNED, (long) label * Long.BYTES, key ^ Long.MAX_VALUE);
   }
 }

@@ -67,6 +67,9 @@ final class CostModel {
   /** The speed that each further thread adds to a merge, relative to the first. */
   private static final double MERGE_THREAD_EFFICIENCY = 0.7;
 
+  /** A machine receives about this many times what one connection carries. */
+  private static final double MAX_FLEET_MERGE_SPEEDUP = 4;
+
   /** The time of a range that reads {@linkplain JoinRuns join runs}, relative to that without. */
   private static final double JOIN_RUN_FRACTION = 0.85;
 
@@ -82,10 +85,12 @@ final class CostModel {
   private final RecordCap cap;
   private final double edgeTransferNanos;
   private final double roundNanos;
+private final double maxMergeSpeedup;
 
   CostModel(ClusterLimits limits, RecordCap cap, VertexDomain domain) {
     boolean fleet = limits.machineCount() > CONNECTED_PEER_COUNT;
-    roundNanos = fleet ? FLEET_ROUND_NANOS : ROUND_NANOS;
+    maxMergeSpeedup = fleet ? MAX_FLEET_MERGE_SPEEDUP : Double.MAX_VALUE;
+roundNanos = fleet ? FLEET_ROUND_NANOS : ROUND_NANOS;
     edgeTransferNanos =
         (fleet ? FLEET_TRANSFER_NANOS : TRANSFER_NANOS)
             * (domain.hasNarrowIds() ? 1 : WIDE_ID_TRANSFER_FACTOR);
@@ -206,8 +211,7 @@ final class CostModel {
     }
     VertexDomain domain = contraction.domain();
     double levelCount = 1 + StrictMath.log(Math.min(taskCount, limits.workerCount()));
-    return levelCount
-        * domain.maxVertexCount()
+    return levelCount * countStoredLabels(contraction)
         * edgeTransferNanos
         * (domain.isDense() ? 0.1 : 0.25);
   }
@@ -224,9 +228,9 @@ final class CostModel {
             ? merge.limitThreads((long) (limits.slotCount() / taskCount), (long) taskRecords)
             : maxOperation;
     double speedup =
-        1
-            + (operation.threadCount() - 1)
-                * (operation instanceof Operation.Merge ? MERGE_THREAD_EFFICIENCY : 1);
+        operation instanceof Operation.Merge
+            ? Math.min(maxMergeSpeedup, 1 + (operation.threadCount() - 1) * MERGE_THREAD_EFFICIENCY)
+            : operation.threadCount();
     long memoryBytes = operation.getMemoryBytes(groups) + scope.getExtraBytes();
     double memorySlots =
         limits.workerCount() * (double) Math.floorDiv(limits.taskMemoryBytes(), memoryBytes);

@@ -26,7 +26,7 @@ final class MsfPlanner {
   private static final List<Integer> PREFIX_DEGREES = List.of(2, 3);
 
   /** Each edge per vertex of a prefix is expected to divide the component count by this. */
-  private static final double EXPECTED_CONTRACTION = 4;
+  private static final double EXPECTED_CONTRACTION = 5;
 
   private final JobSpec spec;
   private final ClusterLimits limits;

@@ -33,6 +33,9 @@ final class OperationSizer {
   /** Lets each thread that joins preceding edges read from several machines at once. */
   private static final int MAX_JOIN_READER_BYTES = 24 << 20;
 
+  /** The table entries of a larger batch leave the TLB between its lookups and its links. */
+  private static final int JOIN_BATCH_ROWS = 512;
+
   /** A run of this many full pages gets full pages, although they exceed the L2 cache. */
   private static final int LONG_RUN_PAGES = 64;
 
@@ -158,7 +161,7 @@ final class OperationSizer {
           Math.min(
               merger.getRequiredBytes(domain) - TaskMemory.ALIGNMENT_BYTES, MAX_JOIN_READER_BYTES);
       return new InputScanner(
-          (int) readerBytes, merger.getBufferedRecords() - merger.pageRows(), merger.pageRows());
+          (int) readerBytes, merger.getBufferedRecords() - merger.pageRows(), Math.min(merger.pageRows(), JOIN_BATCH_ROWS));
     }
     int readerBytes =
         Math.clamp(
@@ -167,8 +170,7 @@ final class OperationSizer {
             MAX_JOIN_READER_BYTES);
     return new InputScanner(
         readerBytes,
-        Math.min(readerBytes / 4, maxBufferedRecords / (2L * threadCount)),
-        maxPageRows);
+        Math.min(readerBytes / 4, maxBufferedRecords / (2L * threadCount)), Math.min(maxPageRows, JOIN_BATCH_ROWS));
   }
 
   /**
