@@ -5,8 +5,9 @@ package com.bilwater.winnow.algorithms.msf;
  * vertex becomes a root depends on timing; the sets and the total of the seen counts do not.
  *
  * <p>Threads either all {@linkplain #joinSets join}, which links an unseen vertex under a seen one
- * and otherwise the higher slot under the lower, by compare-and-set, or all {@linkplain #reserveRoot reserve}, or all {@linkplain #linkReservedRoot
- * link}. None of these can create a cycle.
+ * and otherwise the higher slot under the lower, by compare-and-set, or all {@linkplain
+ * #reserveRoot reserve}, or all {@linkplain #linkReservedRoot link}. None of these can create a
+ * cycle.
  */
 final class ConcurrentUnionFind extends UnionFind {
   private static final int UNRESERVED = 1;
@@ -32,13 +33,19 @@ final class ConcurrentUnionFind extends UnionFind {
         second = findRoot(second);
       } else if ((firstValue | secondValue) == 0) {
         markVertex(Math.min(first, second));
-      } else if (firstValue == 0 || (secondValue != 0 && first > second)
-          ? replaceValue(first, firstValue, ~second)
-          : replaceValue(second, secondValue, ~first)) {
+      } else if (linkRoots(first, firstValue, second, secondValue)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns false if another thread has changed the child since its value was read. */
+  private boolean linkRoots(int first, int firstValue, int second, int secondValue) {
+    boolean firstIsChild = firstValue == 0 || (secondValue != 0 && first > second);
+    return firstIsChild
+        ? replaceValue(first, firstValue, ~second)
+        : replaceValue(second, secondValue, ~first);
   }
 
   @Override

@@ -17,9 +17,9 @@ import java.lang.foreign.MemorySegment;
 final class ContractionFilter {
   private final LabelTable labels;
   private final int componentCount;
-  
-/** Each key is stored XOR the largest, so that 0 means that a label has no path yet. */
-private final MemorySegment bottlenecks;
+
+  /** Each key is stored XOR the largest, so that 0 means that a label has no path yet. */
+  private final MemorySegment bottlenecks;
 
   private final int[] candidates = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] lowerLabels = new int[EdgeBatch.MAX_CAPACITY];

@@ -85,12 +85,12 @@ final class CostModel {
   private final RecordCap cap;
   private final double edgeTransferNanos;
   private final double roundNanos;
-private final double maxMergeSpeedup;
+  private final double maxMergeSpeedup;
 
   CostModel(ClusterLimits limits, RecordCap cap, VertexDomain domain) {
     boolean fleet = limits.machineCount() > CONNECTED_PEER_COUNT;
     maxMergeSpeedup = fleet ? MAX_FLEET_MERGE_SPEEDUP : Double.MAX_VALUE;
-roundNanos = fleet ? FLEET_ROUND_NANOS : ROUND_NANOS;
+    roundNanos = fleet ? FLEET_ROUND_NANOS : ROUND_NANOS;
     edgeTransferNanos =
         (fleet ? FLEET_TRANSFER_NANOS : TRANSFER_NANOS)
             * (domain.hasNarrowIds() ? 1 : WIDE_ID_TRANSFER_FACTOR);
@@ -211,7 +211,8 @@ roundNanos = fleet ? FLEET_ROUND_NANOS : ROUND_NANOS;
     }
     VertexDomain domain = contraction.domain();
     double levelCount = 1 + StrictMath.log(Math.min(taskCount, limits.workerCount()));
-    return levelCount * countStoredLabels(contraction)
+    return levelCount
+        * countStoredLabels(contraction)
         * edgeTransferNanos
         * (domain.isDense() ? 0.1 : 0.25);
   }
@@ -275,11 +276,13 @@ roundNanos = fleet ? FLEET_ROUND_NANOS : ROUND_NANOS;
   private static double estimateContracted(
       Scope.Contraction contraction, Operation operation, double taskRecords) {
 
+    double largestFraction =
+        (double) contraction.largestSize() / (double) contraction.domain().maxVertexCount();
     double sortedRecords =
         operation instanceof Operation.Merge
             ? taskRecords
             : Math.min(
-                taskRecords,
+                taskRecords * (1 - largestFraction * largestFraction),
                 SORTED_EDGES_PER_LABEL * operation.threadCount() * contraction.getMaxLabel());
     return taskRecords * (READ_NANOS + estimateLabelLookup(contraction))
         + sortedRecords * (operation instanceof Operation.Merge ? MERGE_NANOS : SCAN_NANOS)

@@ -29,6 +29,7 @@ final class LabelWriter {
   static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.INT64);
 
   private static final int GROUPS_PER_THREAD = 16;
+  private static final int MAX_SHARED_PAGE_LABELS = MAX_GROUP_SIZE / 8;
   private static final int SAMPLE_SIZE = 1024;
   private static final int NO_ROOT = -1;
 
@@ -37,7 +38,7 @@ final class LabelWriter {
   private final UnionFind components;
   private final RecordWriter run;
   private final RecordBatch page = new RecordBatch(COLUMN_TYPES, MAX_GROUP_SIZE);
-  private final long[] values = page.getLongs(0);
+  private final long[] values = new long[MAX_GROUP_SIZE];
   private final List<Group> groups = new ArrayList<>();
   private int pendingGroupCount;
   private int largestRoot = NO_ROOT;
@@ -83,6 +84,7 @@ final class LabelWriter {
       components.getVertices().listSparseSlots(slots, count -> addSparseGroup(slots, count));
     }
     writePendingGroups();
+    flushPage();
     return new Scope.Contraction(
         domain, UnionFind.countSeenVertices(threads.states()), maxLabel, largestSize, false);
   }
@@ -168,17 +170,17 @@ final class LabelWriter {
     return otherCount;
   }
 
+  /** A page has one bit width, so each part gets its own, unless nearly all values are bitmaps. */
   private void writeGroup(Group group) {
+    boolean sharesPages = domain.isDense() && group.otherCount <= MAX_SHARED_PAGE_LABELS;
     values[0] = group.vertexCount;
-    writePage(1);
+    appendValues(values, 1, sharesPages);
     if (!domain.isDense()) {
-      System.arraycopy(group.sparseIds, 0, values, 0, group.vertexCount);
-      writePage(group.vertexCount);
+      appendValues(group.sparseIds, group.vertexCount, false);
     }
-    System.arraycopy(group.bitmap, 0, values, 0, group.bitmap.length);
-    writePage(Math.ceilDiv(group.vertexCount, Integer.SIZE));
+    appendValues(group.bitmap, Math.ceilDiv(group.vertexCount, Integer.SIZE), sharesPages);
     assignLabels(group.roots, group.otherCount);
-    writePage(group.otherCount);
+    appendValues(values, group.otherCount, sharesPages);
     largestSize += group.vertexCount - group.otherCount;
   }
 
@@ -198,8 +200,19 @@ final class LabelWriter {
     }
   }
 
-  private void writePage(int rowCount) {
-    page.setRowCount(rowCount);
+  private void appendValues(long[] source, int count, boolean sharesPage) {
+    if (page.getRowCount() + count > page.getCapacity()) {
+      flushPage();
+    }
+    System.arraycopy(source, 0, page.getLongs(0), page.getRowCount(), count);
+    page.setRowCount(page.getRowCount() + count);
+    if (!sharesPage) {
+      flushPage();
+    }
+  }
+
+  private void flushPage() {
     run.writeBatch(page);
+    page.setRowCount(0);
   }
 }

@@ -9,9 +9,9 @@ import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,11 +82,15 @@ final class MsfPlanner {
     return listPrefixes().flatMap(prefix -> listPrefixPlans(prefix).stream()).toList();
   }
 
-  /** Returns the cheapest prefix of each round count, with the cheapest admissible fallback. */
+  /** Returns the cheapest prefix of each kind, with the cheapest admissible fallback. */
   private List<MsfPlan> listPrefixPlans(Scope.Prefix scope) {
-    Map<Integer, Pass> prefixes = new TreeMap<>();
+    Map<List<?>, Pass> prefixes = new LinkedHashMap<>();
     for (Pass prefix : createPassPlanner(scope).listPasses()) {
-      prefixes.putIfAbsent(prefix.getRoundCount(), prefix);
+      // A prefix with join runs stores more, so it may not fit where one without them does.
+      boolean writesJoinRuns =
+          prefix.stages().getFirst().operation() instanceof Operation.Select select
+              && select.writesJoinRun();
+      prefixes.putIfAbsent(List.of(prefix.getRoundCount(), writesJoinRuns), prefix);
     }
     List<Pass> fallbacks = wholeGraphPlanner.listPasses();
     long maxStoredRecords = limits.getRecordCap(recordCount).clusterStoredRecords();

@@ -161,7 +161,9 @@ final class OperationSizer {
           Math.min(
               merger.getRequiredBytes(domain) - TaskMemory.ALIGNMENT_BYTES, MAX_JOIN_READER_BYTES);
       return new InputScanner(
-          (int) readerBytes, merger.getBufferedRecords() - merger.pageRows(), Math.min(merger.pageRows(), JOIN_BATCH_ROWS));
+          (int) readerBytes,
+          merger.getBufferedRecords() - merger.pageRows(),
+          Math.min(merger.pageRows(), JOIN_BATCH_ROWS));
     }
     int readerBytes =
         Math.clamp(
@@ -170,7 +172,8 @@ final class OperationSizer {
             MAX_JOIN_READER_BYTES);
     return new InputScanner(
         readerBytes,
-        Math.min(readerBytes / 4, maxBufferedRecords / (2L * threadCount)), Math.min(maxPageRows, JOIN_BATCH_ROWS));
+        Math.min(readerBytes / 4, maxBufferedRecords / (2L * threadCount)),
+        Math.min(maxPageRows, JOIN_BATCH_ROWS));
   }
 
   /**

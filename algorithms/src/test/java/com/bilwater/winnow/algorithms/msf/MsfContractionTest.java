@@ -15,8 +15,8 @@ import com.bilwater.winnow.core.job.JobSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +28,7 @@ class MsfContractionTest {
   private static final ClusterLimits SMALL_FRACTION = createLimits(200, WORKER_TASK_BYTES, 0.1);
   private static final ClusterLimits SMALL_MEMORY = createLimits(4, 800 << 10, 1);
 
-  /** Runs every plan with a prefix, and checks its result. */
+  /** Runs plans with a prefix, the smaller one first, and checks their results. */
   private static List<JobOutcome> runPrefixPlans(
       JobInput input,
       ClusterLimits limits,
@@ -38,7 +38,7 @@ class MsfContractionTest {
     List<JobOutcome> outcomes =
         new MsfPlanner(spec, input.computeStatistics(), limits)
             .listPrefixPlans().stream()
-                .flatMap(plan -> Stream.of(forceContraction(plan, 1), forceContraction(plan, 5)))
+                .flatMap(plan -> forceContraction(plan).stream())
                 .map(
                     plan ->
                         InProcessEngine.runJob(new MsfAlgorithm(_ -> plan), spec, input, limits, 1))
@@ -51,12 +51,18 @@ class MsfContractionTest {
     return runPrefixPlans(input, limits, Map.of(), ExpectedForest.computeForest(input));
   }
 
-  private static MsfPlan forceContraction(MsfPlan plan, int rangeCount) {
-    return new MsfPlan(
-        Objects.requireNonNull(plan.prefix()).withRangeCount(rangeCount),
-        plan.wholeGraph().withCost(Double.MAX_VALUE),
-        plan.limits(),
-        plan.loadLimit());
+  /** Keeps the smaller prefix with join runs, in ranges, and the larger one with neither. */
+  private static Optional<MsfPlan> forceContraction(MsfPlan plan) {
+    Pass prefix = Objects.requireNonNull(plan.prefix());
+    Operation.Select select = (Operation.Select) prefix.stages().getFirst().operation();
+    boolean smaller = select.prefixEdgeCount() < 3 * prefix.getDomain().maxVertexCount();
+    return Optional.of(
+            new MsfPlan(
+                prefix.withRangeCount(smaller ? 5 : 1),
+                plan.wholeGraph().withCost(Double.MAX_VALUE),
+                plan.limits(),
+                plan.loadLimit()))
+        .filter(_ -> smaller == select.writesJoinRun());
   }
 
   /** After a contraction, the last round writes only a part of the result. */
@@ -115,7 +121,8 @@ class MsfContractionTest {
     JobInput input = GraphShape.RANDOM.createGraph(400_000, vertexCount, weights, Ids.DENSE, 7);
 
     assertThat(runPrefixPlans(input, createLimits(2, WORKER_TASK_BYTES, 1)))
-        .allSatisfy(
+        .last()
+        .satisfies(
             outcome ->
                 assertThat(outcome.rounds().getFirst().shuffleRecords())
                     .isBetween(3L * vertexCount, 6L * vertexCount));

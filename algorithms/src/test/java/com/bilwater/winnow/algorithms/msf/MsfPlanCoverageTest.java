@@ -99,7 +99,7 @@ class MsfPlanCoverageTest {
       reached.addAll(assertDoesNotThrow(() -> runJob(jobSeed), "seed " + seed));
     }
 
-    // Small random graphs rarely leave enough edges for several threads in these merges.
+    // Few random plans have a level of fewer groups, or merges large enough for several threads.
     ClusterLimits limits = createMulticoreLimits(8, 4, 64 << 20, 1);
     for (Ids ids : List.of(Ids.DENSE, Ids.RANDOM)) {
       reached.addAll(
@@ -108,6 +108,13 @@ class MsfPlanCoverageTest {
               limits,
               1,
               MsfPlanCoverageTest::findPlanOfFourGroups,
+              List::getFirst));
+      reached.addAll(
+          runPlan(
+              GraphShape.RANDOM.createGraph(200_000, 15_000, Weights.ASCENDING, ids, 1),
+              createLimits(16, 900 << 10, 1),
+              1,
+              MsfPlanCoverageTest::findPlanOfFewerGroups,
               List::getFirst));
       reached.addAll(
           runPlan(
@@ -161,6 +168,20 @@ class MsfPlanCoverageTest {
         seed,
         planner -> drawPlan(random, planner, prefixed),
         passes -> drawSecondPass(new SplittableRandom(seed), passes));
+  }
+
+  private static MsfPlan findPlanOfFewerGroups(MsfPlanner planner) {
+    return planner.listSinglePassPlans().stream()
+        .filter(
+            plan ->
+                plan.wholeGraph().stages().stream()
+                    .skip(1)
+                    .limit(2)
+                    .map(stage -> stage.groups().groupCount())
+                    .toList()
+                    .equals(List.of(8, 4)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static MsfPlan findPlanOfFourGroups(MsfPlanner planner) {

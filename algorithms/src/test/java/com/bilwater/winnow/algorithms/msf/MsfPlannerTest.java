@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
+import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -93,6 +94,28 @@ class MsfPlannerTest {
 
     assertThat(plan.rounds().getFirst().name()).isEqualTo("select prefix");
     assertThat(plan.rounds().getFirst().shuffleRecords()).isLessThan((long) (7 * vertexCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"160, 3, 5200, 0.125", "320, 3, 5200, 0.06", "2000, 16, 57344, 0.01"})
+  void givesTheProductionForestMultithreadedRangesAndOneFilterTaskPerWorker(
+      int workerCount, int coreCount, long taskMebibytes, double fraction) {
+    InputStatistics statistics = createStatistics(3e10, 1.25e8, true);
+    ClusterLimits limits =
+        JobFixtures.createMulticoreLimits(workerCount, coreCount, taskMebibytes << 20, fraction);
+    MsfPlanner planner = new MsfPlanner(createSpec("msf", 0, Map.of()), statistics, limits);
+    MsfPlan plan = planner.choosePlan();
+    Pass prefix = Objects.requireNonNull(plan.prefix());
+    Scope.Contraction contraction =
+        new Scope.Contraction(
+            VertexDomain.create(statistics), 124_000_000, 100_000, 120_000_000, false);
+    Stage filter = planner.listSecondPasses(plan, contraction).getFirst().stages().getFirst();
+
+    assertThat(plan.toJobPlan().rounds()).hasSizeLessThanOrEqualTo(6);
+    assertThat(prefix.rangeCount()).isGreaterThanOrEqualTo(4);
+    assertThat(prefix.stages().getLast().operation().threadCount()).isEqualTo(coreCount);
+    assertThat(filter.taskCount()).isEqualTo(workerCount);
+    assertThat(filter.operation().threadCount()).isEqualTo(coreCount);
   }
 
   @Test

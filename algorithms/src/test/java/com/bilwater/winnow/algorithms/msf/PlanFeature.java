@@ -19,6 +19,7 @@ enum PlanFeature {
   SPARSE_PARALLEL_RANGES,
   PARALLEL_MERGE_OF_A_GROUP_PAIR,
   PARALLEL_MERGE_OF_A_CONTRACTION,
+  JOIN_RUNS,
   PREFIX_MERGE_LEVEL,
   SERIAL_LABELS,
   DENSE_PARALLEL_LABELS,
@@ -69,6 +70,11 @@ enum PlanFeature {
       case SPARSE_PARALLEL_RANGES -> joins && parallel && !dense && contraction == null;
       case PARALLEL_MERGE_OF_A_GROUP_PAIR -> merge && parallel && groupCount > 1;
       case PARALLEL_MERGE_OF_A_CONTRACTION -> merge && parallel && contraction != null;
+      case JOIN_RUNS ->
+          joins
+              && task.scope() instanceof Scope.Prefix
+              && first.operation() instanceof Operation.Select select
+              && select.writesJoinRun();
       case PREFIX_MERGE_LEVEL ->
           merge && !task.isLastStage() && task.scope() instanceof Scope.Prefix;
       case SERIAL_LABELS -> task.writesLabels() && !parallel;
