@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>com.bilwater.winnow</groupId>
+      <artifactId>winnow-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.bilwater.winnow</groupId>
       <artifactId>winnow-algorithms</artifactId>
     </dependency>
     <dependency>

@@ -18,5 +18,32 @@
       <groupId>com.bilwater.winnow</groupId>
       <artifactId>winnow-protocol</artifactId>
     </dependency>
+    <!-- Only the Parquet writer is used, so the libraries of the input readers are excluded. -->
+    <dependency>
+      <groupId>com.bilwater.winnow</groupId>
+      <artifactId>winnow-formats</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>ch.randelshofer</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>com.github.davidmoten</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.airlift</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.apache.commons</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.brotli</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

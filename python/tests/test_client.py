@@ -1,5 +1,6 @@
 """Runs the client against scripted loopback servers."""
 
+import contextlib
 import hashlib
 import json
 import tempfile
@@ -47,7 +48,10 @@ class ClientTest(unittest.TestCase):
 
             do_POST = do_PUT = do_GET
 
-        server = HTTPServer(("127.0.0.1", 0), Handler)
+        return self.serve_requests(Handler)
+
+    def serve_requests(self, handler: type[BaseHTTPRequestHandler]) -> str:
+        server = HTTPServer(("127.0.0.1", 0), handler)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -114,6 +118,29 @@ class ClientTest(unittest.TestCase):
         Client(self.start_server(encode_download(TABLE["digest"])), self.directory).download_result(job, output_file)
         self.assertEqual(output_file.read_bytes(), b"PAR1")
         self.assertIn("format=parquet", self.request_paths[-1])
+
+    def test_downloads_ranges_from_the_workers_that_finish_them(self) -> None:
+        test_ended = threading.Event()
+        self.addCleanup(test_ended.set)
+
+        class EndlessHandler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_response_only(200)
+                self.end_headers()
+                with contextlib.suppress(OSError):
+                    while not test_ended.wait(0.05):
+                        self.wfile.write(bytes(1 << 16))
+
+        slow_worker, failing_worker = self.serve_requests(EndlessHandler), self.start_server((503, b""))
+        texts = [RESULT[:14], RESULT[14:], b""]
+        parts = [
+            {"first_row": row, "row_count": 1, "worker_urls": [*urls, self.start_server((200, texts[row]))]}
+            for row, urls in enumerate([[slow_worker], [failing_worker], []])
+        ]
+        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [{**TABLE, "byte_count": 1 << 30}]})))
+        client = Client(self.start_server((200, json.dumps({"parts": parts}).encode())), self.directory)
+        client.download_result(job, self.directory / "result.csv")
+        self.assertEqual((self.directory / "result.csv").read_bytes(), RESULT)
 
     def test_refuses_output_url(self) -> None:
         job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [TABLE]})))

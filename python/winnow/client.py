@@ -99,7 +99,7 @@ class Client:
         """
         if table not in job.tables:
             raise WinnowError("INVALID_PARAMETER", f"Job {job.id} is {job.state} and has no table '{table}'")
-        download_table(self._transport, _get_job_path(job.id), table, job.tables[table].digest, output_file)
+        download_table(self._transport, _get_job_path(job.id), table, job.tables[table], output_file)
 
     def download_tables(self, job: Job, output_file: str | Path) -> None:
         """Writes the primary table to NAME.csv, last, and any other to NAME.TABLE.csv, as the commands do."""

@@ -7,22 +7,26 @@ import http.client
 import os
 import re
 import uuid
+from collections.abc import Iterable, Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import BinaryIO
 from urllib.parse import quote
 
-from .model import WinnowError
+from .model import Table, WinnowError
+from .ranges import RangeDownload
 from .transport import Transport, read_body
 
 BUFFER_BYTES = 1 << 20
 PARQUET_TRAILER_BYTES = 64
+MIN_RANGE_DOWNLOAD_BYTES = 4 << 20
 # Damage in transit does not recur, so further mismatches mean that the stored rows differ.
 MAX_MISMATCH_COUNT = 3
 # One slash is enough, because pathlib collapses the two of a URL.
 URL_PREFIX = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):/")
 
 
-def download_table(transport: Transport, job_path: str, table: str, digest: str, output_file: str | Path) -> None:
+def download_table(transport: Transport, job_path: str, table_name: str, table: Table, output_file: str | Path) -> None:
     if match := URL_PREFIX.match(str(output_file)):
         raise WinnowError(
             "INVALID_PARAMETER", f"output_file {output_file} has the scheme {match[1]}, but must be a local path"
@@ -31,18 +35,25 @@ def download_table(transport: Transport, job_path: str, table: str, digest: str,
     if target.exists() and not target.is_file():
         raise WinnowError("INVALID_PARAMETER", f"output_file {target} is not a regular file")
     is_parquet = str(output_file).lower().endswith(".parquet")
-    path = f"{job_path}/result?table={quote(table)}" + ("&format=parquet&trailer=true" if is_parquet else "")
+    query = f"?table={quote(table_name)}"
+
+    def write_table(file: BinaryIO) -> bool:
+        if is_parquet or table.byte_count <= MIN_RANGE_DOWNLOAD_BYTES:
+            path = f"{job_path}/result{query}" + ("&format=parquet&trailer=true" if is_parquet else "")
+            return transport.call_coordinator(
+                "GET", path, None, lambda body: _copy_chunks(_read_chunks(body), file, table.digest, is_parquet)
+            )
+        with closing(RangeDownload(transport, job_path, query).read_ranges()) as ranges:
+            return _copy_chunks(ranges, file, table.digest, is_parquet)
+
     temporary_file = target.with_name(f".winnow-{uuid.uuid4().hex}.tmp")
     try:
         with temporary_file.open("xb") as file:
-            if not any(
-                transport.call_coordinator("GET", path, None, lambda body: _copy_table(body, file, digest, is_parquet))
-                for _ in range(MAX_MISMATCH_COUNT)
-            ):
+            if not any(write_table(file) for _ in range(MAX_MISMATCH_COUNT)):
                 raise WinnowError(
                     "RESULT_LOST",
-                    f"{MAX_MISMATCH_COUNT} downloads of {path} did not match the published SHA-256 {digest}; "
-                    "run the job again",
+                    f"{MAX_MISMATCH_COUNT} downloads of {job_path}/result{query} did not match the published "
+                    f"SHA-256 {table.digest}; run the job again",
                 )
             file.flush()
             os.fsync(file.fileno())
@@ -51,7 +62,12 @@ def download_table(transport: Transport, job_path: str, table: str, digest: str,
         temporary_file.unlink(missing_ok=True)
 
 
-def _copy_table(response: http.client.HTTPResponse, file: BinaryIO, csv_digest: str, is_parquet: bool) -> bool:
+def _read_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
+    while data := read_body(response, BUFFER_BYTES):
+        yield data
+
+
+def _copy_chunks(chunks: Iterable[bytes], file: BinaryIO, csv_digest: str, is_parquet: bool) -> bool:
     """Replaces the contents of file, and returns whether they match csv_digest.
 
     Parquet is followed by a trailer: the SHA-256 of the file and then of the digest of its rows as CSV.
@@ -60,7 +76,7 @@ def _copy_table(response: http.client.HTTPResponse, file: BinaryIO, csv_digest: 
     file.truncate()
     file_digest = hashlib.sha256()
     trailer = b""
-    while data := read_body(response, BUFFER_BYTES):
+    for data in chunks:
         if is_parquet:
             data = trailer + data
             data, trailer = data[:-PARQUET_TRAILER_BYTES], data[-PARQUET_TRAILER_BYTES:]

@@ -26,10 +26,11 @@ class Reason:
 
 @dataclass(frozen=True)
 class Table:
-    """A result table; digest is the SHA-256 of its CSV form."""
+    """A result table; digest and byte_count are the SHA-256 and the size of its CSV form."""
 
     record_count: int
     digest: str
+    byte_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -52,7 +53,10 @@ class Job:
             name=document["name"],
             state=document["state"],
             reason=Reason(reason["code"], reason["message"]) if reason else None,
-            tables={table["name"]: Table(table["record_count"], table["digest"]) for table in tables},
+            tables={
+                table["name"]: Table(table["record_count"], table["digest"], table.get("byte_count", 0))
+                for table in tables
+            },
             document=document,
         )
 

@@ -131,9 +131,8 @@ final class CoordinatorConnection {
         continue;
       }
       try (InputStream body = HttpTransport.openResponse(connection)) {
-        // Workers serve results; the leader serves everything else.
         int pathIndex = url.toString().lastIndexOf(request.path());
-        if (!url.getPath().endsWith("/result") && pathIndex > 0) {
+        if (pathIndex > 0) {
           preferredUrl = URI.create(url.toString().substring(0, pathIndex));
           nodeScheme = connection.getHeaderField(ApiHeaders.NODE_SCHEME);
         }

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -17,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The download of one row range as CSV. A request that fails, or takes much longer than those for
- * other ranges, is repeated on another worker, and the first complete response is used.
+ * The download of one row range. A request that fails, or takes much longer than those for other
+ * ranges, is repeated on another worker, and the first complete response is used.
  */
 final class PartFetch implements AutoCloseable {
   /** The requests and buffers of a table. Its methods are called from several threads. */
@@ -30,7 +29,7 @@ final class PartFetch implements AutoCloseable {
         throws IOException;
 
     /** Returns the CSV text of a page stream. */
-    ByteArrayOutputStream formatPages(Part part, ByteArrayOutputStream pages) throws IOException;
+    ByteArrayOutputStream formatPages(Part part, byte[] pages) throws IOException;
 
     /** Asks the leader for the current workers of {@code part}. */
     List<String> listWorkerUrls(Part part) throws InterruptedException;
@@ -44,9 +43,12 @@ final class PartFetch implements AutoCloseable {
     ByteArrayOutputStream acquireBuffer();
   }
 
-  /** Has either the text or a failure. */
-  private record Outcome(
-      String workerUrl, @Nullable ByteArrayOutputStream text, @Nullable Throwable failure) {}
+  /** A range as CSV text and, if the worker sent one, as a page stream. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Rows(ByteArrayOutputStream text, byte @Nullable [] pages) {}
+
+  /** Has either the rows or a failure. */
+  private record Outcome(String workerUrl, @Nullable Rows rows, @Nullable Throwable failure) {}
 
   private final Part part;
   private final Source source;
@@ -70,8 +72,8 @@ final class PartFetch implements AutoCloseable {
     startRequest();
   }
 
-  /** Returns the text. Further requests start only while this method waits. */
-  ByteArrayOutputStream awaitText() throws InterruptedException {
+  /** Returns the rows. Further requests start only while this method waits. */
+  Rows awaitRows() throws InterruptedException {
     while (true) {
       long remainingNanos = requestStartNanos + source.getSlowRequestNanos() - System.nanoTime();
       Outcome outcome =
@@ -88,7 +90,7 @@ final class PartFetch implements AutoCloseable {
       activeUrls.remove(outcome.workerUrl());
       switch (outcome.failure()) {
         case null -> {
-          return Objects.requireNonNull(outcome.text());
+          return Objects.requireNonNull(outcome.rows());
         }
         case IOException failure -> retryRequest(failure);
         case RuntimeException failure -> throw failure;
@@ -109,13 +111,13 @@ final class PartFetch implements AutoCloseable {
   }
 
   private void startRequest() {
-    Optional<String> workerUrl = ranking.selectWorker(unusedUrls.stream());
-    if (workerUrl.isPresent()) {
-      unusedUrls.remove(workerUrl.get());
-      activeUrls.add(workerUrl.get());
+    if (!unusedUrls.isEmpty()) {
+      String workerUrl = ranking.startRequest(unusedUrls);
+      unusedUrls.remove(workerUrl);
+      activeUrls.add(workerUrl);
       requestStartNanos = System.nanoTime();
       int timeoutMillis = schedule.getTimeoutMillis();
-      DownloadSink.THREADS.execute(() -> outcomes.add(runRequest(workerUrl.get(), timeoutMillis)));
+      FileSink.THREADS.execute(() -> outcomes.add(runRequest(workerUrl, timeoutMillis)));
     }
   }
 
@@ -125,12 +127,16 @@ final class PartFetch implements AutoCloseable {
       boolean pageStream =
           source.readPart(part, workerUrl, timeoutMillis, createCancellableStream(body));
       received = true;
-      return new Outcome(workerUrl, pageStream ? source.formatPages(part, body) : body, null);
+      byte[] pages = pageStream ? body.toByteArray() : null;
+      return new Outcome(
+          workerUrl, new Rows(pages == null ? body : source.formatPages(part, pages), pages), null);
     } catch (IOException e) {
       ranking.recordFailure(workerUrl);
       return new Outcome(workerUrl, null, e);
     } catch (RuntimeException | OutOfMemoryError e) {
       return new Outcome(workerUrl, null, e);
+    } finally {
+      ranking.finishRequest(workerUrl);
     }
   }
 

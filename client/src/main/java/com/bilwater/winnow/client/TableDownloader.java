@@ -1,23 +1,27 @@
 package com.bilwater.winnow.client;
 
-import com.bilwater.winnow.client.CoordinatorConnection.Request;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.result.ParquetTrailer;
+import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.core.result.ResultWriter;
+import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Writes result tables to files, which appear only if they match the published digest. */
 final class TableDownloader {
   /** Damage in transit does not recur, so further mismatches mean that the stored rows differ. */
   private static final int MAX_MISMATCH_COUNT = 3;
 
-  private static final int COPY_BUFFER_BYTES = 64 * 1024;
+  /** A smaller table arrives as CSV before this process could load and compile the page decoder. */
+  private static final long MIN_PAGE_STREAM_CSV_BYTES = 2 << 20;
 
   private final CoordinatorConnection coordinators;
   private final HttpTransport transport;
@@ -36,7 +40,7 @@ final class TableDownloader {
     boolean parquet = outputFile.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
     try (AtomicFile file = new AtomicFile(outputFile)) {
       for (int mismatchCount = 0; mismatchCount < MAX_MISMATCH_COUNT; mismatchCount++) {
-        if (parquet ? downloadParquet(jobId, table, file) : downloadCsv(jobId, table, file)) {
+        if (writeFile(jobId, table, file, parquet).equals(table.digest())) {
           file.commit();
           return;
         }
@@ -48,44 +52,47 @@ final class TableDownloader {
             .formatted(MAX_MISMATCH_COUNT, table.name(), jobId, table.digest()));
   }
 
-  /** Replaces the contents of {@code file}, and returns whether they match the digest. */
-  private boolean downloadCsv(String jobId, JobStatus.Table table, AtomicFile file)
+  /** Replaces the contents of {@code file}, and returns the digest of its rows as CSV. */
+  private String writeFile(String jobId, JobStatus.Table table, AtomicFile file, boolean parquet)
       throws IOException, InterruptedException {
-    try (DownloadSink sink = new DownloadSink(file, table.byteCount())) {
-      new CsvDownload(coordinators, transport, ranking, jobId, table, pageStreamsEnabled)
-          .writeTable(sink);
-      return sink.finishDownload().finishDigest().equals(table.digest());
+    boolean usesPageStreams =
+        parquet || (pageStreamsEnabled && table.byteCount() >= MIN_PAGE_STREAM_CSV_BYTES);
+    RangeDownload download =
+        new RangeDownload(coordinators, transport, ranking, jobId, table, usesPageStreams);
+    try (FileSink sink = new FileSink(file, table.byteCount())) {
+      String digest =
+          parquet
+              ? writeParquet(download, sink)
+              : download.readTable(rows -> rows.text().writeTo(sink));
+      sink.finishWrites();
+      return digest;
     }
   }
 
-  /** Replaces the contents of {@code file}, and returns whether they match the digest. */
-  private boolean downloadParquet(String jobId, JobStatus.Table table, AtomicFile file)
-      throws InterruptedException {
-    String path =
-        ApiPaths.getJobPath(jobId)
-            + "/result?format=parquet&trailer=true&table="
-            + ApiPaths.encodeComponent(table.name());
-    return coordinators.sendRequest(
-        new Request("GET", path),
-        body -> {
-          try (DownloadSink sink = new DownloadSink(file, table.byteCount())) {
-            byte[] trailer = copyBeforeTrailer(body, sink);
-            return Arrays.equals(
-                trailer, ParquetTrailer.computeTrailer(sink.finishDownload(), table.digest()));
-          }
-        });
-  }
-
-  /** Copies all of {@code body} but its last bytes, and returns those. */
-  private static byte[] copyBeforeTrailer(InputStream body, OutputStream output)
-      throws IOException {
-    int trailerBytes = ParquetTrailer.BYTE_COUNT;
-    byte[] buffer = Arrays.copyOf(body.readNBytes(trailerBytes), trailerBytes + COPY_BUFFER_BYTES);
-    int byteCount;
-    while ((byteCount = body.read(buffer, trailerBytes, COPY_BUFFER_BYTES)) >= 0) {
-      output.write(buffer, 0, byteCount);
-      System.arraycopy(buffer, byteCount, buffer, 0, trailerBytes);
-    }
-    return Arrays.copyOf(buffer, trailerBytes);
+  private static String writeParquet(RangeDownload download, OutputStream output)
+      throws IOException, InterruptedException {
+    // The columns arrive with the first range, which also has them in its hashed text.
+    AtomicReference<@Nullable ResultWriter> writer = new AtomicReference<>();
+    String digest =
+        download.readTable(
+            rows -> {
+              byte[] pages = rows.pages();
+              if (pages == null) {
+                throw new WinnowException(
+                    ErrorCode.INCOMPATIBLE_VERSION,
+                    "A worker has another page version than this client; download CSV, or use the"
+                        + " cluster's release");
+              }
+              PageStream.copyRows(
+                  new ByteArrayInputStream(pages),
+                  columns -> {
+                    if (writer.get() == null) {
+                      writer.set(ResultFormat.PARQUET.openWriter(columns, output));
+                    }
+                    return Objects.requireNonNull(writer.get());
+                  });
+            });
+    Objects.requireNonNull(writer.get()).finish();
+    return digest;
   }
 }

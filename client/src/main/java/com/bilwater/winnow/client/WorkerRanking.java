@@ -1,28 +1,39 @@
 package com.bilwater.winnow.client;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
-/** Remembers which workers recently failed or delayed a download. Thread-safe. */
+/**
+ * Spreads a client's requests over the workers that have not recently failed or been slow.
+ * Thread-safe.
+ */
 final class WorkerRanking {
-  private static final long PENALTY_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private final Map<String, Long> failureNanosByUrl = new ConcurrentHashMap<>();
+  private final Map<String, Long> failureNanosByUrl = new HashMap<>();
+  private final Map<String, Integer> requestCountsByUrl = new HashMap<>();
 
-  void recordFailure(String workerUrl) {
-    failureNanosByUrl.put(workerUrl, System.nanoTime());
+  /** Selects the worker with the fewest open requests, if possible without a recent failure. */
+  synchronized String startRequest(List<String> workerUrls) {
+    failureNanosByUrl.values().removeIf(nanos -> System.nanoTime() - nanos > PENALTY_NANOS);
+    String workerUrl =
+        Collections.min(
+            workerUrls,
+            Comparator.<String, Boolean>comparing(failureNanosByUrl::containsKey)
+                .thenComparingInt(url -> requestCountsByUrl.getOrDefault(url, 0)));
+    requestCountsByUrl.merge(workerUrl, 1, Integer::sum);
+    return workerUrl;
   }
 
-  /** Returns the first worker without a recent failure, or else the one whose failure is oldest. */
-  Optional<String> selectWorker(Stream<String> workerUrls) {
-    long nowNanos = System.nanoTime();
-    failureNanosByUrl.values().removeIf(nanos -> nowNanos - nanos > PENALTY_NANOS);
-    return workerUrls.min(
-        Comparator.comparingLong(
-            url -> failureNanosByUrl.getOrDefault(url, nowNanos - 2 * PENALTY_NANOS) - nowNanos));
+  synchronized void finishRequest(String workerUrl) {
+    requestCountsByUrl.merge(workerUrl, -1, Integer::sum);
+  }
+
+  synchronized void recordFailure(String workerUrl) {
+    failureNanosByUrl.put(workerUrl, System.nanoTime());
   }
 }

@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
@@ -24,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,6 +93,12 @@ class TableDownloaderTest {
         });
     startWorker(TableDownloaderTest::sendWholeBody);
     assertThat(downloadFile("result.csv")).hasBinaryContent(formatCsv(0, rowCount));
+    if (sendsPages) {
+      assertThat(downloadFile("result.parquet")).hasBinaryContent(formatParquet());
+    } else {
+      assertThatThrownBy(() -> downloadFile("result.parquet"))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE_VERSION);
+    }
   }
 
   @Test
@@ -129,22 +137,27 @@ class TableDownloaderTest {
   @ValueSource(strings = {"result.csv", "result.parquet"})
   void replacesOutputOnlyWithMatchingDigest(String fileName) throws Exception {
     rowCount = 3;
+    sendsPages = true;
     AtomicInteger corruptResponseCount = new AtomicInteger(5);
     startWorker(
         (exchange, body) -> {
-          body[1] ^= (byte) (corruptResponseCount.getAndDecrement() > 0 ? 1 : 0);
+          // This is in the last name.
+          body[new String(body, StandardCharsets.ISO_8859_1).lastIndexOf("host")] ^=
+              (byte) (corruptResponseCount.getAndDecrement() > 0 ? 1 : 0);
           sendWholeBody(exchange, body);
         });
     Path output = Files.writeString(directory.resolve(fileName), "earlier");
     assertThatThrownBy(() -> downloadFile(fileName)).hasMessageContaining("published digest");
     assertThat(output).hasContent("earlier");
-    assertThat(downloadFile(fileName)).hasBinaryContent(formatCsv(0, rowCount));
+    assertThat(downloadFile(fileName))
+        .hasBinaryContent(fileName.endsWith(".csv") ? formatCsv(0, rowCount) : formatParquet());
     assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"result.csv", "result.parquet"})
   void rejectsIntactTableOfAnotherJob(String fileName) throws Exception {
+    sendsPages = true;
     startWorker(TableDownloaderTest::sendWholeBody);
     assertThatThrownBy(() -> downloadFile(fileName, computeDigest(formatCsv(0, 1))))
         .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_LOST);
@@ -222,16 +235,11 @@ class TableDownloaderTest {
             .toList());
   }
 
-  /** The client does not parse Parquet, so the CSV stands for the file. */
   private byte[] createBody(HttpExchange exchange) throws IOException {
     Matcher range =
         Pattern.compile("first_row=(\\d+)&row_count=(\\d+)")
             .matcher(exchange.getRequestURI().getQuery());
-    if (!range.find()) {
-      String file = new String(formatCsv(0, rowCount), UTF_8);
-      String csvDigest = computeDigest(file.getBytes(UTF_8));
-      return (file + computeDigest((file + csvDigest).getBytes(UTF_8))).getBytes(UTF_8);
-    }
+    assertThat(range.find()).isTrue();
     int firstRow = Integer.parseInt(range.group(1));
     int count = Integer.parseInt(range.group(2));
     exchange
@@ -267,6 +275,15 @@ class TableDownloaderTest {
     PageStream.createPageWriter(stream).writeBatch(batch);
     stream.write(new byte[PageStream.MIN_PADDING_BYTES]);
     return stream.toByteArray();
+  }
+
+  private byte[] formatParquet() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    PageStream.copyRows(
+            new ByteArrayInputStream(encodePages(0, rowCount)),
+            columns -> ResultFormat.PARQUET.openWriter(columns, file))
+        .finish();
+    return file.toByteArray();
   }
 
   private static String computeDigest(byte[] bytes) {

@@ -17,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Rows of a table as pages, which a client converts to CSV. They take about a third of the bytes.
@@ -84,12 +85,28 @@ public final class PageStream {
    */
   public static void convertToCsv(InputStream stream, OutputStream output, boolean hasHeader)
       throws IOException {
+    copyRows(
+            stream,
+            columns -> {
+              CsvWriter writer = new CsvWriter(columns, output);
+              if (hasHeader) {
+                writer.writeHeader();
+              }
+              return writer;
+            })
+        .finish();
+  }
+
+  /**
+   * Writes the rows of {@code stream} to the writer for its columns, and returns that writer.
+   *
+   * @throws IOException if {@code stream} fails, is truncated or is malformed
+   */
+  public static ResultWriter copyRows(
+      InputStream stream, Function<List<Column>, ResultWriter> writerFactory) throws IOException {
     DataInputStream input = new DataInputStream(stream);
     List<Column> columns = readHeader(input);
-    CsvWriter writer = new CsvWriter(columns, output);
-    if (hasHeader) {
-      writer.writeHeader();
-    }
+    ResultWriter writer = writerFactory.apply(columns);
     RecordBatch batch = new RecordBatch(Column.getTypes(columns));
     PageDecoder decoder = new PageDecoder();
     byte[] bytes = new byte[PageFormat.MAX_PAGE_BYTES];
@@ -105,9 +122,7 @@ public final class PageStream {
       decodePage(decoder, page.asSlice(0, byteCount), batch);
       writer.writeBatch(batch);
     }
-    // Only a connection whose response was read completely can be reused.
-    input.transferTo(OutputStream.nullOutputStream());
-    writer.finish();
+    return writer;
   }
 
   private static List<Column> readHeader(DataInputStream input) throws IOException {

@@ -84,12 +84,15 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
     DownloadLimits limits = DownloadLimits.create(result);
     TableRows rows = new TableRows(locateSlices(result.manifest(), table));
     try (DownloadSession session = new DownloadSession(jobId, rows, limits, slots, storage)) {
-      TableResponse response = new TableResponse(call, table, session);
+      boolean sendsPages =
+          format == ResultFormat.CSV
+              && call.getLongQueryParameter("page_version", -1) == PageFormat.VERSION;
+      TableResponse response = new TableResponse(call, table, session, sendsPages);
       if (format == ResultFormat.PARQUET) {
         requireValid(
             rowCount == table.recordCount(), "row_count", rowCount, "all rows with format=parquet");
         sendParquet(response, limits, call.getBooleanQueryParameter("trailer"));
-      } else if (call.getLongQueryParameter("page_version", -1) == PageFormat.VERSION) {
+      } else if (sendsPages) {
         response.sendPages(firstRow, rowCount);
       } else {
         response.sendCsv(firstRow, rowCount);

@@ -1,12 +1,13 @@
 package com.bilwater.winnow.server.worker.result;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.result.CsvWriter;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
-import com.bilwater.winnow.core.result.ParquetTrailer;
 import com.bilwater.winnow.core.result.ResultWriter;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.ResultManifest;
@@ -18,22 +19,24 @@ import java.util.function.Function;
 
 /** Formats rows of a published table as the response to one download. */
 final class TableResponse {
-  /** A preempted download keeps one batch and its text, so both are small. */
-  private static final int MAX_BATCH_ROW_COUNT = 1024;
+  /** A preempted download keeps one batch and its text, which takes 4 times the bytes of pages. */
+  private static final int TEXT_BATCH_DIVISOR = 4;
 
   private final HttpCall call;
   private final ResultManifest.Table table;
   private final DownloadSession session;
   private final RecordBatch batch;
 
-  TableResponse(HttpCall call, ResultManifest.Table table, DownloadSession session) {
+  TableResponse(
+      HttpCall call, ResultManifest.Table table, DownloadSession session, boolean sendsPages) {
     this.call = call;
     this.table = table;
     this.session = session;
     int capacity = RecordBatch.getMaxCapacity(table.columns().size());
     batch =
         new RecordBatch(
-            Column.getTypes(table.columns()), Math.clamp(capacity / 4, 1, MAX_BATCH_ROW_COUNT));
+            Column.getTypes(table.columns()),
+            sendsPages ? capacity : Math.ceilDiv(capacity, TEXT_BATCH_DIVISOR));
   }
 
   /** Sends a row range as CSV, with the header if {@code firstRow} is 0. */
@@ -58,8 +61,7 @@ final class TableResponse {
 
   /**
    * Sends the table as Parquet, and computes the digest of the same rows as CSV. That digest either
-   * goes into a {@link ParquetTrailer} for the client to check, or is checked here before the
-   * footer is sent.
+   * goes into a trailer for the client to check, or is checked here before the footer is sent.
    *
    * @param maxBufferedRowCount the rows of a row group that may be buffered instead of read again
    */
@@ -87,7 +89,8 @@ final class TableResponse {
     }
     writer.finish();
     if (hasTrailer) {
-      body.write(ParquetTrailer.computeTrailer(fileDigest, digest));
+      fileDigest.write(digest.getBytes(US_ASCII));
+      body.write(fileDigest.finishDigest().getBytes(US_ASCII));
     }
   }
 

@@ -2,6 +2,7 @@ package com.bilwater.winnow.client;
 
 import com.bilwater.winnow.client.CoordinatorConnection.Request;
 import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
@@ -23,19 +24,24 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** Downloads the row ranges of a table from several workers at once, and writes them in order. */
-final class CsvDownload implements PartFetch.Source {
+/**
+ * Downloads the row ranges of a table from several workers at once, and passes them on in order.
+ */
+final class RangeDownload implements PartFetch.Source {
+  /** Receives a range, whose text is valid only during the call. */
+  @FunctionalInterface
+  interface RowsConsumer {
+    void acceptRows(PartFetch.Rows rows) throws IOException;
+  }
+
   /** One connection may carry only a fraction of a link's rate, and is idle between requests. */
   private static final int MAX_CONCURRENT_PARTS = 24;
-
-  /** A smaller table arrives as CSV before this process could load and compile the page decoder. */
-  private static final long MIN_PAGE_STREAM_CSV_BYTES = 2 << 20;
 
   /** A request is slow after this multiple of the median time of recent ones. */
   private static final int SLOW_REQUEST_FACTOR = 4;
 
   private static final int RECENT_REQUEST_COUNT = 15;
-  private static final long MIN_SLOW_REQUEST_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MIN_SLOW_REQUEST_NANOS = Duration.ofMillis(150).toNanos();
   private static final long INITIAL_SLOW_REQUEST_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The text that all downloads of this process may hold, in KiB. */
@@ -65,27 +71,29 @@ final class CsvDownload implements PartFetch.Source {
 
   private volatile int partBytes;
 
-  CsvDownload(
+  RangeDownload(
       CoordinatorConnection coordinators,
       HttpTransport transport,
       WorkerRanking ranking,
       String jobId,
       JobStatus.Table table,
-      boolean pageStreamsEnabled) {
+      boolean usesPageStreams) {
     this.coordinators = coordinators;
     this.transport = transport;
     this.ranking = ranking;
     jobPath = ApiPaths.getJobPath(jobId);
     tableQuery = "?table=" + ApiPaths.encodeComponent(table.name());
     tableBytes = table.byteCount();
-    usesPageStreams = pageStreamsEnabled && tableBytes >= MIN_PAGE_STREAM_CSV_BYTES;
+    this.usesPageStreams = usesPageStreams;
   }
 
-  void writeTable(OutputStream output) throws IOException, InterruptedException {
+  /** Passes each range to {@code consumer}, and returns the SHA-256 of the table as CSV. */
+  String readTable(RowsConsumer consumer) throws IOException, InterruptedException {
     Deque<Part> pendingParts = new ArrayDeque<>(listParts());
     // Rows differ in length, so a buffer has a margin.
     partBytes = Math.toIntExact(tableBytes / pendingParts.size() * 9 / 8);
     int partKib = Math.min(partBytes / 1024, TEXT_BUDGET_KIB);
+    DigestSink digest = new DigestSink();
     Deque<PartFetch> fetches = new ArrayDeque<>();
     try {
       while (!pendingParts.isEmpty() || !fetches.isEmpty()) {
@@ -96,14 +104,16 @@ final class CsvDownload implements PartFetch.Source {
                 partKib, fetches.isEmpty() ? Long.MAX_VALUE : 0, TimeUnit.NANOSECONDS)) {
           fetches.addLast(new PartFetch(pendingParts.removeFirst(), this, ranking));
         }
-        ByteArrayOutputStream text = fetches.getFirst().awaitText();
+        PartFetch.Rows rows = fetches.getFirst().awaitRows();
         fetches.getFirst().close();
-        text.writeTo(output);
-        text.reset();
-        freeBuffers.add(text);
+        rows.text().writeTo(digest);
+        consumer.acceptRows(rows);
+        rows.text().reset();
+        freeBuffers.add(rows.text());
         fetches.removeFirst();
         TEXT_PERMITS.release(partKib);
       }
+      return digest.finishDigest();
     } finally {
       fetches.forEach(PartFetch::close);
       TEXT_PERMITS.release(fetches.size() * partKib);
@@ -141,13 +151,11 @@ final class CsvDownload implements PartFetch.Source {
   }
 
   @Override
-  public ByteArrayOutputStream formatPages(Part part, ByteArrayOutputStream pages)
-      throws IOException {
+  public ByteArrayOutputStream formatPages(Part part, byte[] pages) throws IOException {
     FORMAT_PERMITS.acquireUninterruptibly();
     try {
       ByteArrayOutputStream text = acquireTextBuffer();
-      PageStream.convertToCsv(
-          new ByteArrayInputStream(pages.toByteArray()), text, part.firstRow() == 0);
+      PageStream.convertToCsv(new ByteArrayInputStream(pages), text, part.firstRow() == 0);
       return text;
     } finally {
       FORMAT_PERMITS.release();

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.client;
 
-import com.bilwater.winnow.core.result.DigestSink;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -12,11 +11,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * Hashes a download and writes it to a file. Full buffers are written in background threads, past
- * the page cache, so that writing overlaps the transfer and leaves nothing for the final fsync. A
- * download of one buffer starts no thread.
+ * Writes a download to a file. Full buffers are written in background threads, past the page cache,
+ * so that writing overlaps the transfer and leaves nothing for the final fsync. A download of one
+ * buffer starts no thread.
  */
-final class DownloadSink extends OutputStream {
+final class FileSink extends OutputStream {
   static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("winnow-download").factory());
 
@@ -24,14 +23,13 @@ final class DownloadSink extends OutputStream {
   private static final int MAX_PENDING_BUFFERS = 6;
 
   private final AtomicFile file;
-  private final DigestSink digest = new DigestSink();
   private final Deque<CompletableFuture<ByteBuffer>> pendingWrites = new ArrayDeque<>();
   private final int bufferBytes;
   private ByteBuffer buffer;
   private long bufferOffset;
 
   /** Discards the contents of {@code file}. {@code expectedBytes} only sizes the buffers. */
-  DownloadSink(AtomicFile file, long expectedBytes) throws IOException {
+  FileSink(AtomicFile file, long expectedBytes) throws IOException {
     file.truncate();
     this.file = file;
     long alignedBytes =
@@ -56,10 +54,7 @@ final class DownloadSink extends OutputStream {
       if (!buffer.hasRemaining()) {
         submitBuffer(buffer.flip(), bufferOffset);
       }
-      // Bytes that were just hashed are still in the CPU cache when they are copied.
-      int byteCount =
-          Math.min(Math.min(length - copiedBytes, buffer.remaining()), AtomicFile.ALIGNMENT_BYTES);
-      digest.write(bytes, offset + copiedBytes, byteCount);
+      int byteCount = Math.min(length - copiedBytes, buffer.remaining());
       buffer.put(bytes, offset + copiedBytes, byteCount);
       copiedBytes += byteCount;
     }
@@ -80,13 +75,12 @@ final class DownloadSink extends OutputStream {
             : awaitWrite();
   }
 
-  /** Writes the remaining bytes, and returns the sink that has hashed all of them. */
-  DigestSink finishDownload() {
+  /** Writes the remaining bytes, and waits for all writes. */
+  void finishWrites() {
     while (!pendingWrites.isEmpty()) {
       awaitWrite();
     }
     file.writeBytes(buffer.flip(), bufferOffset);
-    return digest;
   }
 
   /** Waits until no thread uses the file, so that a retry can truncate it. */
