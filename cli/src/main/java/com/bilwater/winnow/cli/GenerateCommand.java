@@ -116,10 +116,13 @@ public final class GenerateCommand {
     @Option(names = "--topology", description = "cities, cliques, uniform, grid, path or star.")
     GraphSpec.Topology topology = GraphSpec.Topology.CITIES;
 
-    @Option(names = "--weights", description = "latency, uniform, equal, sorted or none.")
+    @Option(names = "--weights", description = "latency, integer, uniform, equal, sorted or none.")
     GraphSpec.Weights weights = GraphSpec.Weights.LATENCY;
 
-    @Option(names = "--ids", description = "dense, sparse, strided (multiples of 2^32) or names.")
+    @Option(
+        names = "--ids",
+        description =
+            "dense, sparse, strided (multiples of 2^32), names, hosts (28 bytes) or ipv4.")
     GraphSpec.Ids ids = GraphSpec.Ids.DENSE;
 
     @Option(
@@ -128,12 +131,34 @@ public final class GenerateCommand {
         description = "The fraction of the edges that end at one hub.")
     double hubFraction;
 
+    @Option(
+        names = "--probes",
+        paramLabel = "N",
+        description = "The consecutive rows that measure one pair.")
+    int probeCount = 1;
+
+    @Option(names = "--group-by-source", description = "Write the rows of each source together.")
+    boolean groupedBySource;
+
+    @Option(
+        names = "--invalid-fraction",
+        paramLabel = "F",
+        description = "The fraction of the weights that are empty, NaN or 'timeout'.")
+    double invalidFraction;
+
     @Override
     public Integer call() throws IOException {
       return options.writeDataset(
           new GraphDataset(
               new GraphSpec(
-                  options.seed, edgeCount, vertexCount, topology, weights, ids, hubFraction)));
+                  options.seed,
+                  edgeCount,
+                  vertexCount,
+                  topology,
+                  weights,
+                  ids,
+                  hubFraction,
+                  new GraphSpec.ProbeLog(probeCount, groupedBySource, invalidFraction))));
     }
   }
 
@@ -209,8 +234,8 @@ public final class GenerateCommand {
     @Option(
         names = "--preset",
         description =
-            "standard; fleet for two 1B-edge graphs and 200M points; or production for 30B edges"
-                + " and 2B points.")
+            "standard; fleet for two 1B-edge graphs and 200M points; production for 30B edges"
+                + " and 2B points; or probes for the standard sizes with IPv4 ids and host names.")
     NightSpec.Preset preset = NightSpec.Preset.STANDARD;
 
     @Option(names = "--ids", description = "dense, sparse or mixed.")

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.generator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
@@ -14,17 +12,28 @@ import java.util.Objects;
  * Implementations are immutable and thread-safe.
  */
 public interface Dataset {
-  /**
-   * One column. Its text is {@code prefix}, then the value divided by 10^{@code decimalCount}.
-   *
-   * @param prefix ASCII text that makes the column a STRING column, or empty
-   */
-  record Field(String name, String prefix, int decimalCount) {
+  /** The value of a failed measurement, whose text is empty, NaN or a word. */
+  long INVALID_VALUE = Long.MIN_VALUE;
+
+  /** How the values of a column are written. */
+  enum Notation {
+    INTEGER_ID,
+    DECIMAL,
+    /** {@code edge-site-7}. */
+    SITE_NAME,
+    /** {@code edge-0000007.cdn.example.net}, which has 28 bytes for values below 10^7. */
+    HOST_NAME,
+    IPV4_ADDRESS
+  }
+
+  /** One column. A decimal is the value divided by 10^{@code decimalCount}. */
+  record Field(String name, Notation notation, int decimalCount) {
     public ColumnType getType() {
-      if (!prefix.isEmpty()) {
-        return ColumnType.STRING;
-      }
-      return decimalCount == 0 ? ColumnType.INT64 : ColumnType.FLOAT64;
+      return switch (notation) {
+        case INTEGER_ID -> ColumnType.INT64;
+        case DECIMAL -> ColumnType.FLOAT64;
+        case SITE_NAME, HOST_NAME, IPV4_ADDRESS -> ColumnType.STRING;
+      };
     }
   }
 
@@ -46,15 +55,19 @@ public interface Dataset {
     double[] divisors =
         fields.stream().mapToDouble(field -> StrictMath.pow(10, field.decimalCount())).toArray();
     long[] values = new long[fields.size()];
+    byte[] text = new byte[CsvEncoder.MAX_FIELD_BYTES];
     for (int row = 0; row < rowCount; row++) {
       generateRecord(firstRow + row, values);
       for (int column = 0; column < values.length; column++) {
         switch (fields.get(column).getType()) {
           case INT64 -> batch.getLongs(column)[row] = values[column];
-          case FLOAT64 -> batch.getDoubles(column)[row] = values[column] / divisors[column];
+          case FLOAT64 ->
+              batch.getDoubles(column)[row] =
+                  values[column] == INVALID_VALUE ? Double.NaN : values[column] / divisors[column];
           case STRING -> {
-            byte[] text = (fields.get(column).prefix() + values[column]).getBytes(UTF_8);
-            batch.getStrings(column).setValue(row, text, 0, text.length);
+            int start =
+                CsvEncoder.prependValue(text, text.length, fields.get(column), values[column]);
+            batch.getStrings(column).setValue(row, text, start, text.length - start);
           }
         }
       }

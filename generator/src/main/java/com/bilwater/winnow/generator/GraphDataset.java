@@ -1,6 +1,7 @@
 package com.bilwater.winnow.generator;
 
 import com.bilwater.winnow.core.hash.Hashing;
+import java.lang.reflect.Field;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -69,50 +70,74 @@ public final class GraphDataset implements Dataset {
 
   @Override
   public List<Field> getFields() {
-    String prefix = spec.ids() == GraphSpec.Ids.NAMES ? "edge-site-" : "";
+    Notation notation =
+        switch (spec.ids()) {
+          case DENSE, SPARSE, STRIDED -> Notation.INTEGER_ID;
+          case NAMES -> Notation.SITE_NAME;
+          case HOSTS -> Notation.HOST_NAME;
+          case IPV4 -> Notation.IPV4_ADDRESS;
+        };
+    int decimalCount = spec.weights() == GraphSpec.Weights.INTEGER ? 0 : WEIGHT_DECIMALS;
     return List.of(
-            new Field("source", prefix, 0),
-            new Field("target", prefix, 0),
-            new Field("weight", "", WEIGHT_DECIMALS))
+            new Field("source", notation, 0),
+            new Field("target", notation, 0),
+            new Field("weight", Notation.DECIMAL, decimalCount))
         .subList(0, spec.weights() == GraphSpec.Weights.NONE ? 2 : 3);
   }
 
   @Override
   public void generateRecord(long row, long[] values) {
+    long pair = row / spec.log().probeCount();
+    long pairKey = Hashing.hashLong(edgeKey, pair);
     long rowKey = Hashing.hashLong(edgeKey, row);
-    long source = selectSource(row, rowKey);
-    boolean hubEdge = Sampling.sampleUniform(Hashing.hashLong(rowKey, 1)) < spec.hubFraction();
-    long target = hubEdge ? 0 : selectTarget(row, rowKey, source);
+    long source = selectSource(pair, pairKey);
+    boolean hubEdge = Sampling.sampleUniform(Hashing.hashLong(pairKey, 1)) < spec.hubFraction();
+    long target = hubEdge ? 0 : selectTarget(pair, pairKey, source);
     values[0] = getId(source);
     values[1] = getId(target);
     long weightBits = Hashing.hashLong(rowKey, 2);
     switch (spec.weights()) {
       case LATENCY -> values[2] = computeLatency(source, target, weightBits);
+      case INTEGER ->
+          values[2] = Math.ceilDiv(computeLatency(source, target, weightBits), WEIGHT_UNIT);
       case UNIFORM -> values[2] = Sampling.sampleIndex(weightBits, 1000 * WEIGHT_UNIT);
       case EQUAL -> values[2] = WEIGHT_UNIT;
       case SORTED -> values[2] = row;
       case NONE -> {}
     }
+    if (spec.weights() != GraphSpec.Weights.NONE
+        && Sampling.sampleUniform(Hashing.hashLong(rowKey, 5)) < spec.log().invalidFraction()) {
+      values[2] = INVALID_VALUE;
+    }
   }
 
-  private long selectSource(long row, long rowKey) {
+  private long selectSource(long pair, long pairKey) {
     return switch (spec.topology()) {
-      case CITIES, CLIQUES, UNIFORM -> Sampling.sampleIndex(rowKey, vertexCount);
-      case GRID -> row / 2 % vertexCount;
-      case PATH, STAR -> 1 + row % (vertexCount - 1);
+      case CITIES, CLIQUES, UNIFORM ->
+          spec.log().groupedBySource()
+              ? selectGroupedSource(pair)
+              : Sampling.sampleIndex(pairKey, vertexCount);
+      case GRID -> pair / 2 % vertexCount;
+      case PATH, STAR -> 1 + pair % (vertexCount - 1);
     };
   }
 
-  private long selectTarget(long row, long rowKey, long source) {
-    long bits = Hashing.hashLong(rowKey, 3);
+  private long selectGroupedSource(long pair) {
+    double progress =
+        (double) pair / (double) Math.ceilDiv(spec.edgeCount(), spec.log().probeCount());
+    return Math.min(vertexCount - 1, (long) (progress * (double) vertexCount));
+  }
+
+  private long selectTarget(long pair, long pairKey, long source) {
+    long bits = Hashing.hashLong(pairKey, 3);
     return switch (spec.topology()) {
       case CITIES ->
-          Sampling.sampleUniform(Hashing.hashLong(rowKey, 4)) < LOCAL_EDGE_FRACTION
+          Sampling.sampleUniform(Hashing.hashLong(pairKey, 4)) < LOCAL_EDGE_FRACTION
               ? selectLocalSite(source, bits)
               : Sampling.sampleIndex(bits, vertexCount);
       case CLIQUES -> selectLocalSite(source, bits);
       case UNIFORM -> Sampling.sampleIndex(bits, vertexCount);
-      case GRID -> (source + (row % 2 == 0 ? 1 : gridWidth)) % vertexCount;
+      case GRID -> (source + (pair % 2 == 0 ? 1 : gridWidth)) % vertexCount;
       case PATH -> source - 1;
       case STAR -> 0;
     };
@@ -145,8 +170,13 @@ public final class GraphDataset implements Dataset {
   /** Returns the id of vertex number {@code vertex}; different vertices have different ids. */
   public long getId(long vertex) {
     return switch (spec.ids()) {
-      case DENSE, NAMES -> vertex * idMultiplier % vertexCount;
+      case DENSE, NAMES, HOSTS -> vertex * idMultiplier % vertexCount;
       case STRIDED -> vertex << Integer.SIZE;
+      case IPV4 -> {
+        int bits = (int) (vertex + idKey) * 0x9e3779b9;
+        bits = (bits ^ (bits >>> 16)) * 0x85ebca6b;
+        yield Integer.toUnsignedLong(bits ^ (bits >>> 13));
+      }
       case SPARSE -> {
         // Odd multipliers and xor-shifts are bijections modulo 2^63.
         long bits = ((vertex + idKey) * 0x9e3779b97f4a7c15L) & Long.MAX_VALUE;

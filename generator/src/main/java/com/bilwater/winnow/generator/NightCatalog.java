@@ -23,6 +23,7 @@ final class NightCatalog {
   private static final long MIN_RECORD_COUNT = 20;
   private static final int MIN_POINTS_PER_CENTER = 50;
   private static final double REPEAT_FRACTION = 0.05;
+  private static final int PROBE_COUNT = 3;
 
   private final NightSpec spec;
   private final List<NightJob> jobs = new ArrayList<>();
@@ -42,7 +43,7 @@ final class NightCatalog {
 
   private void addLargestJobs() {
     switch (spec.preset()) {
-      case STANDARD -> addLargestJobs(100_000_000, 1_000_000, 0, 100_000_000, 80_000_000);
+      case STANDARD, PROBES -> addLargestJobs(100_000_000, 1_000_000, 0, 100_000_000, 80_000_000);
       case FLEET -> addLargestJobs(1_000_000_000, 4_000_000, 0.05, 1_000_000_000, 200_000_000);
       case PRODUCTION ->
           addLargestJobs(30_000_000_000L, 125_000_000, 1.0 / 600, 1_000_000_000, 2_000_000_000);
@@ -144,15 +145,23 @@ final class NightCatalog {
     // A dense graph keeps enough vertices that most of its scaled edges are distinct.
     long scaledVertexCount =
         Math.max(scaleCount(vertexCount), (long) Math.sqrt(3.0 * scaleCount(edgeCount)));
+    Weights logWeights = weights;
+    GraphSpec.ProbeLog log = GraphSpec.ProbeLog.NONE;
+    if (spec.preset() == NightSpec.Preset.PROBES) {
+      ids = mixedIds == DENSE ? Ids.IPV4 : Ids.HOSTS;
+      logWeights = weights == NONE ? NONE : Weights.INTEGER;
+      log = new GraphSpec.ProbeLog(topology == CITIES ? PROBE_COUNT : 1, true, 0);
+    }
     return new GraphDataset(
         new GraphSpec(
             getNextSeed(),
             scaleCount(edgeCount),
             scaledVertexCount,
             topology,
-            weights,
+            logWeights,
             ids,
-            hubFraction));
+            hubFraction,
+            log));
   }
 
   private void addLocations(String name, long pointCount, int centerCount) {

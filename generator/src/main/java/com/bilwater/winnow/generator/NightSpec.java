@@ -6,6 +6,7 @@ import java.util.List;
  * The parameters of a generated night.
  *
  * @param scale the factor on every record and vertex count
+ * @param ids has no effect on {@link Preset#PROBES}
  */
 public record NightSpec(long seed, double scale, Preset preset, IdMix ids) {
   /** The sizes of the three largest jobs at scale 1. */
@@ -15,7 +16,12 @@ public record NightSpec(long seed, double scale, Preset preset, IdMix ids) {
     /** A 1B-edge forest with a 50M-edge hub, a 1B-edge matching and 200M points. */
     FLEET,
     /** A 30B-edge forest on 125M vertices, a 1B-edge matching and 2B points; about 800 GB. */
-    PRODUCTION
+    PRODUCTION,
+    /**
+     * The standard sizes as probe logs: IPv4 ids or host names, whole milliseconds, 3 probes per
+     * pair, and rows grouped by source.
+     */
+    PROBES
   }
 
   /** The vertex ids of the graph jobs. */

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.generator;
 
 import com.bilwater.winnow.core.hash.Hashing;
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,7 +77,7 @@ public final class PointDataset implements Dataset {
         spec.geographic()
             ? Stream.of("latitude", "longitude")
             : IntStream.rangeClosed(1, spec.dimensionCount()).mapToObj(index -> "x" + index);
-    return names.map(name -> new Field(name, "", decimalCount)).toList();
+    return names.map(name -> new Field(name, Notation.DECIMAL, decimalCount)).toList();
   }
 
   @Override

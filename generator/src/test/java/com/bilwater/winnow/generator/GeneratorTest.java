@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,40 @@ class GeneratorTest {
     assertEquals(
         2_000,
         LongStream.range(0, 2_000).map(graph::getId).filter(id -> id >= 0).distinct().count());
+  }
+
+  @Test
+  void probeLogRepeatsPairsGroupsSourcesAndHasInvalidWeights() throws IOException {
+    List<String[]> rows =
+        writeRows(
+                new GraphDataset(
+                    new GraphSpec(
+                        1,
+                        30_000,
+                        500,
+                        GraphSpec.Topology.CITIES,
+                        GraphSpec.Weights.INTEGER,
+                        GraphSpec.Ids.HOSTS,
+                        0,
+                        new GraphSpec.ProbeLog(3, true, 0.1))))
+            .stream()
+            .map(row -> row.split(",", -1))
+            .toList();
+    int sourceGroupCount = 1;
+    for (int row = 1; row < rows.size(); row++) {
+      assertEquals(28, rows.get(row)[1].length());
+      assertEquals(rows.get(row - row % 3)[1], rows.get(row)[1]);
+      sourceGroupCount += rows.get(row)[0].equals(rows.get(row - 1)[0]) ? 0 : 1;
+    }
+    assertEquals(500, sourceGroupCount);
+    assertEquals(
+        27_000, (double) rows.stream().filter(row -> row[2].matches("[0-9]+")).count(), 200);
+    assertEquals(
+        Set.of("", "NaN", "timeout"),
+        rows.stream()
+            .map(row -> row[2])
+            .filter(text -> !text.matches("[0-9]+"))
+            .collect(Collectors.toSet()));
   }
 
   @Test
