@@ -8,6 +8,7 @@ import java.util.List;
  */
 public record ProbePlan(List<String> peerAddresses, int byteCount, int intervalMillis) {
   public static final int MIN_INTERVAL_MILLIS = 1_000;
+  public static final int MAX_INTERVAL_MILLIS = 10_000;
   public static final int MAX_BYTE_COUNT = 2 << 20;
   public static final ProbePlan WITHOUT_PEERS = new ProbePlan(List.of(), 0, MIN_INTERVAL_MILLIS);
 

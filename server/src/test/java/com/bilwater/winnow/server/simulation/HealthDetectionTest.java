@@ -60,6 +60,14 @@ class HealthDetectionTest {
   }
 
   @Test
+  void attributesLossTowardASlowLinkToThatLink() {
+    startCluster(7, 0);
+    WorkerFault.SLOW_LINK.injectInto(getHealth(3));
+    getHealth(4).load = new HealthReport.Load(false, 0, 0, 0.1);
+    expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @Test
   void excludesNoWorkerForAPause() {
     startCluster(8, 0);
     cluster.getWorker("worker-3").pauseProcess(8_000);

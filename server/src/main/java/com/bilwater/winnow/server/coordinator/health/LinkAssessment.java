@@ -6,8 +6,10 @@ import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Sample;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -23,7 +25,8 @@ final class LinkAssessment {
   /** A link that carries this much is busy, and one that carries less while idle is slow. */
   private static final long HEALTHY_BYTES_PER_SECOND = 20_000_000;
 
-  private static final double MIN_BUSY_SLOWDOWN = 8;
+  private static final double MIN_LONG_TRANSFER_SLOWDOWN = 8;
+  private static final double MIN_BUSY_SLOWDOWN = 16;
   private static final double MIN_IDLE_SLOWDOWN = 4;
 
   /** The time of a smaller transfer says little of the link's rate. */
@@ -34,7 +37,10 @@ final class LinkAssessment {
 
   private static final double MIN_LOSSY_SHARE = 0.05;
   private static final double MIN_LOSS_RATIO = 5;
-  private static final long LOSS_PERSISTENCE_MILLIS = 3_000;
+  private static final long LOSS_PERSISTENCE_MILLIS = 5_000;
+
+  /** A sender this fast loses packets to congestion. */
+  private static final long CONGESTED_BYTES_PER_SECOND = 100_000_000;
 
   private double typicalMillis = Double.POSITIVE_INFINITY;
   private double typicalRetransmittedShare;
@@ -45,20 +51,20 @@ final class LinkAssessment {
     HealthReport.Load receiverLoad = receiver.report.load();
     int byteCount = receiver.plan.byteCount();
     boolean idle =
+        !senderLoad.cpuBusy() && !receiverLoad.cpuBusy() && byteCount >= MIN_RATE_PROBE_BYTES;
+    boolean warmedUp =
+        nowMillis - Math.max(sender.firstSeenMillis, receiver.firstSeenMillis) >= WARM_UP_MILLIS;
+    double minRateMillis =
         byteCount >= MIN_RATE_PROBE_BYTES
-            && !senderLoad.cpuBusy()
-            && !receiverLoad.cpuBusy()
-            && nowMillis - Math.max(sender.firstSeenMillis, receiver.firstSeenMillis)
-                >= WARM_UP_MILLIS;
-    double minSlowMillis =
-        idle || sender.finding != null || receiver.finding != null
-            ? Math.max(
-                byteCount >= MIN_RATE_PROBE_BYTES
-                    ? byteCount * 1e3 / HEALTHY_BYTES_PER_SECOND
-                    : ProbePlan.SLOW_PROBE_MILLIS,
-                MIN_IDLE_SLOWDOWN * typicalMillis)
-            : Math.max(ProbePlan.SLOW_PROBE_MILLIS, MIN_BUSY_SLOWDOWN * typicalMillis);
-    boolean slow = (double) millis >= minSlowMillis;
+            ? byteCount * 1e3 / HEALTHY_BYTES_PER_SECOND
+            : ProbePlan.SLOW_PROBE_MILLIS;
+    boolean strict = idle || sender.finding != null || receiver.finding != null;
+    double slowdown = (double) millis / typicalMillis;
+    boolean slow =
+        (millis >= ProbePlan.SLOW_PROBE_MILLIS && slowdown >= MIN_LONG_TRANSFER_SLOWDOWN)
+            || (warmedUp
+                && (double) millis >= minRateMillis
+                && slowdown >= (strict ? MIN_IDLE_SLOWDOWN : MIN_BUSY_SLOWDOWN));
     boolean explained =
         sender.isExcused(nowMillis)
             || receiver.isExcused(nowMillis)
@@ -113,8 +119,19 @@ final class LinkAssessment {
                 false));
       }
     }
+    Set<ObservedWorker> congestedSenders = new HashSet<>();
     for (ObservedWorker worker : workers) {
-      assessLoss(worker, findings, nowMillis);
+      if (worker.receivedSamples.stream().filter(Sample::slow).map(Sample::peer).distinct().count()
+          > 1) {
+        congestedSenders.addAll(worker.plannedPeers);
+      }
+    }
+    for (ObservedWorker worker : workers) {
+      assessLoss(
+          worker,
+          !congestedSenders.contains(worker) && worker.report.unreachableAddresses().isEmpty(),
+          findings,
+          nowMillis);
     }
   }
 
@@ -138,14 +155,20 @@ final class LinkAssessment {
         : 0;
   }
 
-  /** What a worker sends to an unreachable peer is retransmitted too. */
+  /**
+   * Packets to a slow or unreachable peer are lost too, so that only others are {@code
+   * attributable}.
+   */
   private void assessLoss(
-      ObservedWorker worker, Map<ObservedWorker, Finding> findings, long nowMillis) {
+      ObservedWorker worker,
+      boolean attributable,
+      Map<ObservedWorker, Finding> findings,
+      long nowMillis) {
     double share = worker.report.load().retransmittedShare();
     boolean lossy =
         share >= Math.max(MIN_LOSSY_SHARE, MIN_LOSS_RATIO * typicalRetransmittedShare)
-            && worker.report.unreachableAddresses().isEmpty()
-            && worker.report.load().sentBytesPerSecond() < 5 * HEALTHY_BYTES_PER_SECOND;
+            && attributable
+            && worker.report.load().sentBytesPerSecond() < CONGESTED_BYTES_PER_SECOND;
     worker.lossySinceMillis = lossy ? Math.min(worker.lossySinceMillis, nowMillis) : Long.MAX_VALUE;
     if (lossy
         && (worker.finding != null

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.health;
 
 import com.bilwater.winnow.protocol.message.ProbePlan;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -10,8 +11,12 @@ import java.util.stream.IntStream;
  */
 final class ProbePlanner {
   private static final int PEER_COUNT = 6;
-  private static final int MAX_INTERVAL_MILLIS = 3_000;
+  private static final int MAX_FLEET_INTERVAL_MILLIS = 3_000;
   private static final int INTERVAL_MILLIS_PER_WORKER = 4;
+
+  /** Keeps the probes of the workers that share a computer to about a fifth of a core. */
+  private static final int INTERVAL_MILLIS_PER_HOSTED_WORKER = 50;
+
   private static final int PROBE_UNIT_BYTES = 64 << 10;
 
   /** Small workers usually share a machine, and so get small probes. */
@@ -31,11 +36,21 @@ final class ProbePlanner {
                 memoryBytes / MEMORY_BYTES_PER_PROBE_UNIT,
                 1,
                 ProbePlan.MAX_BYTE_COUNT / PROBE_UNIT_BYTES);
+    long maxWorkersPerHost =
+        ring.stream()
+            .collect(
+                Collectors.groupingBy(worker -> worker.info.getHostName(), Collectors.counting()))
+            .values()
+            .stream()
+            .max(Long::compare)
+            .orElse(0L);
     int intervalMillis =
         Math.clamp(
-            (long) INTERVAL_MILLIS_PER_WORKER * ring.size(),
+            Math.max(
+                Math.min(MAX_FLEET_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_WORKER * ring.size()),
+                INTERVAL_MILLIS_PER_HOSTED_WORKER * maxWorkersPerHost),
             ProbePlan.MIN_INTERVAL_MILLIS,
-            MAX_INTERVAL_MILLIS);
+            ProbePlan.MAX_INTERVAL_MILLIS);
     for (int index = 0; index < ring.size(); index++) {
       ObservedWorker worker = ring.get(index);
       worker.plannedPeers =

@@ -39,7 +39,7 @@ final class DiskProber implements AutoCloseable {
   private static final int MAX_REPEATED_PROBES = 3;
   private static final int REPEAT_DELAY_MILLIS = 50;
   private static final int PAUSE_PER_PROBE_TIME = 3;
-  private static final long MAX_PAUSE_MILLIS = 10_000;
+
   private static final long FILE_SCAN_INTERVAL_MILLIS = 10_000;
   private static final int PAUSE_PER_SCAN_TIME = 100;
 
@@ -135,7 +135,10 @@ final class DiskProber implements AutoCloseable {
               ? abnormalCount + 1
               : 0;
       long pauseMillis =
-          Math.clamp(PAUSE_PER_PROBE_TIME * probe.probeMillis(), intervalMillis, MAX_PAUSE_MILLIS);
+          Math.clamp(
+              PAUSE_PER_PROBE_TIME * probe.probeMillis(),
+              intervalMillis,
+              ProbePlan.MAX_INTERVAL_MILLIS);
       if (abnormalCount > 0 && abnormalCount <= MAX_REPEATED_PROBES) {
         heartbeatRequest.run();
         pauseMillis = REPEAT_DELAY_MILLIS;
