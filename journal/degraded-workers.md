@@ -28,6 +28,7 @@ behind their traffic.
 | Send the far side of a broken path in the list of suspects | The prober stops probing suspects, so the evidence vanished and the path was readmitted | A list of its own |
 | On busy cores, count only transfers of 0.5 s | A 100 Mbit/s link stayed `UP`, with 1.5 MiB in 122 ms against 7 ms | Also count 16 times the median. It was then found in 7 s |
 | Retransmissions alone show a lossy link | Beside one 10 Mbit/s link, two healthy workers were excluded: their packets to it were dropped, 5% to 11% of all | No finding while a peer receives slowly from several workers |
+| Probe sizes that follow `--memory` | Workers of 256 MiB missed an 8 Mbit/s link in the simulation, although each had a machine to itself | The size depends on how many workers share a host |
 | One probe interval for every cluster | The probes cost a 256 MiB worker 9 ms of CPU per second, which would be 3 cores for 1,000 local workers at 3 s | The interval grows with the workers per host |
 
 A degraded worker is not treated as suspect by readers. Suspects get short timeouts, and a slow worker may hold the only copy of a block.

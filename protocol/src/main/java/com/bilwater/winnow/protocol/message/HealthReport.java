@@ -35,6 +35,8 @@ public record HealthReport(
       long receivedBytesPerSecond,
       double retransmittedShare) {}
 
-  /** The time in which the peer at {@code address} sent {@link ProbePlan#byteCount} bytes. */
+  /**
+   * The time in which the peer at {@code address} sent {@link ProbePlan#getTransferBytes} bytes.
+   */
   public record Transfer(String address, long millis) {}
 }

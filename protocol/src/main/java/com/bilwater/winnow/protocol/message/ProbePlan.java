@@ -4,16 +4,27 @@ import java.util.List;
 
 /**
  * The probes that the leader asks of a worker. In each interval it probes its disk, pings each
- * peer, and fetches {@code byteCount} bytes from one of them.
+ * peer, and fetches bytes from one of them.
+ *
+ * @param large whether the probes are large enough to show a low rate of an idle disk or link
  */
-public record ProbePlan(List<String> peerAddresses, int byteCount, int intervalMillis) {
+public record ProbePlan(List<String> peerAddresses, boolean large, int intervalMillis) {
   public static final int MIN_INTERVAL_MILLIS = 1_000;
   public static final int MAX_INTERVAL_MILLIS = 10_000;
-  public static final int MAX_BYTE_COUNT = 2 << 20;
-  public static final ProbePlan WITHOUT_PEERS = new ProbePlan(List.of(), 0, MIN_INTERVAL_MILLIS);
+  public static final int LARGE_TRANSFER_BYTES = 1536 << 10;
+  public static final ProbePlan WITHOUT_PEERS =
+      new ProbePlan(List.of(), false, MIN_INTERVAL_MILLIS);
 
   /** A transfer or a disk probe that takes this long is repeated at once. */
   public static final int SLOW_PROBE_MILLIS = 500;
+
+  public int getTransferBytes() {
+    return large ? LARGE_TRANSFER_BYTES : 64 << 10;
+  }
+
+  public int getDiskReadBytes() {
+    return large ? 16 << 20 : 1 << 20;
+  }
 
   public int getTimeoutMillis() {
     return intervalMillis + MIN_INTERVAL_MILLIS;

@@ -40,6 +40,14 @@ class HealthDetectionTest {
   }
 
   @Test
+  void findsALinkOfOneHundredMegabits() {
+    startCluster(8, 0);
+    loop.advanceTime(10_000);
+    getHealth(3).linkBytesPerMilli = 12_500;
+    expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @Test
   void excusesBusyDisksAndLinks() {
     startCluster(8, 0);
     getHealth(1).delayDisk(4_000);

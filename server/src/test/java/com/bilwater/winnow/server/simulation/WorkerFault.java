@@ -23,11 +23,11 @@ enum WorkerFault {
       case DISK_ERRORS -> health.diskFailing = true;
       case HUNG_DISK -> health.delayDisk(Long.MAX_VALUE);
       case SLOW_DISK -> health.delayDisk(1_500);
-      case SLOW_LINK -> health.linkBytesPerMilli = 100;
+      case SLOW_LINK -> health.linkBytesPerMilli = 1_250;
       case TRICKLING_LINK -> health.linkBytesPerMilli = 10;
       case LOSSY_LINK -> {
         health.load = new HealthReport.Load(false, 0, 0, 0.1);
-        health.linkBytesPerMilli = 5_000;
+        health.linkBytesPerMilli = 30_000;
       }
     }
   }

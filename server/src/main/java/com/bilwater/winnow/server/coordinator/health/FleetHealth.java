@@ -114,11 +114,7 @@ public final class FleetHealth {
     for (WorkerEntry entry : table.getEntries()) {
       if (!entry.down()) {
         ObservedWorker worker = findWorker(entry.getInfo());
-        workers.add(
-            worker != null
-                ? worker
-                : new ObservedWorker(
-                    entry.getInfo(), entry.registration().memoryBytes(), nowMillis));
+        workers.add(worker != null ? worker : new ObservedWorker(entry.getInfo(), nowMillis));
       }
     }
     // Probes of a previous process at the same address may still be failing.

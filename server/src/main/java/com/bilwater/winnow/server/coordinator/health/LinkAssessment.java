@@ -29,9 +29,6 @@ final class LinkAssessment {
   private static final double MIN_BUSY_SLOWDOWN = 16;
   private static final double MIN_IDLE_SLOWDOWN = 4;
 
-  /** The time of a smaller transfer says little of the link's rate. */
-  private static final int MIN_RATE_PROBE_BYTES = 1 << 20;
-
   /** The time until the JIT compiler has compiled a new process's transport. */
   private static final long WARM_UP_MILLIS = 20_000;
 
@@ -49,13 +46,12 @@ final class LinkAssessment {
     receiver.lastTransferMillis = millis;
     HealthReport.Load senderLoad = sender.report.load();
     HealthReport.Load receiverLoad = receiver.report.load();
-    int byteCount = receiver.plan.byteCount();
-    boolean idle =
-        !senderLoad.cpuBusy() && !receiverLoad.cpuBusy() && byteCount >= MIN_RATE_PROBE_BYTES;
+    int byteCount = receiver.plan.getTransferBytes();
+    boolean idle = !senderLoad.cpuBusy() && !receiverLoad.cpuBusy() && receiver.plan.large();
     boolean warmedUp =
         nowMillis - Math.max(sender.firstSeenMillis, receiver.firstSeenMillis) >= WARM_UP_MILLIS;
     double minRateMillis =
-        byteCount >= MIN_RATE_PROBE_BYTES
+        receiver.plan.large()
             ? byteCount * 1e3 / HEALTHY_BYTES_PER_SECOND
             : ProbePlan.SLOW_PROBE_MILLIS;
     boolean strict = idle || sender.finding != null || receiver.finding != null;
@@ -115,7 +111,7 @@ final class LinkAssessment {
             worker,
             new Finding(
                 "its link is slow: %d KiB take %d ms or more, against %.0f ms between other workers"
-                    .formatted(worker.plan.byteCount() >> 10, millis, typicalMillis),
+                    .formatted(worker.plan.getTransferBytes() >> 10, millis, typicalMillis),
                 false));
       }
     }

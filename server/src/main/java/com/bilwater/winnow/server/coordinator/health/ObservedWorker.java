@@ -21,7 +21,7 @@ final class ObservedWorker {
   record Finding(String reason, boolean failing) {}
 
   final WorkerInfo info;
-  final long memoryBytes;
+
   final long firstSeenMillis;
   final Deque<Sample> sentSamples = new ArrayDeque<>();
   final Deque<Sample> receivedSamples = new ArrayDeque<>();
@@ -46,9 +46,9 @@ final class ObservedWorker {
   boolean degraded;
   long degradedSinceMillis;
 
-  ObservedWorker(WorkerInfo info, long memoryBytes, long nowMillis) {
+  ObservedWorker(WorkerInfo info, long nowMillis) {
     this.info = info;
-    this.memoryBytes = memoryBytes;
+
     firstSeenMillis = nowMillis;
   }
 

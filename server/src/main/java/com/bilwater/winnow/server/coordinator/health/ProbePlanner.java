@@ -17,25 +17,13 @@ final class ProbePlanner {
   /** Keeps the probes of the workers that share a computer to about a fifth of a core. */
   private static final int INTERVAL_MILLIS_PER_HOSTED_WORKER = 50;
 
-  private static final int PROBE_UNIT_BYTES = 64 << 10;
-
-  /** Small workers usually share a machine, and so get small probes. */
-  private static final long MEMORY_BYTES_PER_PROBE_UNIT = 256L << 20;
+  /** Large probes show the rate of an idle disk or link, but are too costly on a shared host. */
+  private static final int MAX_LARGE_PROBE_WORKERS_PER_HOST = 2;
 
   private ProbePlanner() {}
 
   /** Sets the plans of {@code ring}, which is in {@link WorkerInfo#RING_ORDER}. */
   static void assignPlans(List<ObservedWorker> ring) {
-    long memoryBytes =
-        (long)
-            Baseline.computeBaseline(
-                ring.stream().mapToDouble(worker -> (double) worker.memoryBytes));
-    int byteCount =
-        PROBE_UNIT_BYTES
-            * Math.clamp(
-                memoryBytes / MEMORY_BYTES_PER_PROBE_UNIT,
-                1,
-                ProbePlan.MAX_BYTE_COUNT / PROBE_UNIT_BYTES);
     long maxWorkersPerHost =
         ring.stream()
             .collect(
@@ -51,6 +39,7 @@ final class ProbePlanner {
                 INTERVAL_MILLIS_PER_HOSTED_WORKER * maxWorkersPerHost),
             ProbePlan.MIN_INTERVAL_MILLIS,
             ProbePlan.MAX_INTERVAL_MILLIS);
+    boolean large = maxWorkersPerHost <= MAX_LARGE_PROBE_WORKERS_PER_HOST;
     for (int index = 0; index < ring.size(); index++) {
       ObservedWorker worker = ring.get(index);
       worker.plannedPeers =
@@ -60,7 +49,7 @@ final class ProbePlanner {
       worker.plan =
           new ProbePlan(
               worker.plannedPeers.stream().map(peer -> peer.info.address()).toList(),
-              byteCount,
+              large,
               intervalMillis);
     }
   }

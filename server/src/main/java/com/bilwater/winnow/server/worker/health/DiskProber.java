@@ -32,7 +32,7 @@ final class DiskProber implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskProber.class);
   private static final int PAGE_BYTES = 4096;
-  private static final int CHUNK_COUNT = 16;
+
   private static final long MEMORY_BYTES_PER_CHUNK_PAGE = 16L << 20;
   private static final int MAX_CHUNK_PAGES = 256;
   private static final int PROBES_PER_FULL_READ = 4;
@@ -70,15 +70,15 @@ final class DiskProber implements AutoCloseable {
   private final Runnable fileScan;
   private final Runnable heartbeatRequest;
   private final Thread thread;
-  private volatile int intervalMillis = ProbePlan.MIN_INTERVAL_MILLIS;
+  private volatile ProbePlan plan = ProbePlan.WITHOUT_PEERS;
   private volatile HealthReport.Disk lastProbe = HealthReport.EMPTY.disk();
   private volatile @Nullable Start currentProbe;
   private boolean directIoSupported = true;
 
   /**
-   * Starts probing {@code directory} with a file of 1/256 of {@code memoryBytes}, up to 16 MiB, so
-   * that many small workers can share a machine.
+   * Starts probing {@code directory}.
    *
+   * @param memoryBytes the worker's budget, of which the read buffer takes 1/4,096
    * @param clock the milliseconds in which this process was able to run
    * @param fileScan finds block files that have disappeared
    */
@@ -98,8 +98,8 @@ final class DiskProber implements AutoCloseable {
     thread = Thread.ofPlatform().daemon().name("disk-probe").start(this::probeUntilClosed);
   }
 
-  void setIntervalMillis(int millis) {
-    intervalMillis = millis;
+  void applyPlan(ProbePlan newPlan) {
+    plan = newPlan;
   }
 
   /** Returns the latest measurement without accessing the disk. */
@@ -137,7 +137,7 @@ final class DiskProber implements AutoCloseable {
       long pauseMillis =
           Math.clamp(
               PAUSE_PER_PROBE_TIME * probe.probeMillis(),
-              intervalMillis,
+              plan.intervalMillis(),
               ProbePlan.MAX_INTERVAL_MILLIS);
       if (abnormalCount > 0 && abnormalCount <= MAX_REPEATED_PROBES) {
         heartbeatRequest.run();
@@ -158,7 +158,7 @@ final class DiskProber implements AutoCloseable {
   /** Returns the error, or null. */
   private @Nullable String probeDisk(boolean fullRead) {
     try (FileChannel channel = openFile()) {
-      long fileBytes = (long) CHUNK_COUNT * chunk.capacity();
+      long fileBytes = plan.getDiskReadBytes();
       for (long position = channel.size() / chunk.capacity() * chunk.capacity();
           position < fileBytes;
           position += chunk.capacity()) {

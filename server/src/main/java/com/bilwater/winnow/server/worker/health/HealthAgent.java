@@ -72,7 +72,7 @@ public final class HealthAgent implements AutoCloseable {
 
   /** Returns the reply to a peer's probe. */
   public static Reply<Message> answerProbe(Message.Probe probe) {
-    int chunkCount = Math.clamp(probe.byteCount(), 0, ProbePlan.MAX_BYTE_COUNT) / CHUNK_BYTES;
+    int chunkCount = Math.clamp(probe.byteCount(), 0, ProbePlan.LARGE_TRANSFER_BYTES) / CHUNK_BYTES;
     return new Reply<>(
         new Message.Ack(),
         Body.of(Collections.nCopies(chunkCount, ZEROS).toArray(ByteBuffer[]::new)));
@@ -93,7 +93,7 @@ public final class HealthAgent implements AutoCloseable {
     peerProber.applyPlan(reply.probePlan(), reply.suspectAddresses());
     DiskProber prober = diskProber;
     if (prober != null) {
-      prober.setIntervalMillis(reply.probePlan().intervalMillis());
+      prober.applyPlan(reply.probePlan());
     }
   }
 

@@ -152,7 +152,7 @@ public final class PeerProber {
         peer.probing = true;
         environment.fetchBytes(
             peer.address,
-            plan.byteCount(),
+            plan.getTransferBytes(),
             plan.getTimeoutMillis(),
             complete -> finishTransfer(peer, startMillis, complete));
         return;
