@@ -1,35 +1,42 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Arrays;
+import java.util.Objects;
 
-/** A map task that shuffles the distinct names of its edges by the first bits of their hashes. */
+/** A map task that shuffles the distinct names of its inputs by the first bits of their hashes. */
 record CollectNamesTask(DictionaryPlan plan) implements NameTask {
   @Override
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
     NameTable table = new NameTable(context.getMemory(), plan.tableSize());
     table.clearEntries(0);
     NamePageWriter writer = new NamePageWriter(new RecordBatch(NameIds.NAME_TYPES), table);
-    RecordBatch edges = new RecordBatch(plan.inputTypes());
-    PrefetchedIds[] ids = new PrefetchedIds[2];
+    boolean readsText = plan.inputTypes() != null;
+    RecordBatch batch =
+        new RecordBatch(
+            Objects.requireNonNullElse(plan.inputTypes(), VertexIdEncoder.BINDING_TYPES));
+    PrefetchedIds[] ids = new PrefetchedIds[readsText ? 2 : 1];
     Arrays.setAll(
         ids,
         column ->
             new PrefetchedIds(
-                table, edges, row -> plan.hash().hashName(edges.getStrings(column), row)));
+                table, batch, row -> plan.hash().computeId(batch.getStrings(column), row)));
     plan.scanRows(
         context,
         0,
         context.getInputs().size(),
-        edges,
+        batch,
         row -> {
-          for (int column = 0; column < 2; column++) {
+          for (int column = 0; column < ids.length; column++) {
             long id = ids[column].getId(row);
             // An empty table holds any name, because its text is as large as any page.
-            while (!table.addName(id, edges.getStrings(column), row)) {
+            while (!Ipv4Addresses.isAddress(id)
+                && !table.addName(id, batch.getStrings(column), row)) {
               writePartitions(context, writer);
               table.clearEntries(0);
             }

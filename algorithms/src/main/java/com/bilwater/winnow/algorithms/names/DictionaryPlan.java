@@ -7,21 +7,26 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sizes of the tasks that build and use the dictionary of a job's vertex names.
  *
+ * @param inputTypes the column types of the job's input if its blocks hold string ids as text;
+ *     otherwise null
  * @param partitionBits the dictionary has 2^{@code partitionBits} partitions
  * @param readerRecords the prefetch limit of a reader, and the limit of a written page
  */
 record DictionaryPlan(
     NameHash hash,
-    List<ColumnType> inputTypes,
+    @Nullable List<ColumnType> inputTypes,
     int mapTaskCount,
     int partitionBits,
     NameTable.Size tableSize,
@@ -37,6 +42,7 @@ record DictionaryPlan(
   static DictionaryPlan createPlan(
       NameHash hash, InputStatistics statistics, ClusterLimits limits) {
     long edgeCount = statistics.recordCount();
+    long bindingCount = getBindings(statistics).count();
     long nameCount = statistics.maxVertexCount();
     long memoryBytes = Math.min(limits.slotMemoryBytes(), limits.taskMemoryBytes());
     int readerBytes =
@@ -48,13 +54,13 @@ record DictionaryPlan(
     NameTable.Size tableSize = NameTable.Size.chooseSize(nameCount, memoryBytes - readerBytes);
     int mapTaskCount =
         Math.clamp(
-            edgeCount / MIN_TASK_RECORDS, 1, Math.min(limits.slotCount(), MAX_MAP_TASK_COUNT));
+            bindingCount / (2 * MIN_TASK_RECORDS),
+            1,
+            Math.min(limits.slotCount(), MAX_MAP_TASK_COUNT));
 
     long tableCapacity = tableSize.getCapacity(TYPICAL_NAME_BYTES);
     long shuffledNames =
-        nameCount > tableCapacity
-            ? 2 * edgeCount
-            : Math.min(2 * edgeCount, mapTaskCount * nameCount);
+        nameCount > tableCapacity ? bindingCount : Math.min(bindingCount, mapTaskCount * nameCount);
     long runsPerPartition = Math.max(mapTaskCount, shuffledNames / tableCapacity);
     int partitionCount =
         Math.clamp(
@@ -64,7 +70,7 @@ record DictionaryPlan(
     DictionaryPlan plan =
         new DictionaryPlan(
             hash,
-            statistics.schema().getTypes(),
+            statistics.bindings() == null ? statistics.schema().getTypes() : null,
             mapTaskCount,
             Integer.numberOfTrailingZeros(Integer.highestOneBit(partitionCount)),
             tableSize,
@@ -77,6 +83,13 @@ record DictionaryPlan(
               .formatted(limits.taskMemoryBytes(), plan.getTaskBytes()));
     }
     return plan;
+  }
+
+  /** Returns the stored names. In an input that is stored as text, every endpoint is one. */
+  static InputStatistics.Bindings getBindings(InputStatistics statistics) {
+    return Objects.requireNonNullElse(
+        statistics.bindings(),
+        new InputStatistics.Bindings(2 * statistics.recordCount(), statistics.byteCount()));
   }
 
   long getTaskBytes() {

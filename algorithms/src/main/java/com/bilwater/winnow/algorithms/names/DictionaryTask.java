@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -46,7 +47,7 @@ record DictionaryTask(DictionaryPlan plan, int partition) implements NameTask {
       writer.writeNames(
           0, 0, table::hasCollision, context.startRun(OutputKind.ROUND_STATE, COLLIDING_NAMES));
     } else if (prefixBits == NameHash.BIT_COUNT) {
-      throw NameHash.createCollisionError();
+      throw NameIds.createCollisionError();
     } else {
       writeHashRange(context, table, writer, 2 * prefix, prefixBits + 1);
       writeHashRange(context, table, writer, 2 * prefix + 1, prefixBits + 1);

@@ -6,6 +6,9 @@ import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,19 +17,27 @@ final class GraphProgram implements JobProgram {
   private final JobProgram program;
   private final @Nullable DictionaryPlan plan;
   private final List<Run> collidingNames;
+  private final Map<Integer, Run> bindingsByLoadTask;
   private final List<Run> retained;
   private int broadcastRunCount;
 
-  /** Wraps {@code program}. For a job with integer ids, {@code plan} is null. */
+  /** Wraps {@code program}. If the stored ids need no conversion, {@code plan} is null. */
   GraphProgram(
       JobProgram program,
       @Nullable DictionaryPlan plan,
       List<Run> collidingNames,
+      List<Run> bindings,
       List<Run> retained) {
     this.program = program;
     this.plan = plan;
     this.collidingNames = collidingNames;
     this.retained = retained;
+    bindingsByLoadTask = bindings.stream().collect(Collectors.toMap(Run::task, run -> run));
+  }
+
+  /** Wraps a program for whose ids no dictionary is needed. */
+  GraphProgram(JobProgram program) {
+    this(program, null, List.of(), List.of(), List.of());
   }
 
   static List<Run> concatenateRuns(List<Run> first, List<Run> second) {
@@ -65,11 +76,27 @@ final class GraphProgram implements JobProgram {
         .map(
             task ->
                 new TaskPlan(
-                    new GraphTask(task.arguments(), plan, broadcastRunCount).encodeArguments(),
-                    task.inputs(),
+                    new GraphTask(task.arguments(), plan, task.inputs().size(), broadcastRunCount)
+                        .encodeArguments(),
+                    appendBindings(task.inputs()),
                     task.memoryBytes() + (plan == null ? 0 : GraphTask.EXTRA_MEMORY_BYTES),
                     task.bufferedRecords(),
                     task.maxThreadCount()))
         .toList();
+  }
+
+  private List<Run> appendBindings(List<Run> inputs) {
+    if (bindingsByLoadTask.isEmpty()) {
+      return inputs;
+    }
+    return concatenateRuns(
+        inputs,
+        inputs.stream()
+            .filter(run -> run.stage() == 0)
+            .map(Run::task)
+            .distinct()
+            .map(bindingsByLoadTask::get)
+            .filter(Objects::nonNull)
+            .toList());
   }
 }

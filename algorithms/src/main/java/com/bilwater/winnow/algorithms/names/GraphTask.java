@@ -7,10 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A task of the wrapped algorithm.
  *
- * @param plan null if the job has integer ids
+ * @param plan null if the stored ids are the job's integer ids
+ * @param inputRunCount the wrapped task's inputs; the bindings of their load tasks follow them
  * @param broadcastRunCount the wrapped algorithm's broadcast runs; the colliding names follow them
  */
-record GraphTask(byte[] arguments, @Nullable DictionaryPlan plan, int broadcastRunCount)
+record GraphTask(
+    byte[] arguments, @Nullable DictionaryPlan plan, int inputRunCount, int broadcastRunCount)
     implements NameTask {
   /** Enlarges one reader buffer to hold a page of names. */
   static final int EXTRA_MEMORY_BYTES = TaskContext.MIN_READ_BUFFER_BYTES;
@@ -18,6 +20,9 @@ record GraphTask(byte[] arguments, @Nullable DictionaryPlan plan, int broadcastR
   @Override
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
     return graphAlgorithm.runTask(
-        arguments, plan == null ? context : new IntegerIdContext(context, plan, broadcastRunCount));
+        arguments,
+        plan == null
+            ? context
+            : IntegerIdContext.wrapContext(context, plan, inputRunCount, broadcastRunCount));
   }
 }

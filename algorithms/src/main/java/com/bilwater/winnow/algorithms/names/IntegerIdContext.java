@@ -8,33 +8,54 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
-/** Presents a job's input to the wrapped algorithm with {@link NameIds} instead of names. */
+/**
+ * Presents a job's input to the wrapped algorithm with {@link NameIds}, where the stored ids differ
+ * from those: if names collide, or if the blocks hold text.
+ */
 final class IntegerIdContext extends DelegatingTaskContext {
-  private final List<ColumnType> inputTypes;
+  private final List<Run> inputs;
   private final List<Run> broadcast;
-  private final NameIds ids;
-
-  IntegerIdContext(TaskContext context, DictionaryPlan plan, int broadcastRunCount) {
-    this(
-        context,
-        plan.inputTypes(),
-        context.getBroadcast().subList(0, broadcastRunCount),
-        new NameIds(plan.hash(), context, broadcastRunCount));
-  }
+  private final UnaryOperator<RecordReader> readerConverter;
 
   private IntegerIdContext(
-      TaskContext context, List<ColumnType> inputTypes, List<Run> broadcast, NameIds ids) {
+      TaskContext context,
+      List<Run> inputs,
+      List<Run> broadcast,
+      UnaryOperator<RecordReader> readerConverter) {
     super(context);
-    this.inputTypes = inputTypes;
+    this.inputs = inputs;
     this.broadcast = broadcast;
-    this.ids = ids;
+    this.readerConverter = readerConverter;
+  }
+
+  /**
+   * Returns a context that hides the runs after the first {@code inputRunCount} and {@code
+   * broadcastRunCount}.
+   */
+  static TaskContext wrapContext(
+      TaskContext context, DictionaryPlan plan, int inputRunCount, int broadcastRunCount) {
+    NameIds ids = new NameIds(plan.hash(), context, broadcastRunCount);
+    List<ColumnType> textTypes = plan.inputTypes();
+    UnaryOperator<RecordReader> converter;
+    if (textTypes == null) {
+      CollidingBindings bindings = new CollidingBindings(plan.hash(), ids, context, inputRunCount);
+      converter = source -> new CorrectingReader(source, bindings);
+    } else {
+      converter = source -> new TextIdReader(source, textTypes, ids);
+    }
+    return new IntegerIdContext(
+        context,
+        context.getInputs().subList(0, inputRunCount),
+        context.getBroadcast().subList(0, broadcastRunCount),
+        converter);
   }
 
   @Override
   public RecordReader openInputs(
       int fromIndex, int toIndex, int bufferBytes, long maxBufferedRecords) {
-    List<Run> runs = getInputs().subList(fromIndex, toIndex);
+    List<Run> runs = inputs.subList(fromIndex, toIndex);
     if (runs.stream().allMatch(run -> run.stage() > 0)) {
       return super.openInputs(fromIndex, toIndex, bufferBytes, maxBufferedRecords);
     }
@@ -43,14 +64,20 @@ final class IntegerIdContext extends DelegatingTaskContext {
           "Inputs %d to %d mix the job's named input with task output"
               .formatted(fromIndex, toIndex));
     }
-    return new IdReader(
+    return readerConverter.apply(
         super.openInputs(
             fromIndex, toIndex, Math.max(bufferBytes, MIN_READ_BUFFER_BYTES), maxBufferedRecords));
   }
 
   @Override
   public TaskContext withMemory(TaskMemory memory) {
-    return new IntegerIdContext(getDelegate().withMemory(memory), inputTypes, broadcast, ids);
+    return new IntegerIdContext(
+        getDelegate().withMemory(memory), inputs, broadcast, readerConverter);
+  }
+
+  @Override
+  public List<Run> getInputs() {
+    return inputs;
   }
 
   @Override
@@ -58,25 +85,64 @@ final class IntegerIdContext extends DelegatingTaskContext {
     return broadcast;
   }
 
-  private final class IdReader implements RecordReader {
-    private final RecordReader source;
-    private RecordBatch namedEdges = new RecordBatch(inputTypes, 0);
+  private abstract static class ConvertingReader implements RecordReader {
+    final RecordReader source;
 
-    IdReader(RecordReader source) {
+    ConvertingReader(RecordReader source) {
       this.source = source;
     }
 
     @Override
+    public final long getBatchOffset() {
+      return source.getBatchOffset();
+    }
+
+    @Override
+    public final void close() {
+      source.close();
+    }
+  }
+
+  private static final class CorrectingReader extends ConvertingReader {
+    private final CollidingBindings bindings;
+
+    CorrectingReader(RecordReader source, CollidingBindings bindings) {
+      super(source);
+      this.bindings = bindings;
+    }
+
+    @Override
     public boolean readBatch(RecordBatch batch) {
+      if (!source.readBatch(batch)) {
+        return false;
+      }
+      bindings.replaceHashes(batch, source.getBatchOffset());
+      return true;
+    }
+  }
+
+  private static final class TextIdReader extends ConvertingReader {
+    private final NameIds ids;
+    private RecordBatch namedEdges;
+
+    TextIdReader(RecordReader source, List<ColumnType> types, NameIds ids) {
+      super(source);
+      this.ids = ids;
+      namedEdges = new RecordBatch(types, 0);
+    }
+
+    @Override
+    public boolean readBatch(RecordBatch batch) {
+      List<ColumnType> types = namedEdges.getTypes();
       if (namedEdges.getCapacity() != batch.getCapacity()) {
-        namedEdges = new RecordBatch(inputTypes, batch.getCapacity());
+        namedEdges = new RecordBatch(types, batch.getCapacity());
       }
       if (!source.readBatch(namedEdges)) {
         return false;
       }
       int rowCount = namedEdges.getRowCount();
-      for (int column = 0; column < inputTypes.size(); column++) {
-        if (inputTypes.get(column) == ColumnType.STRING) {
+      for (int column = 0; column < types.size(); column++) {
+        if (types.get(column) == ColumnType.STRING) {
           for (int row = 0; row < rowCount; row++) {
             batch.getLongs(column)[row] = ids.getId(namedEdges.getStrings(column), row);
           }
@@ -86,16 +152,6 @@ final class IntegerIdContext extends DelegatingTaskContext {
       }
       batch.setRowCount(rowCount);
       return true;
-    }
-
-    @Override
-    public long getBatchOffset() {
-      return source.getBatchOffset();
-    }
-
-    @Override
-    public void close() {
-      source.close();
     }
   }
 }

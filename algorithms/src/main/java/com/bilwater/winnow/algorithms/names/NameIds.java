@@ -4,6 +4,9 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,11 +15,14 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The one-to-one map from a job's vertex names to integer ids. A name's id is its hash. Names that
- * share a hash are instead numbered -1, -2 and so on, in sorted order.
+ * The one-to-one map from a job's string ids to integers: {@link NameHash#computeId}, except that
+ * names that share a hash are numbered -1, -2 and so on, in sorted order.
  */
 final class NameIds {
   static final List<ColumnType> NAME_TYPES = List.of(ColumnType.STRING);
+
+  /** Tasks keep colliding names on the heap. 10^9 names are expected to have 0.1 of them. */
+  static final int MAX_COLLIDING_NAMES = 256;
 
   private final NameHash hash;
   private final List<ByteBuffer> collidingNames = new ArrayList<>();
@@ -48,6 +54,14 @@ final class NameIds {
         return -1L - index;
       }
     }
-    return hash.hashName(names, row);
+    return hash.computeId(names, row);
+  }
+
+  /** Returns the failure of a job that has more colliding names than chance can explain. */
+  static WinnowException createCollisionError() {
+    return new WinnowException(
+        ErrorCode.INPUT_LIMIT_EXCEEDED,
+        "Vertex names with colliding hashes exceed the task memory or the limit of %d names; submit the job with another --seed"
+            .formatted(MAX_COLLIDING_NAMES));
   }
 }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.StringColumn;
@@ -9,6 +10,7 @@ import java.util.function.LongPredicate;
 final class NamePageWriter {
   private final RecordBatch page;
   private final NameTable table;
+  private final byte[] addressText = new byte[Ipv4Addresses.MAX_TEXT_BYTES];
   private int pageNameBytes;
   private long totalNameBytes;
 
@@ -17,8 +19,18 @@ final class NamePageWriter {
     this.table = table;
   }
 
-  /** Sets {@code column} of the next row to the name in {@code slot}. */
-  void setName(int column, long slot) {
+  /** Sets {@code column} of the next row to the address or the resolved name of {@code id}. */
+  void setVertex(int column, long id) {
+    if (Ipv4Addresses.isAddress(id)) {
+      StringColumn names = page.getStrings(column);
+      Ipv4Addresses.formatAddress(id, addressText, names, page.getRowCount());
+      pageNameBytes += names.getLength(page.getRowCount());
+    } else {
+      setName(column, table.findIdSlot(id));
+    }
+  }
+
+  private void setName(int column, long slot) {
     StringColumn names = page.getStrings(column);
     table.readName(slot, names, page.getRowCount());
     pageNameBytes += names.getLength(page.getRowCount());

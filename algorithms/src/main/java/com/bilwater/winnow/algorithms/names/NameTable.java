@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

@@ -2,10 +2,8 @@ package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
@@ -13,6 +11,7 @@ import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
@@ -21,24 +20,28 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Adds string vertex ids to a graph algorithm on integer ids, at the cost of two rounds. Jobs with
- * integer ids run unchanged.
+ * Adds string vertex ids to a graph algorithm on integer ids. Jobs with integer ids run unchanged.
  *
- * <p>The first round shuffles the distinct names by hash and compares those with equal hashes byte
- * by byte, so that {@link NameIds} is one-to-one for every seed. The wrapped algorithm reads the
- * input through that map, as sparse ids, with one input reader open at a time, unless each has a
- * buffer of {@link TaskContext#MIN_READ_BUFFER_BYTES}. The last round replaces the values of each
- * INT64 result column with their names.
+ * <p>Loading has replaced the ids with integers; see {@link VertexIdEncoder}. If all are IPv4
+ * addresses, nothing else is needed. Otherwise the first round also shuffles the distinct names by
+ * hash and compares those with equal hashes byte by byte, and one more round replaces the values of
+ * each INT64 result column with their names. Among n names, two collide with probability n^2 /
+ * 2^64. That costs another round, never a wrong result.
+ *
+ * <p>The wrapped algorithm has one input reader open at a time, unless each has a buffer of {@link
+ * TaskContext#MIN_READ_BUFFER_BYTES}.
  *
  * <p>Names are vertex state. Memory is a worst-case bound: names that do not fit take more passes
  * within a task, never more rounds.
  */
 public final class NamedVertexAlgorithm implements Algorithm {
-  private static final int VERSION = 1;
-  private static final long HASH_PURPOSE = 1000;
+  private static final int VERSION = 2;
+
+  /** From this probability of a collision on, a job is accepted only if it could afford one. */
+  private static final double MAX_UNPLANNED_COLLISION_PROBABILITY = 1e-5;
 
   private final Algorithm graphAlgorithm;
-  private final long hashMask;
+  private final int hashBits;
 
   public NamedVertexAlgorithm(Algorithm graphAlgorithm) {
     this(graphAlgorithm, NameHash.BIT_COUNT);
@@ -47,7 +50,7 @@ public final class NamedVertexAlgorithm implements Algorithm {
   /** Lets a test cause collisions with a short hash. */
   NamedVertexAlgorithm(Algorithm graphAlgorithm, int hashBits) {
     this.graphAlgorithm = graphAlgorithm;
-    hashMask = Long.MAX_VALUE ^ (Long.MAX_VALUE >>> hashBits);
+    this.hashBits = hashBits;
   }
 
   @Override
@@ -78,57 +81,66 @@ public final class NamedVertexAlgorithm implements Algorithm {
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     if (!hasNames(statistics)) {
-      return graphAlgorithm.planJob(spec, statistics, limits);
+      return graphAlgorithm.planJob(spec, getGraphStatistics(statistics), limits);
     }
     long taskBytes = planDictionary(spec, statistics, limits).getTaskBytes();
-    JobPlan graphPlan = planGraphRounds(spec, statistics, limits);
-    long edgeCount = statistics.recordCount();
-    long vertexCount = statistics.maxVertexCount();
-    long outputRecords = graphPlan.rounds().stream().mapToLong(RoundBound::outputRecords).sum();
-    List<RoundBound> rounds = new ArrayList<>();
-    rounds.add(
-        new RoundBound(
-            NamedVertexProgram.DICTIONARY_ROUND,
-            taskBytes,
-            2 * edgeCount,
-            2 * edgeCount,
-            2 * vertexCount));
-    for (RoundBound round : graphPlan.rounds()) {
-      // If the wrapped job ends early, the names are resolved in one of its later rounds.
+    JobPlan graphPlan = planGraphRounds(spec, statistics, limits, false);
+    InputStatistics.Bindings bindings = DictionaryPlan.getBindings(statistics);
+    long nameCount = Math.min(statistics.maxVertexCount(), bindings.count());
+    if (Math.scalb((double) nameCount * (double) nameCount, -Long.SIZE)
+        > MAX_UNPLANNED_COLLISION_PROBABILITY) {
+      planGraphRounds(spec, statistics, limits, true);
+    }
 
+    List<RoundBound> rounds = new ArrayList<>();
+    for (RoundBound round : graphPlan.rounds()) {
+      // The first round builds the dictionary. If the wrapped job ends early, a later one resolves
+      // the names.
+      long shuffledNames = rounds.isEmpty() ? bindings.count() : 0;
       rounds.add(
           new RoundBound(
               round.name(),
-              Math.max(
-                  round.taskMemoryBytes() + GraphTask.EXTRA_MEMORY_BYTES,
-                  rounds.size() > 1 ? taskBytes : 0),
-              round.taskRecords(),
-              round.shuffleRecords(),
-              round.outputRecords()));
+              Math.max(round.taskMemoryBytes() + GraphTask.EXTRA_MEMORY_BYTES, taskBytes),
+              Math.max(round.taskRecords(), shuffledNames),
+              round.shuffleRecords() + shuffledNames,
+              round.outputRecords() + (rounds.isEmpty() ? 2 * nameCount : 0)));
     }
+    long outputRecords = graphPlan.rounds().stream().mapToLong(RoundBound::outputRecords).sum();
     rounds.add(new RoundBound(NamedVertexProgram.RESOLVE_ROUND, taskBytes, 0, 0, outputRecords));
 
     // The wrapped plan covers 3 copies of the result. The last round has 2 with ids and 2 with
     // names.
+    long edgeCount = statistics.recordCount();
     long resultEdges =
-        Math.min(Math.min(edgeCount, vertexCount), (graphPlan.storedRecords() - 2 * edgeCount) / 3);
+        Math.min(
+            Math.min(edgeCount, statistics.maxVertexCount()),
+            (graphPlan.storedRecords() - 2 * edgeCount) / 3);
     long storedRecords = Math.max(graphPlan.storedRecords(), 2 * edgeCount + 4 * resultEdges);
-    // Names are stored in the input, the shuffle, the dictionary and the result.
+    // Names are stored in the bindings, the shuffle, the dictionary and the result.
     long storedNames =
-        2 * (2 * edgeCount) + 2 * edgeCount + 2 * vertexCount + 3 * (2 * resultEdges);
-    long nameBytes = Math.ceilDiv(statistics.byteCount(), Math.max(1, 2 * edgeCount));
+        2 * bindings.count() + bindings.count() + 2 * nameCount + 3 * (2 * resultEdges);
+    long nameBytes =
+        Integer.BYTES + Math.ceilDiv(bindings.nameBytes(), Math.max(1, bindings.count()));
     return new JobPlan(rounds, storedRecords, graphPlan.diskBytes() + storedNames * nameBytes);
   }
 
-  private JobPlan planGraphRounds(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-    String explanation = "String vertex ids take 2 rounds of max_rounds " + spec.maxRounds();
-    if (spec.maxRounds() <= 2) {
+  /** Plans the wrapped job, for a first run or for a restart after a collision. */
+  private JobPlan planGraphRounds(
+      JobSpec spec, InputStatistics statistics, ClusterLimits limits, boolean restarted) {
+    JobSpec graphSpec = getGraphSpec(spec, restarted);
+    String explanation =
+        (restarted
+                ? "Vertex names, with a collision of their hashes for this --seed, take 2 rounds"
+                : "Vertex names take 1 round")
+            + " of max_rounds "
+            + spec.maxRounds();
+    if (graphSpec.maxRounds() < 1) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED, explanation + ", which leaves none for " + getType());
     }
     try {
       return graphAlgorithm.planJob(
-          getGraphSpec(spec), getGraphStatistics(statistics), getGraphLimits(limits));
+          graphSpec, getGraphStatistics(statistics), getGraphLimits(limits));
     } catch (WinnowException refusal) {
       throw refusal.getCode() == ErrorCode.ROUND_LIMIT_EXCEEDED
           ? new WinnowException(
@@ -146,22 +158,25 @@ public final class NamedVertexAlgorithm implements Algorithm {
       ClusterLimits limits,
       List<Run> input,
       List<Run> sideInput) {
+    InputStatistics graphStatistics = getGraphStatistics(statistics);
     if (!hasNames(statistics)) {
-      return new GraphProgram(
-          graphAlgorithm.createProgram(spec, statistics, limits, input, sideInput),
-          null,
-          List.of(),
-          List.of());
+      JobProgram program =
+          new GraphProgram(
+              graphAlgorithm.createProgram(spec, graphStatistics, limits, input, sideInput));
+      return statistics.schema().hasStringIds() ? new AddressProgram(program) : program;
     }
+    ClusterLimits graphLimits = getGraphLimits(limits);
     return new NamedVertexProgram(
         planDictionary(spec, statistics, limits),
         graphAlgorithm.createProgram(
-            getGraphSpec(spec),
-            getGraphStatistics(statistics),
-            getGraphLimits(limits),
-            input,
-            sideInput),
-        input);
+            getGraphSpec(spec, false), graphStatistics, graphLimits, input, List.of()),
+        () -> {
+          planGraphRounds(spec, statistics, limits, true);
+          return graphAlgorithm.createProgram(
+              getGraphSpec(spec, true), graphStatistics, graphLimits, input, List.of());
+        },
+        input,
+        sideInput);
   }
 
   @Override
@@ -169,18 +184,19 @@ public final class NamedVertexAlgorithm implements Algorithm {
     return RecordCodec.decode(NameTask.class, arguments).runTask(graphAlgorithm, context);
   }
 
+  /** Returns whether a string id may be something else than an address. */
   private static boolean hasNames(InputStatistics statistics) {
-    return statistics.schema().getTypes().contains(ColumnType.STRING);
+    return statistics.schema().hasStringIds() && DictionaryPlan.getBindings(statistics).count() > 0;
   }
 
   private DictionaryPlan planDictionary(
       JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     return DictionaryPlan.createPlan(
-        new NameHash(Hashing.deriveKey(spec.seed(), HASH_PURPOSE), hashMask), statistics, limits);
+        NameHash.createHash(spec.seed(), hashBits), statistics, limits);
   }
 
-  private static JobSpec getGraphSpec(JobSpec spec) {
-    return spec.withMaxRounds(spec.maxRounds() - 2);
+  private static JobSpec getGraphSpec(JobSpec spec, boolean restarted) {
+    return spec.withMaxRounds(spec.maxRounds() - (restarted ? 2 : 1));
   }
 
   private static ClusterLimits getGraphLimits(ClusterLimits limits) {
@@ -195,6 +211,9 @@ public final class NamedVertexAlgorithm implements Algorithm {
 
   private static InputStatistics getGraphStatistics(InputStatistics statistics) {
     InputSchema schema = statistics.schema();
+    if (!schema.hasStringIds()) {
+      return statistics;
+    }
     return new InputStatistics(
         new InputSchema(
             EdgeWriter.getColumns(schema.weighted()),
@@ -204,11 +223,12 @@ public final class NamedVertexAlgorithm implements Algorithm {
             schema.weightBits()),
         statistics.recordCount(),
         statistics.byteCount(),
-        -NameHash.MAX_COLLIDING_NAMES,
-        Long.MAX_VALUE,
+        hasNames(statistics) ? -NameIds.MAX_COLLIDING_NAMES : statistics.minId(),
+        hasNames(statistics) ? Long.MAX_VALUE : statistics.maxId(),
         statistics.maxVertexCount(),
         statistics.minValues(),
         statistics.maxValues(),
-        statistics.unseededVertexCount());
+        statistics.unseededVertexCount(),
+        null);
   }
 }

@@ -15,13 +15,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The dictionary round, then the wrapped algorithm's rounds, then the round that restores names.
+ * The wrapped algorithm's rounds, then the round that restores names.
+ *
+ * <p>Further tasks of the first round build the dictionary, while the wrapped algorithm assumes
+ * that no hashes collide. If some do, its first round is discarded, and it starts again with
+ * distinct ids.
  */
 final class NamedVertexProgram implements JobProgram {
-  static final String DICTIONARY_ROUND = "index names";
   static final String RESOLVE_ROUND = "resolve names";
 
   private static final long MIN_TASK_ROWS = 100_000;
@@ -34,70 +38,123 @@ final class NamedVertexProgram implements JobProgram {
 
   private final DictionaryPlan plan;
   private final JobProgram wrappedProgram;
+  private final Supplier<JobProgram> restartedProgram;
   private final List<Run> input;
+  private final List<Run> bindings;
   private final List<PendingTable> pendingTables = new ArrayList<>();
+  private JobProgram graphProgram;
   private List<Run> allNames = List.of();
   private List<Run> collidingNames = List.of();
   private long totalNameBytes;
+  private boolean dictionaryBuilt;
 
-  /** Null during the first round. */
-  private @Nullable JobProgram graphProgram;
+  // The wrapped algorithm's tasks in the first round. Those of the dictionary follow them.
+  private int graphMapTaskCount;
+  private int graphReduceTaskCount;
 
   /** Null before the last round. */
   private @Nullable ResultMetrics metrics;
 
-  NamedVertexProgram(DictionaryPlan plan, JobProgram wrappedProgram, List<Run> input) {
+  /**
+   * Creates a program. {@code restartedProgram} replaces {@code wrappedProgram} after a collision.
+   */
+  NamedVertexProgram(
+      DictionaryPlan plan,
+      JobProgram wrappedProgram,
+      Supplier<JobProgram> restartedProgram,
+      List<Run> input,
+      List<Run> bindings) {
     this.plan = plan;
     this.wrappedProgram = wrappedProgram;
+    this.restartedProgram = restartedProgram;
     this.input = input;
+    this.bindings = bindings;
+    graphProgram = wrapProgram(wrappedProgram, List.of());
+  }
+
+  private JobProgram wrapProgram(JobProgram program, List<Run> dictionary) {
+    boolean collides = !collidingNames.isEmpty();
+    return new GraphProgram(
+        program,
+        collides || plan.inputTypes() != null ? plan : null,
+        collidingNames,
+        collides ? bindings : List.of(),
+        dictionary);
   }
 
   @Override
   public Step planFirstStep() {
-    List<TaskPlan> tasks =
-        Runs.splitEvenly(input, plan.mapTaskCount()).stream()
-            .map(split -> plan.planTask(new CollectNamesTask(plan), split))
-            .toList();
-    return new Step.Round(DICTIONARY_ROUND, tasks, List.of(), List.of());
+    Step step = graphProgram.planFirstStep();
+    if (!(step instanceof Step.Round round)) {
+      return planResolveRound((Step.Finish) step);
+    }
+    graphMapTaskCount = round.mapTasks().size();
+    List<TaskPlan> tasks = new ArrayList<>(round.mapTasks());
+    for (List<Run> split :
+        Runs.splitEvenly(plan.inputTypes() == null ? bindings : input, plan.mapTaskCount())) {
+      tasks.add(plan.planTask(new CollectNamesTask(plan), split));
+    }
+    return new Step.Round(round.name(), tasks, round.broadcast(), round.retained());
   }
 
   @Override
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
-    if (graphProgram != null) {
+    if (dictionaryBuilt) {
       return metrics == null ? graphProgram.planReduceTasks(mapOutput) : List.of();
     }
-    return Runs.groupByPartition(mapOutput.runs()).entrySet().stream()
-        .map(
-            partition ->
-                plan.planTask(new DictionaryTask(plan, partition.getKey()), partition.getValue()))
-        .toList();
+    List<TaskPlan> tasks =
+        new ArrayList<>(graphProgram.planReduceTasks(selectTasks(mapOutput, 0, graphMapTaskCount)));
+    graphReduceTaskCount = tasks.size();
+    Runs.groupByPartition(
+            selectTasks(mapOutput, graphMapTaskCount, mapOutput.summaries().size()).runs())
+        .forEach(
+            (partition, runs) ->
+                tasks.add(plan.planTask(new DictionaryTask(plan, partition), runs)));
+    return tasks;
+  }
+
+  private static StageOutput selectTasks(StageOutput output, int fromTask, int toTask) {
+    return new StageOutput(
+        output.runs().stream()
+            .filter(run -> run.task() >= fromTask && run.task() < toTask)
+            .toList(),
+        output.summaries().subList(fromTask, toTask));
   }
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
     if (metrics != null) {
-      return finishJob(mapOutput.runs(), metrics);
+      return finishJob(mapOutput, metrics);
     }
     Step step =
-        graphProgram == null
-            ? startGraphProgram(reduceOutput)
-            : graphProgram.planNextStep(mapOutput, reduceOutput);
+        dictionaryBuilt
+            ? graphProgram.planNextStep(mapOutput, reduceOutput)
+            : finishFirstRound(mapOutput, reduceOutput);
     return step instanceof Step.Finish finish ? planResolveRound(finish) : step;
   }
 
-  private Step startGraphProgram(StageOutput dictionary) {
+  private Step finishFirstRound(StageOutput mapOutput, StageOutput reduceOutput) {
+    dictionaryBuilt = true;
+    StageOutput dictionary =
+        selectTasks(reduceOutput, graphReduceTaskCount, reduceOutput.summaries().size());
     Map<Integer, List<Run>> runs = Runs.groupByPartition(dictionary.runs());
     allNames = runs.getOrDefault(DictionaryTask.ALL_NAMES, List.of());
     collidingNames = runs.getOrDefault(DictionaryTask.COLLIDING_NAMES, List.of());
-    if (Runs.countRecords(collidingNames) > NameHash.MAX_COLLIDING_NAMES) {
-      throw NameHash.createCollisionError();
+    if (Runs.countRecords(collidingNames) > NameIds.MAX_COLLIDING_NAMES) {
+      throw NameIds.createCollisionError();
     }
     totalNameBytes =
         dictionary.summaries().stream()
             .mapToLong(summary -> ByteBuffer.wrap(summary).getLong())
             .sum();
-    graphProgram = new GraphProgram(wrappedProgram, plan, collidingNames, dictionary.runs());
-    return graphProgram.planFirstStep();
+    if (!collidingNames.isEmpty()) {
+      graphProgram = wrapProgram(restartedProgram.get(), dictionary.runs());
+      return graphProgram.planFirstStep();
+    }
+    graphProgram = wrapProgram(wrappedProgram, dictionary.runs());
+    return graphProgram.planNextStep(
+        selectTasks(mapOutput, 0, graphMapTaskCount),
+        selectTasks(reduceOutput, 0, graphReduceTaskCount));
   }
 
   private Step planResolveRound(Step.Finish finish) {
@@ -120,7 +177,7 @@ final class NamedVertexProgram implements JobProgram {
       pendingTables.add(new PendingTable(table, fromTask, tasks.size()));
     }
     return tasks.isEmpty()
-        ? finishJob(List.of(), finish.metrics())
+        ? finishJob(new StageOutput(List.of(), List.of()), finish.metrics())
         : new Step.Round(RESOLVE_ROUND, tasks, collidingNames, List.of());
   }
 
@@ -154,20 +211,12 @@ final class NamedVertexProgram implements JobProgram {
     return slices;
   }
 
-  private Step finishJob(List<Run> namedRuns, ResultMetrics resultMetrics) {
+  private Step finishJob(StageOutput output, ResultMetrics resultMetrics) {
     List<ResultTable> tables = new ArrayList<>();
     for (PendingTable pending : pendingTables) {
       tables.add(
-          new ResultTable(
-              pending.table().name(),
-              pending.table().columns().stream()
-                  .map(
-                      column ->
-                          new Column(column.name(), ResolveNamesTask.getNamedType(column.type())))
-                  .toList(),
-              namedRuns.stream()
-                  .filter(run -> run.task() >= pending.fromTask() && run.task() < pending.toTask())
-                  .toList()));
+          ResolveNamesTask.createNamedTable(
+              pending.table(), selectTasks(output, pending.fromTask(), pending.toTask()).runs()));
     }
     return new Step.Finish(tables, resultMetrics);
   }

@@ -1,10 +1,13 @@
 package com.bilwater.winnow.algorithms.names;
 
+import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
@@ -22,7 +25,17 @@ import java.util.function.IntPredicate;
  */
 record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRunCount)
     implements NameTask {
-  static ColumnType getNamedType(ColumnType type) {
+  /** Returns {@code table} with string ids, which {@code runs} hold. */
+  static ResultTable createNamedTable(ResultTable table, List<Run> runs) {
+    return new ResultTable(
+        table.name(),
+        table.columns().stream()
+            .map(column -> new Column(column.name(), getNamedType(column.type())))
+            .toList(),
+        runs);
+  }
+
+  private static ColumnType getNamedType(ColumnType type) {
     return type == ColumnType.INT64 ? ColumnType.STRING : type;
   }
 
@@ -51,7 +64,7 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
             end,
             rows,
             row -> {
-              copyRow(rows, row, table, writer);
+              copyRow(rows, row, writer);
               writer.finishRow(run);
               return true;
             });
@@ -101,10 +114,10 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
         row -> table.resolveId(idKeys.getId(row), names, row));
   }
 
-  private void copyRow(RecordBatch rows, int row, NameTable table, NamePageWriter writer) {
+  private void copyRow(RecordBatch rows, int row, NamePageWriter writer) {
     for (int column = 0; column < types.size(); column++) {
       if (types.get(column) == ColumnType.INT64) {
-        writer.setName(column, table.findIdSlot(rows.getLongs(column)[row]));
+        writer.setVertex(column, rows.getLongs(column)[row]);
       } else {
         writer.setNumber(column, rows.getDoubles(column)[row]);
       }

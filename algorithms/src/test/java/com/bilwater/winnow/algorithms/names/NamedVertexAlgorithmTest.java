@@ -12,6 +12,7 @@ import com.bilwater.winnow.algorithms.msf.MsfAlgorithm;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
+import com.bilwater.winnow.algorithms.testing.LoadedInput;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -20,8 +21,11 @@ import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +44,7 @@ import org.jgrapht.graph.WeightedPseudograph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NamedVertexAlgorithmTest {
   private static final ClusterLimits EVERYDAY = createLimits(16, WORKER_TASK_BYTES, 0.75);
@@ -48,27 +53,34 @@ class NamedVertexAlgorithmTest {
   private static final JobSpec MATCHING =
       createSpec("matching", 1, Map.of("list_unmatched", "true"));
 
-  /** Returns names that differ only in case, leading zeros or a suffix, and a few long ones. */
+  /**
+   * Returns names that differ only in case, leading zeros or a suffix, some addresses, and a few
+   * long ones.
+   */
   private static String getName(int vertex) {
     int number = vertex / 6;
     return switch (vertex % 6) {
       case 0 -> "host-" + number;
       case 1 -> "HOST-" + number;
       case 2 -> "0" + number;
-      case 3 -> "00" + number + "x";
+      case 3 -> getAddress(number);
       case 4 -> "Zürich, \"東京\"+" + number;
       default -> "10.0." + number + (number % 50 == 0 ? ".example".repeat(120) : "");
     };
   }
 
+  private static String getAddress(int vertex) {
+    return "%d.0.%d.%d".formatted(vertex % 2 * 255, vertex / 256, vertex % 256);
+  }
+
   private static JobInput createInput(int edgeCount, int vertexCount) {
+    return createInput(edgeCount, vertexCount, NamedVertexAlgorithmTest::getName);
+  }
+
+  private static JobInput createInput(int edgeCount, int vertexCount, IntFunction<String> naming) {
     SplittableRandom random = new SplittableRandom(edgeCount);
     Supplier<String[]> endpoints =
-        () ->
-            random
-                .ints(edgeCount, 0, vertexCount)
-                .mapToObj(NamedVertexAlgorithmTest::getName)
-                .toArray(String[]::new);
+        () -> random.ints(edgeCount, 0, vertexCount).mapToObj(naming).toArray(String[]::new);
     return JobInput.createEdges(
         endpoints.get(),
         endpoints.get(),
@@ -84,13 +96,46 @@ class NamedVertexAlgorithmTest {
     return graph;
   }
 
+  private static Algorithm createAlgorithm(JobSpec spec, int hashBits) {
+    return new NamedVertexAlgorithm(
+        spec.type().equals("msf") ? new MsfAlgorithm() : new MatchingAlgorithm(), hashBits);
+  }
+
+  /** Runs a job. A hash of fewer than 63 bits must collide, which repeats the first round. */
+  private static JobOutcome runLoaded(
+      JobSpec spec, int hashBits, LoadedInput input, ClusterLimits limits, long layoutSeed) {
+    Algorithm algorithm = createAlgorithm(spec, hashBits);
+    JobPlan plan = Admission.admitJob(algorithm, spec, input.statistics(), limits);
+    if (hashBits < NameHash.BIT_COUNT) {
+      RoundBound discarded = plan.rounds().getFirst();
+      JobPlan restart =
+          algorithm.planJob(spec.withMaxRounds(spec.maxRounds() - 1), input.statistics(), limits);
+      plan =
+          new JobPlan(
+              Stream.concat(Stream.of(discarded), restart.rounds().stream()).toList(),
+              plan.storedRecords() + restart.storedRecords(),
+              0);
+    }
+    return InProcessEngine.runPlan(algorithm, spec, input, plan, limits, layoutSeed);
+  }
+
+  private static JobOutcome runEncoded(JobSpec spec, int hashBits, JobInput input) {
+    return runLoaded(
+        spec, hashBits, LoadedInput.encodeStringIds(input, spec.seed(), hashBits, 3), EVERYDAY, 1);
+  }
+
   /** Runs a job on two clusters, and checks that its result is the same subset of the input. */
   private static JobOutcome runJob(
-      Algorithm algorithm, JobSpec spec, JobInput input, Graph<String, DefaultWeightedEdge> graph) {
-    JobOutcome outcome = InProcessEngine.runJob(algorithm, spec, input, EVERYDAY, 1);
+      JobSpec spec, int hashBits, JobInput input, Graph<String, DefaultWeightedEdge> graph) {
+    JobOutcome outcome = runEncoded(spec, hashBits, input);
     long memoryBytes = (1200 << 10) + 4L * input.records().getRowCount();
     JobOutcome constrained =
-        InProcessEngine.runJob(algorithm, spec, input, createLimits(64, memoryBytes, 0.15), 2);
+        runLoaded(
+            spec,
+            hashBits,
+            LoadedInput.encodeStringIds(input, spec.seed(), hashBits, 8),
+            createLimits(64, memoryBytes, 0.15),
+            2);
     assertEquals(outcome.tables(), constrained.tables());
     assertEquals(outcome.metrics(), constrained.metrics());
     assertEquals(graph.vertexSet().size(), outcome.getCount("vertex_count"));
@@ -122,9 +167,7 @@ class NamedVertexAlgorithmTest {
     JobInput input = createInput(edgeCount, vertexCount);
     Graph<String, DefaultWeightedEdge> graph = readGraph(input.records());
 
-    RecordTable forest =
-        runJob(new NamedVertexAlgorithm(new MsfAlgorithm(), hashBits), FOREST, input, graph)
-            .getResult();
+    RecordTable forest = runJob(FOREST, hashBits, input, graph).getResult();
     SpanningTree<DefaultWeightedEdge> expected =
         new KruskalMinimumSpanningTree<>(graph).getSpanningTree();
     SpanningTree<DefaultWeightedEdge> actual =
@@ -133,8 +176,7 @@ class NamedVertexAlgorithmTest {
     assertEquals(expected.getEdges().size(), actual.getEdges().size());
     assertEquals(expected.getWeight(), actual.getWeight());
 
-    JobOutcome matching =
-        runJob(new NamedVertexAlgorithm(new MatchingAlgorithm(), hashBits), MATCHING, input, graph);
+    JobOutcome matching = runJob(MATCHING, hashBits, input, graph);
     List<String> unmatched = matching.getTable("unmatched").getStrings(0);
     assertEquals(
         graph.vertexSet().stream().sorted().toList(),
@@ -164,12 +206,7 @@ class NamedVertexAlgorithmTest {
             .mapToObj(row -> row < 1000 ? longName.apply(2 * row + 1) : "leaf" + row)
             .toArray(String[]::new);
     JobInput input = JobInput.createEdges(sources, targets, new double[sources.length]);
-    JobOutcome outcome =
-        runJob(
-            new NamedVertexAlgorithm(new MatchingAlgorithm()),
-            MATCHING,
-            input,
-            readGraph(input.records()));
+    JobOutcome outcome = runJob(MATCHING, NameHash.BIT_COUNT, input, readGraph(input.records()));
     assertEquals(1001, outcome.getResult().getRowCount());
   }
 
@@ -180,16 +217,19 @@ class NamedVertexAlgorithmTest {
     String[] targets =
         IntStream.range(0, 220_000).mapToObj(row -> "b" + row).toArray(String[]::new);
     JobInput input = JobInput.createEdges(sources, targets, null);
-    Algorithm algorithm = new NamedVertexAlgorithm(new MatchingAlgorithm(), 31);
-    RecordTable result =
-        InProcessEngine.runJob(algorithm, MATCHING, input, EVERYDAY, 1).getResult();
+    RecordTable result = runEncoded(MATCHING, 31, input).getResult();
     assertEquals(sources.length, result.getRowCount());
     for (int row = 0; row < result.getRowCount(); row++) {
       assertEquals(result.getString(row, 0).substring(1), result.getString(row, 1).substring(1));
     }
     assertEquals(
         result,
-        InProcessEngine.runJob(algorithm, MATCHING, input, createLimits(1, WORKER_TASK_BYTES, 1), 2)
+        runLoaded(
+                MATCHING,
+                31,
+                LoadedInput.encodeStringIds(input, MATCHING.seed(), 31, 1),
+                createLimits(1, WORKER_TASK_BYTES, 1),
+                2)
             .getResult());
   }
 
@@ -202,31 +242,92 @@ class NamedVertexAlgorithmTest {
             new NamedVertexAlgorithm(new MatchingAlgorithm()), MATCHING, input, EVERYDAY, 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 63})
+  void inputThatIsStoredAsTextGivesTheSameResult(int hashBits) {
+    JobInput input = createInput(300, 100);
+    for (JobSpec spec : List.of(FOREST, MATCHING)) {
+      assertEquals(
+          runEncoded(spec, hashBits, input).tables(),
+          runLoaded(spec, hashBits, LoadedInput.storeUnchanged(input), EVERYDAY, 1).tables());
+    }
+  }
+
   @Test
-  void extraRoundsAreCountedInTheRemedy() {
-    Algorithm algorithm = new NamedVertexAlgorithm(new MsfAlgorithm());
+  void addressesAddNoRoundAndAreReturnedAsGiven() {
+    JobInput input = createInput(3000, 1000, NamedVertexAlgorithmTest::getAddress);
+    Graph<String, DefaultWeightedEdge> graph = readGraph(input.records());
+    assertEquals(
+        new KruskalMinimumSpanningTree<>(graph).getSpanningTree().getWeight(),
+        Arrays.stream(runJob(FOREST, 63, input, graph).getResult().getDoubles(2)).sum());
+    assertTrue(
+        graph
+            .vertexSet()
+            .containsAll(runJob(MATCHING, 63, input, graph).getTable("unmatched").getStrings(0)));
+    assertEquals(1, runEncoded(FOREST.withMaxRounds(1), 63, input).rounds().size());
+  }
+
+  @Test
+  void laterIdsThatAreNotCanonicalAddressesAreOtherVertices() {
+    String[] sources = {"10.0.0.1", "10.0.0.1", "10.0.0.1", "10.0.0.1", "10.0.0.1", "10.0.0.1"};
+    String[] targets = {"10.0.0.2", "10.0.0.3", "10.0.0.4", "10.0.0.02", "167772162", "::1"};
+    JobInput input = JobInput.createEdges(sources, targets, new double[] {1, 2, 3, 4, 5, 6});
+    RecordTable forest = runJob(FOREST, 63, input, readGraph(input.records())).getResult();
+    assertEquals(List.of(targets), forest.getStrings(1));
+  }
+
+  @Test
+  void extraRoundIsCountedInTheRemedy() {
     JobInput input = createInput(300, 100);
     WinnowException refusal =
+        assertThrows(WinnowException.class, () -> runEncoded(FOREST.withMaxRounds(1), 63, input));
+    assertEquals(ErrorCode.ROUND_LIMIT_EXCEEDED, refusal.getCode());
+    assertTrue(refusal.getMessage().contains("--max-rounds 2"), refusal.getMessage());
+    assertEquals(2, runEncoded(FOREST.withMaxRounds(2), 63, input).rounds().size());
+  }
+
+  @Test
+  void collisionWithoutASpareRoundFailsWithAReason() {
+    JobSpec spec = FOREST.withMaxRounds(2);
+    Algorithm algorithm = createAlgorithm(spec, 1);
+    LoadedInput input = LoadedInput.encodeStringIds(createInput(300, 100), spec.seed(), 1, 2);
+    JobPlan plan = Admission.admitJob(algorithm, spec, input.statistics(), EVERYDAY);
+    WinnowException failure =
         assertThrows(
             WinnowException.class,
-            () -> InProcessEngine.runJob(algorithm, FOREST.withMaxRounds(2), input, EVERYDAY, 1));
-    assertEquals(ErrorCode.ROUND_LIMIT_EXCEEDED, refusal.getCode());
-    assertTrue(refusal.getMessage().contains("--max-rounds 3"), refusal.getMessage());
-    assertEquals(
-        3,
-        InProcessEngine.runJob(algorithm, FOREST.withMaxRounds(3), input, EVERYDAY, 1)
-            .rounds()
-            .size());
+            () -> InProcessEngine.runPlan(algorithm, spec, input, plan, EVERYDAY, 1));
+    assertEquals(ErrorCode.ROUND_LIMIT_EXCEEDED, failure.getCode());
+    assertTrue(failure.getMessage().contains("--seed"), failure.getMessage());
   }
 
   @Test
   void excessiveCollisionsFailWithAReason() {
-    Algorithm algorithm = new NamedVertexAlgorithm(new MsfAlgorithm(), 4);
     WinnowException failure =
-        assertThrows(
-            WinnowException.class,
-            () -> InProcessEngine.runJob(algorithm, FOREST, createInput(3000, 1000), EVERYDAY, 1));
+        assertThrows(WinnowException.class, () -> runEncoded(FOREST, 4, createInput(3000, 1000)));
     assertEquals(ErrorCode.INPUT_LIMIT_EXCEEDED, failure.getCode());
+  }
+
+  @Test
+  void fleetMatchingOnNamedSitesIsAcceptedWithinSixRounds() {
+    InputStatistics statistics =
+        new InputStatistics(
+            createInput(1, 1).schema(),
+            1_000_000_000,
+            65_000_000_000L,
+            0,
+            0,
+            4_300_000,
+            List.of(0.0),
+            List.of(1.0),
+            4_300_000,
+            new InputStatistics.Bindings(1_600_000_000, 45_000_000_000L));
+    JobPlan plan =
+        Admission.admitJob(
+            new NamedVertexAlgorithm(new MatchingAlgorithm()),
+            createSpec("matching", 0, Map.of()),
+            statistics,
+            createLimits(1000, 72 << 20, 0.02));
+    assertTrue(plan.rounds().size() <= 6);
   }
 
   @Test

@@ -45,10 +45,6 @@ import org.jspecify.annotations.Nullable;
  * program replays the job and must plan equal stages.
  */
 public final class InProcessEngine {
-  private static final StoredStream.Key INPUT =
-      new StoredStream.Key(0, 0, OutputKind.ROUND_RECORDS);
-  private static final StoredStream.Key SIDE_INPUT =
-      new StoredStream.Key(0, 0, OutputKind.ROUND_STATE);
   private static final int MAX_ARGUMENT_BYTES = 16 * 1024;
   private static final int MAX_SUMMARY_BYTES = 2 * 1024;
   private static final int MAX_STAGE_RUNS = 100_000;
@@ -89,7 +85,26 @@ public final class InProcessEngine {
       InputStatistics statistics,
       ClusterLimits limits,
       long layoutSeed) {
-    JobPlan plan = Admission.admitJob(algorithm, spec, statistics, limits);
+    LoadedInput loaded =
+        new LoadedInput(List.of(new LoadedInput.Task(input.records(), sideInput)), statistics);
+    return runPlan(
+        algorithm,
+        spec,
+        loaded,
+        Admission.admitJob(algorithm, spec, statistics, limits),
+        limits,
+        layoutSeed);
+  }
+
+  /** Runs a job within the bounds of {@code plan}. */
+  public static JobOutcome runPlan(
+      Algorithm algorithm,
+      JobSpec spec,
+      LoadedInput input,
+      JobPlan plan,
+      ClusterLimits limits,
+      long layoutSeed) {
+    InputStatistics statistics = input.statistics();
     checkBound("planned rounds", plan.rounds().size(), spec.maxRounds());
     for (RoundBound bound : plan.rounds()) {
       checkBound(
@@ -99,8 +114,24 @@ public final class InProcessEngine {
     }
     InProcessEngine engine =
         new InProcessEngine(algorithm, limits, statistics.recordCount(), layoutSeed);
-    List<Run> inputRuns = engine.loadTable(INPUT, input.records());
-    List<Run> sideRuns = sideInput == null ? List.of() : engine.loadTable(SIDE_INPUT, sideInput);
+    List<Run> inputRuns = new ArrayList<>();
+    List<Run> sideRuns = new ArrayList<>();
+    for (int task = 0; task < input.tasks().size(); task++) {
+      long firstRow = Runs.countRecords(inputRuns);
+      RecordTable state = input.tasks().get(task).state();
+      inputRuns.addAll(
+          engine.loadTable(
+              task, OutputKind.ROUND_RECORDS, firstRow, input.tasks().get(task).records(), true));
+      if (state != null) {
+        sideRuns.addAll(
+            engine.loadTable(
+                task,
+                OutputKind.ROUND_STATE,
+                firstRow,
+                state,
+                !statistics.schema().hasStringIds()));
+      }
+    }
     JobProgram program =
         new ReplayedProgram(
             algorithm.createProgram(spec, statistics, limits, inputRuns, sideRuns),
@@ -113,10 +144,11 @@ public final class InProcessEngine {
         actual <= bound, () -> "%s: %d exceeds the bound %d".formatted(quantity, actual, bound));
   }
 
-  private List<Run> loadTable(StoredStream.Key key, RecordTable table) {
-    StoredStream stream = new StoredStream(key.kind(), cap);
-    stream.loadTable(table);
-    streams.put(key, stream);
+  private List<Run> loadTable(
+      int task, OutputKind kind, long firstRow, RecordTable table, boolean splitsRuns) {
+    StoredStream stream = new StoredStream(kind, cap);
+    stream.loadTable(table, firstRow);
+    streams.put(new StoredStream.Key(0, task, kind), stream);
     long maxRunRecords =
         Math.min(
             cap.blockRecords(),
@@ -124,9 +156,19 @@ public final class InProcessEngine {
     List<Run> runs = new ArrayList<>();
     long offset = 0;
     while (offset < table.getRowCount()) {
-      long recordCount = Math.min(table.getRowCount() - offset, 1 + random.nextLong(maxRunRecords));
+      long recordCount =
+          Math.min(
+              table.getRowCount() - offset,
+              splitsRuns ? 1 + random.nextLong(maxRunRecords) : Long.MAX_VALUE);
       runs.add(
-          new Run(0, 0, key.kind(), offset, recordCount, 0, random.nextInt(limits.workerCount())));
+          new Run(
+              0,
+              task,
+              kind,
+              firstRow + offset,
+              recordCount,
+              0,
+              random.nextInt(limits.workerCount())));
       offset += recordCount;
     }
     return List.copyOf(runs);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.util.ArrayList;
@@ -119,8 +120,18 @@ public final class RecordTable {
 
   /** Replaces the contents of {@code batch} with {@code count} rows from {@code start}. */
   public void copyRows(int start, int count, RecordBatch batch) {
-    assertEquals(types, batch.getTypes(), "column types of the reader's batch");
+    assertEquals(types.size(), batch.getTypes().size(), "column count of the reader's batch");
     for (int column = 0; column < types.size(); column++) {
+      ColumnType batchType = batch.getTypes().get(column);
+      if (types.get(column) == ColumnType.INT64 && batchType == ColumnType.STRING) {
+        byte[] text = new byte[Ipv4Addresses.MAX_TEXT_BYTES];
+        for (int row = 0; row < count; row++) {
+          Ipv4Addresses.formatAddress(
+              numbers[column][start + row], text, batch.getStrings(column), row);
+        }
+        continue;
+      }
+      assertEquals(types.get(column), batchType, "column type of the reader's batch");
       switch (types.get(column)) {
         case INT64 -> System.arraycopy(numbers[column], start, batch.getLongs(column), 0, count);
         case FLOAT64 -> {

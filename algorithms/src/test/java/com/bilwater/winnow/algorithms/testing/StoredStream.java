@@ -59,8 +59,9 @@ final class StoredStream {
     maxPageRows = kind.isCapped() ? Math.max(1, cap.bufferedRecords() / 8) : Long.MAX_VALUE;
   }
 
-  /** Stores {@code table} as a loaded input. */
-  void loadTable(RecordTable table) {
+  /** Stores {@code table} as a loaded input from {@code firstRow} on. */
+  void loadTable(RecordTable table, long firstRow) {
+    recordCount = firstRow;
     addPages(table, 0, table.getRowCount());
   }
 

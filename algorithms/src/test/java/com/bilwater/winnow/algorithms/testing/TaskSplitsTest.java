@@ -30,7 +30,7 @@ class TaskSplitsTest {
   @CsvSource({"1, 20000", "3, 20000", "8, 20000", "8, 5"})
   void splitsReadEqualConsecutiveRangesWithTheirOwnMemory(int splitCount, int rowCount) {
     StoredStream stream = new StoredStream(OutputKind.ROUND_RECORDS, RecordCap.UNLIMITED);
-    stream.loadTable(RecordTable.fromColumns(List.of(LongStream.range(0, ROW_COUNT).toArray())));
+    stream.loadTable(RecordTable.fromColumns(List.of(LongStream.range(0, ROW_COUNT).toArray())), 0);
     Run run = new Run(0, 0, OutputKind.ROUND_RECORDS, 0, rowCount, 0, 0);
     List<Run> inputs = new ArrayList<>(List.of(run.slice(1, 1)));
     TaskSplits splits =

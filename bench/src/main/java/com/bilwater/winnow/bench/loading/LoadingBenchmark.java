@@ -9,6 +9,9 @@ import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.core.names.LoadWriter;
+import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
@@ -29,11 +32,15 @@ public final class LoadingBenchmark {
   private static final int SPLIT_BYTES = 16 << 20;
   private static final int PASS_COUNT = 5;
 
+  private static final int NAME_CACHE_BYTES = 64 << 20;
+
+  private final TaskMemory memory;
   private final InputReader reader;
   private final InputFile file;
   private final InputLayout layout;
 
   private LoadingBenchmark(Path path, TaskMemory memory) throws IOException {
+    this.memory = memory;
     reader = new InputReader(LocalInputStore.createUnrestricted(), memory);
     file = LocalInputFiles.describeFile(path);
     InputShape shape =
@@ -42,7 +49,7 @@ public final class LoadingBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    try (MemoryPool pool = new MemoryPool(ParquetReader.WORKSPACE_BYTES);
+    try (MemoryPool pool = new MemoryPool(ParquetReader.WORKSPACE_BYTES + NAME_CACHE_BYTES);
         MemoryReservation memory =
             Objects.requireNonNull(pool.tryReserve(pool.getCapacityBytes()))) {
       new LoadingBenchmark(Path.of(arguments[0]), memory).printRates();
@@ -52,14 +59,14 @@ public final class LoadingBenchmark {
   private void printRates() {
     InputStatisticsCollector expected =
         new InputStatisticsCollector(layout.schema(), SketchOptions.DEFAULTS);
-    double coldSeconds = timePass(expected::addBatch);
+    double coldSeconds = timeLoad(expected);
     double[] parseSeconds = new double[PASS_COUNT];
     double[] loadSeconds = new double[PASS_COUNT];
     for (int pass = 0; pass < PASS_COUNT; pass++) {
       InputStatisticsCollector actual =
           new InputStatisticsCollector(layout.schema(), SketchOptions.DEFAULTS);
       parseSeconds[pass] = timePass(_ -> {});
-      loadSeconds[pass] = timePass(actual::addBatch);
+      loadSeconds[pass] = timeLoad(actual);
       if (!Arrays.equals(actual.encodeState(), expected.encodeState())) {
         throw new IllegalStateException("Pass %d read other records".formatted(pass));
       }
@@ -80,6 +87,21 @@ public final class LoadingBenchmark {
         (double) expected.getStatistics(0).recordCount() / 1e6 / medianSeconds,
         megabytes / coldSeconds,
         Arrays.hashCode(expected.encodeState()));
+  }
+
+  private double timeLoad(InputStatisticsCollector statistics) {
+    LoadWriter writer =
+        new LoadWriter(
+            statistics,
+            NameHash.createHash(0, NameHash.BIT_COUNT),
+            memory,
+            NAME_CACHE_BYTES,
+            OutputKind.ROUND_RECORDS,
+            _ -> _ -> {});
+    double seconds = timePass(writer);
+    writer.finishLoad();
+    memory.releaseTo(0);
+    return seconds;
   }
 
   private double timePass(RecordWriter writer) {

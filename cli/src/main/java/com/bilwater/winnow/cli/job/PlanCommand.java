@@ -43,6 +43,7 @@ import picocli.CommandLine.Parameters;
         "Show the rounds and bounds of a job of a given size, or why it would be refused.")
 public final class PlanCommand implements Callable<Integer> {
   private static final int DEFAULT_MAX_CORE_COUNT = 16;
+  private static final int NAME_BYTES = 32;
 
   private record Report(
       int plannedRounds,
@@ -78,7 +79,7 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Option(
       names = "--sparse-ids",
-      description = "Graphs: ids are arbitrary 64-bit values, not 0 to N - 1.")
+      description = "Graphs: ids are IPv4 addresses or arbitrary 64-bit values, not 0 to N - 1.")
   private boolean sparseIds;
 
   @Option(
@@ -170,7 +171,8 @@ public final class PlanCommand implements Callable<Integer> {
   private InputStatistics describeGraph(InputOptions options) {
     long vertices = vertexCount == null ? 2 * recordCount : vertexCount;
     requireRange("--vertices", vertices, Math.min(1, recordCount), 1L << 47);
-    ColumnType idType = "string".equals(options.idType()) ? ColumnType.STRING : ColumnType.INT64;
+    ColumnType idType =
+        "string".equalsIgnoreCase(options.idType()) ? ColumnType.STRING : ColumnType.INT64;
     List<Column> columns =
         List.of(
             new Column("source", idType),
@@ -184,7 +186,12 @@ public final class PlanCommand implements Callable<Integer> {
         sparseIds ? Long.MAX_VALUE : Math.max(0, vertices - 1),
         Math.min(vertices, 2 * recordCount),
         List.of(0.0),
-        List.of(1.0));
+        List.of(1.0),
+        0,
+        // At worst, every endpoint stores its name.
+        idType == ColumnType.STRING
+            ? new InputStatistics.Bindings(2 * recordCount, 2 * recordCount * NAME_BYTES)
+            : null);
   }
 
   private InputStatistics describePoints(InputOptions options) {

@@ -3,6 +3,7 @@ package com.bilwater.winnow.core.hash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Stateless 64-bit hashes. Results depend on them, so they never change within a version. */
 public final class Hashing {
@@ -37,12 +38,17 @@ public final class Hashing {
       hash = hashLong(hash, (long) WORDS.get(bytes, offset + start));
     }
     if (start < length) {
-      long word = 0;
-      for (int index = length - 1; index >= start; index--) {
-        word = (word << 8) | (bytes[offset + index] & 0xff);
-      }
-      hash = hashLong(hash, word);
+      hash = hashLong(hash, loadPartialWord(bytes, offset + start, length - start));
     }
     return hash;
+  }
+
+  /** Returns 1 to 7 bytes as a little-endian number. */
+  private static long loadPartialWord(byte[] bytes, int offset, int length) {
+    long word =
+        offset + Long.BYTES <= bytes.length
+            ? (long) WORDS.get(bytes, offset)
+            : (long) WORDS.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+    return word & ((1L << (Byte.SIZE * length)) - 1);
   }
 }

@@ -52,6 +52,10 @@ public record InputSchema(
     return geographic ? "geographic" : "euclidean";
   }
 
+  public boolean hasStringIds() {
+    return columns.getFirst().type() == ColumnType.STRING;
+  }
+
   public List<ColumnType> getTypes() {
     return Column.getTypes(columns);
   }

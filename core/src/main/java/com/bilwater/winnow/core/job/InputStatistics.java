@@ -1,20 +1,23 @@
 package com.bilwater.winnow.core.job;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What loading learns about an input. It is independent of how the input was split.
  *
  * @param byteCount the size of the source files; for admission, that of the loaded blocks if it is
  *     larger
- * @param minId the smallest value of the INT64 columns, or 0 if there is none
- * @param maxId the largest value of the INT64 columns, or 0 if there is none
+ * @param minId the smallest integer id or address; 0 if there is none, or if there are names
+ * @param maxId the largest such id
  * @param maxVertexCount an upper bound on the distinct values of the INT64 and STRING columns,
  *     which fails with probability below 1e-9
  * @param minValues the minimum of each FLOAT64 column, in column order; 0 for an empty input
  * @param maxValues the maximum of each FLOAT64 column
  * @param unseededVertexCount like {@code maxVertexCount}, but from a fixed hash key, so it is too
  *     low for some inputs; 0 unless {@link SketchOptions} requests it
+ * @param bindings what {@code VertexIdEncoder} has stored for string ids; null for integer ids, and
+ *     if the blocks hold string ids as text, as those of release 1.0.0 do
  */
 public record InputStatistics(
     InputSchema schema,
@@ -25,7 +28,14 @@ public record InputStatistics(
     long maxVertexCount,
     List<Double> minValues,
     List<Double> maxValues,
-    long unseededVertexCount) {
+    long unseededVertexCount,
+    @Nullable Bindings bindings) {
+  /**
+   * The number of stored name bindings, which is 0 if all ids are addresses, and the total length
+   * of their names.
+   */
+  public record Bindings(long count, long nameBytes) {}
+
   public InputStatistics(
       InputSchema schema,
       long recordCount,
@@ -35,6 +45,16 @@ public record InputStatistics(
       long maxVertexCount,
       List<Double> minValues,
       List<Double> maxValues) {
-    this(schema, recordCount, byteCount, minId, maxId, maxVertexCount, minValues, maxValues, 0);
+    this(
+        schema,
+        recordCount,
+        byteCount,
+        minId,
+        maxId,
+        maxVertexCount,
+        minValues,
+        maxValues,
+        0,
+        null);
   }
 }

@@ -1,8 +1,8 @@
 package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.nio.ByteBuffer;
@@ -17,7 +17,7 @@ import java.util.List;
  * FLOAT64 column. Not thread-safe.
  */
 public final class InputStatisticsCollector {
-  private static final byte STATE_VERSION = 1;
+  private static final byte STATE_VERSION = 2;
 
   private final InputSchema schema;
   private final List<ColumnType> types;
@@ -28,6 +28,9 @@ public final class InputStatisticsCollector {
   private final double[] minValues;
   private final double[] maxValues;
   private long recordCount;
+  private long bindingCount;
+  private long nameBytes;
+  private long[] addresses = new long[0];
   private long minId = Long.MAX_VALUE;
   private long maxId = Long.MIN_VALUE;
 
@@ -44,6 +47,11 @@ public final class InputStatisticsCollector {
     Arrays.fill(maxValues, Double.NEGATIVE_INFINITY);
   }
 
+  public InputSchema getSchema() {
+    return schema;
+  }
+
+  /** Adds stored records, whose string ids {@code VertexIdEncoder} has replaced. */
   public void addBatch(RecordBatch batch) {
     int rowCount = batch.getRowCount();
     recordCount += rowCount;
@@ -56,12 +64,32 @@ public final class InputStatisticsCollector {
           vertexSketches.forEach(sketch -> sketch.addLongs(ids, rowCount));
         }
         case FLOAT64 -> extendValueRange(valueIndex++, batch.getDoubles(column), rowCount);
-        case STRING -> {
-          StringColumn names = batch.getStrings(column);
-          vertexSketches.forEach(sketch -> sketch.addStrings(names, rowCount));
-        }
+        case STRING -> addAddresses(batch.getLongs(column), rowCount);
       }
     }
+  }
+
+  /** The other ids are hashes, which may collide, so {@link #addBindings} counts their names. */
+  private void addAddresses(long[] ids, int count) {
+    if (addresses.length < count) {
+      addresses = new long[count];
+    }
+    int addressCount = 0;
+    for (int row = 0; row < count; row++) {
+      addresses[addressCount] = ids[row];
+      addressCount += Ipv4Addresses.isAddress(ids[row]) ? 1 : 0;
+    }
+    extendIdRange(addresses, addressCount);
+    for (DistinctCountSketch sketch : vertexSketches) {
+      sketch.addLongs(addresses, addressCount);
+    }
+  }
+
+  public void addBindings(RecordBatch bindings) {
+    bindingCount += bindings.getRowCount();
+    nameBytes += bindings.getStrings(0).getOffset(bindings.getRowCount());
+    vertexSketches.forEach(
+        sketch -> sketch.addStrings(bindings.getStrings(0), bindings.getRowCount()));
   }
 
   private void extendIdRange(long[] ids, int count) {
@@ -92,8 +120,14 @@ public final class InputStatisticsCollector {
         vertexSketches.stream().map(DistinctCountSketch::encodeState).toList();
     int sketchBytes = sketchStates.stream().mapToInt(bytes -> bytes.length).sum();
     ByteBuffer state =
-        ByteBuffer.allocate(1 + (3 + 2 * minValues.length) * Long.BYTES + sketchBytes);
+        ByteBuffer.allocate(
+            1
+                + ((schema.hasStringIds() ? 5 : 3) + 2 * minValues.length) * Long.BYTES
+                + sketchBytes);
     state.put(STATE_VERSION).putLong(recordCount).putLong(minId).putLong(maxId);
+    if (schema.hasStringIds()) {
+      state.putLong(bindingCount).putLong(nameBytes);
+    }
     for (int index = 0; index < minValues.length; index++) {
       state.putDouble(minValues[index]).putDouble(maxValues[index]);
     }
@@ -114,6 +148,10 @@ public final class InputStatisticsCollector {
     recordCount += state.getLong();
     minId = Math.min(minId, state.getLong());
     maxId = Math.max(maxId, state.getLong());
+    if (schema.hasStringIds()) {
+      bindingCount += state.getLong();
+      nameBytes += state.getLong();
+    }
     for (int index = 0; index < minValues.length; index++) {
       minValues[index] = Math.min(minValues[index], state.getDouble());
       maxValues[index] = Math.max(maxValues[index], state.getDouble());
@@ -123,7 +161,7 @@ public final class InputStatisticsCollector {
 
   /** Returns the statistics of an input whose files have {@code byteCount} bytes. */
   public InputStatistics getStatistics(long byteCount) {
-    boolean hasIds = minId <= maxId;
+    boolean hasIds = minId <= maxId && bindingCount == 0;
     return new InputStatistics(
         schema,
         recordCount,
@@ -133,13 +171,14 @@ public final class InputStatisticsCollector {
         boundVertexCount(vertexSketches.getFirst()),
         listExtremes(minValues),
         listExtremes(maxValues),
-        vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0);
+        vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0,
+        schema.hasStringIds() ? new InputStatistics.Bindings(bindingCount, nameBytes) : null);
   }
 
   private long boundVertexCount(DistinctCountSketch sketch) {
     int idColumnCount = types.size() - minValues.length;
     long bound = Math.min(sketch.getUpperBound(), idColumnCount * recordCount);
-    return minId <= maxId && Long.compareUnsigned(maxId - minId, bound) < 0
+    return minId <= maxId && bindingCount == 0 && Long.compareUnsigned(maxId - minId, bound) < 0
         ? maxId - minId + 1
         : bound;
   }

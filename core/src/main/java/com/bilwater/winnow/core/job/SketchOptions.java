@@ -3,7 +3,7 @@ package com.bilwater.winnow.core.job;
 /**
  * How loading counts the vertices. Collectors whose states are merged must have equal options.
  *
- * @param seed the job's seed
+ * @param seed the job's seed, which also selects the hash of stored names
  * @param addsUnseededCount whether to compute {@link InputStatistics#unseededVertexCount} too
  */
 public record SketchOptions(long seed, boolean addsUnseededCount) {

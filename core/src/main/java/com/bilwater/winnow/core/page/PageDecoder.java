@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.page;
 
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.lang.foreign.MemorySegment;
@@ -46,7 +47,8 @@ public final class PageDecoder {
   }
 
   /**
-   * Replaces the contents of {@code batch} with as many of the remaining rows as it holds.
+   * Replaces the contents of {@code batch} with as many of the remaining rows as it holds. An INT64
+   * column of the page that is a STRING column of the batch holds {@link Ipv4Addresses}.
    *
    * @throws IllegalArgumentException if the column types of the batch and the page differ
    */
@@ -64,7 +66,9 @@ public final class PageDecoder {
     for (int column = 0; column < prefixSums.length; column++) {
       ColumnHeader header = ColumnHeader.readFrom(page, offset);
       ColumnType type = types.get(column);
-      if (header.typeIndex() != type.ordinal()) {
+      boolean addresses =
+          type == ColumnType.STRING && header.typeIndex() == ColumnType.INT64.ordinal();
+      if (header.typeIndex() != type.ordinal() && !addresses) {
         throw new IllegalArgumentException(
             "Column %d has type %s in the batch but %s in the page"
                 .formatted(column, type, ColumnType.values()[header.typeIndex()]));
@@ -82,6 +86,8 @@ public final class PageDecoder {
       offset += header.getExtraOffset(pageRowCount);
       if (type == ColumnType.FLOAT64) {
         decodeDoubles(header, integers, count, offset, batch.getDoubles(column));
+      } else if (addresses) {
+        formatAddresses(integers, count, batch.getStrings(column));
       } else if (type == ColumnType.STRING) {
         StringColumn strings = batch.getStrings(column);
         strings.setValues(integers, count, page, offset + prefixSums[column]);
@@ -91,6 +97,13 @@ public final class PageDecoder {
     }
     nextRow += count;
     batch.setRowCount(count);
+  }
+
+  private static void formatAddresses(long[] addresses, int count, StringColumn strings) {
+    byte[] text = new byte[Ipv4Addresses.MAX_TEXT_BYTES];
+    for (int row = 0; row < count; row++) {
+      Ipv4Addresses.formatAddress(addresses[row], text, strings, row);
+    }
   }
 
   private void decodeDoubles(

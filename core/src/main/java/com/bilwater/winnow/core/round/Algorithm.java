@@ -42,7 +42,8 @@ public interface Algorithm {
    *
    * @param input the loaded input in row order; empty if it has no record
    * @param sideInput the loaded side input as ROUND_STATE runs, which a round may broadcast. It has
-   *     the input's columns without the weight.
+   *     the input's columns without the weight. A graph has no side input; these runs are the name
+   *     bindings of its load tasks.
    */
   JobProgram createProgram(
       JobSpec spec,

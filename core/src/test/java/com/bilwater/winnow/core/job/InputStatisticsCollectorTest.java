@@ -6,6 +6,11 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.names.LoadWriter;
+import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.StackMemory;
+import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -85,19 +90,31 @@ class InputStatisticsCollectorTest {
   }
 
   @Test
-  void boundsDistinctStringIds() {
+  void boundsDistinctNamesAndAddressesThoughHashesCollide() {
     InputSchema schema = createSchema(ColumnType.STRING);
     InputStatisticsCollector collector =
         new InputStatisticsCollector(schema, SketchOptions.DEFAULTS);
+    int cacheBytes = 1 << 20;
+    LoadWriter writer =
+        new LoadWriter(
+            collector,
+            NameHash.createHash(0, 12),
+            new StackMemory(Arena.ofAuto().allocate(cacheBytes, 64)),
+            cacheBytes,
+            OutputKind.ROUND_RECORDS,
+            _ -> _ -> {});
     RecordBatch batch = new RecordBatch(schema.getTypes(), 1);
     batch.setRowCount(1);
     for (int row = 0; row < 30_000; row++) {
       byte[] name = ("host-" + row % 10_000).getBytes(StandardCharsets.UTF_8);
       batch.getStrings(0).setValue(0, name, 0, name.length);
-      batch.getStrings(1).setValue(0, name, 0, name.length);
-      collector.addBatch(batch);
+      byte[] address =
+          "10.0.%d.%d".formatted(row % 100, row / 100 % 10).getBytes(StandardCharsets.UTF_8);
+      batch.getStrings(1).setValue(0, address, 0, address.length);
+      writer.writeBatch(batch);
     }
-    assertThat(collector.getStatistics(0).maxVertexCount()).isBetween(10_000L, 11_000L);
+    writer.finishLoad();
+    assertThat(collector.getStatistics(0).maxVertexCount()).isBetween(11_000L, 12_100L);
   }
 
   @Test

@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +69,19 @@ class PageCodecTest {
           .as("seed %d", seed)
           .isEqualTo(listValues(batch, pageStart + firstRow, rowCount));
     }
+  }
+
+  @Test
+  void decodesIntegersAsAddressesIntoAStringColumn() {
+    RecordBatch batch = new RecordBatch(List.of(ColumnType.INT64), 99);
+    Arrays.setAll(batch.getLongs(0), row -> 0xc0a80000L + row);
+    batch.setRowCount(99);
+    RecordBatch addresses = new RecordBatch(List.of(ColumnType.STRING), 2);
+    decoder.openPage(encodePage(batch, 0, 99), 9, 2);
+    decoder.decodeRows(addresses);
+    StringColumn text = addresses.getStrings(0);
+    assertThat(new String(text.getBytes(), 0, text.getOffset(2), StandardCharsets.UTF_8))
+        .isEqualTo("192.168.0.9192.168.0.10");
   }
 
   @Test

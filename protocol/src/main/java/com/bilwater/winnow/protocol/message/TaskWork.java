@@ -47,8 +47,23 @@ public sealed interface TaskWork {
       @Nullable InputSchema mainSchema)
       implements TaskWork {}
 
-  /** How to read an input; {@code layout} is opaque to the driver. */
-  record Inspection(InputSchema schema, List<String> sourceColumns, byte[] layout) {}
+  /**
+   * How to read an input; {@code layout} is opaque to the driver.
+   *
+   * @param readerBytes the task memory that reading the inspected files can use
+   * @param nameCacheBytes the cache of each load task for string ids. The stored bindings depend on
+   *     it, so the driver sets it
+   */
+  record Inspection(
+      InputSchema schema,
+      List<String> sourceColumns,
+      byte[] layout,
+      long readerBytes,
+      int nameCacheBytes) {
+    public Inspection withNameCache(int byteCount) {
+      return new Inspection(schema, sourceColumns, layout, readerBytes, byteCount);
+    }
+  }
 
   /** The records that start in a byte range. All records of a compressed file start at byte 0. */
   record SourceSplit(SourceFile source, long start, long end) {}

@@ -52,7 +52,7 @@ final class WorkEvaluator {
       case TaskWork.InspectInput _ ->
           TaskResult.createSummary(
               TaskWork.Inspection.class,
-              new TaskWork.Inspection(SCHEMA, List.of("x"), new byte[0]));
+              new TaskWork.Inspection(SCHEMA, List.of("x"), new byte[0], 0, 0));
       case TaskWork.CountRecords count ->
           TaskResult.createSummary(
               TaskWork.RecordCount.class,

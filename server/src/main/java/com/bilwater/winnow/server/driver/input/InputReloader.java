@@ -189,12 +189,13 @@ public final class InputReloader implements InputRecovery {
         new SourceTask(
             stage,
             readSource,
+            source.inspection().nameCacheBytes(),
             worker ->
                 new TaskWork.LoadInput(
                     source.inspection(),
                     SourceSet.locateSplits(ranges, worker, null),
                     source.kind(),
-                    SketchOptions.DEFAULTS),
+                    new SketchOptions(context.assignment.spec().seed(), false)),
             _ -> {});
     reload.setBaseOffset(task.getBaseOffset());
     stage.tasks.add(reload);

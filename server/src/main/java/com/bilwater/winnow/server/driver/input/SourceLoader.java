@@ -5,9 +5,13 @@ import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.SketchOptions;
+import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
@@ -26,6 +30,18 @@ public final class SourceLoader {
   private static final int MAX_INSPECTED_FILES = 256;
   private static final long MIN_TASK_BYTES = 4 << 20;
   private static final long MAX_TASK_BYTES = 64 << 20;
+
+  /**
+   * Each load task stores its distinct names, so smaller tasks would store nearly all occurrences.
+   */
+  private static final long MAX_STRING_ID_TASK_BYTES = 512 << 20;
+
+  /**
+   * Memory beside a name cache, for an upload buffer and a part that is compressed unlike the
+   * inspected ones.
+   */
+  private static final long MIN_READER_BYTES = 12 << 20;
+
   private static final int MAX_TASKS_PER_SLOT = 16;
   private static final long COUNTED_VALUES = 3 << 18;
   private static final long COUNTED_BYTES = 512 << 10;
@@ -188,16 +204,18 @@ public final class SourceLoader {
    * proven lower bound the first blocks would have to fit the cap's floor.
    */
   private void startCount(TaskWork.Inspection found) {
-    inspection = found;
     long byteCount = getSources().countBytes();
     maxSlotCount = workers.chooseMaxSlotCount(byteCount);
     int slotCount = Math.min(maxSlotCount, workers.getClusterLimits().slotCount());
+    boolean hasStringIds = found.schema().hasStringIds();
+    long maxTaskBytes = hasStringIds ? MAX_STRING_ID_TASK_BYTES : MAX_TASK_BYTES;
     long tasksPerSlot =
-        Math.clamp(Math.ceilDiv(byteCount, MAX_TASK_BYTES * slotCount), 1, MAX_TASKS_PER_SLOT);
+        Math.clamp(Math.ceilDiv(byteCount, maxTaskBytes * slotCount), 1, MAX_TASKS_PER_SLOT);
     groups =
         getSources()
             .splitFiles(
                 Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
+    inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
     stage = new Stage("counting records", Stage.Output.NONE);
     double fraction = context.assignment.maxInputFraction();
     if (mainLoader == null && fraction < 1) {
@@ -219,6 +237,25 @@ public final class SourceLoader {
     scheduler.submitStage(stage);
   }
 
+  /**
+   * Returns a size that lets every core of every worker load, and that a task's input could fill.
+   */
+  private int chooseNameCacheBytes(TaskWork.Inspection found) {
+    long taskBytes = groups.stream().mapToLong(SourceSet::countBytes).max().orElse(0);
+    long byteCount = Math.min(4 * taskBytes, workers.getClusterLimits().slotMemoryBytes());
+    for (WorkerState worker : workers.getRing()) {
+      WorkerInfo info = worker.getInfo();
+      byteCount =
+          Math.min(
+              byteCount,
+              Math.min(
+                  info.taskMemoryBytes() / info.slotCount() - found.readerBytes(),
+                  info.taskMemoryBytes() - MIN_READER_BYTES));
+    }
+    return Math.clamp(byteCount, VertexIdEncoder.MIN_CACHE_BYTES, VertexIdEncoder.MAX_CACHE_BYTES)
+        & -TaskMemory.ALIGNMENT_BYTES;
+  }
+
   /** Appends this input's load tasks to {@code loadStage}. */
   public void addLoadTasks(
       Stage loadStage, SketchOptions sketch, Consumer<byte[]> statisticsConsumer) {
@@ -229,6 +266,7 @@ public final class SourceLoader {
           new SourceTask(
               loadStage,
               describeSource(group, Long.MAX_VALUE),
+              found.nameCacheBytes(),
               worker ->
                   new TaskWork.LoadInput(
                       found, SourceSet.locateSplits(group, worker, getUpload()), kind, sketch),

@@ -51,6 +51,7 @@ public final class SourceTask extends Task {
   private static final int MIN_TYPICAL_ROW_BYTES = 12;
   private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
+  private final long minMemoryBytes;
   private Source source;
   private Function<WorkerState, TaskWork> workFactory;
   private final @Nullable Consumer<byte[]> summaryConsumer;
@@ -68,7 +69,18 @@ public final class SourceTask extends Task {
       Source source,
       Function<WorkerState, TaskWork> workFactory,
       @Nullable Consumer<byte[]> summaryConsumer) {
+    this(stage, source, 0, workFactory, summaryConsumer);
+  }
+
+  /** Creates a task that cannot run with less than {@code minMemoryBytes}. */
+  SourceTask(
+      Stage stage,
+      Source source,
+      long minMemoryBytes,
+      Function<WorkerState, TaskWork> workFactory,
+      @Nullable Consumer<byte[]> summaryConsumer) {
     super(stage);
+    this.minMemoryBytes = minMemoryBytes;
 
     this.source = source;
     this.workFactory = workFactory;
@@ -95,7 +107,7 @@ public final class SourceTask extends Task {
 
   @Override
   protected Resources getResources(RecordCap cap) {
-    return Resources.createStreaming(cap);
+    return new Resources(minMemoryBytes, Resources.createStreaming(cap).bufferedRecords(), 1);
   }
 
   @Override

@@ -101,7 +101,7 @@ final class Acceptance implements CommitQueue.Commit {
       candidates.add(fullLimits.withMaxSlotCount(maxSlotCount));
       candidates.add(fullLimits);
     }
-    // String ids are stored uncompressed, so the size of compressed files does not bound them.
+    // The size of compressed files does not bound that of the blocks.
     InputStatistics loadedStatistics =
         collector.getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()));
     limits =

@@ -110,10 +110,14 @@ public final class ComputePhase implements Phase {
     }
   }
 
+  /**
+   * Numbers the rows of the main or the side input. Name bindings take the offset of their task's
+   * rows.
+   */
   private void assignRowNumbers(OutputKind kind) {
     long rowCount = 0;
     for (Task task : loadStage.tasks) {
-      if (task.streams.containsKey(kind)) {
+      if (task.streams.containsKey(kind) && (kind.isCapped() || task.streams.size() == 1)) {
         task.setBaseOffset(rowCount);
         rowCount += Block.countRecords(task.getBlocks(kind));
       }

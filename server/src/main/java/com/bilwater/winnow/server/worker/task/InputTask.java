@@ -6,12 +6,15 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.core.names.LoadWriter;
+import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.ReadSession;
+import com.bilwater.winnow.server.storage.TaskOutputWriter;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -59,11 +62,13 @@ final class InputTask {
     InputLayout layout = decodeLayout(inspection);
     long memoryBytes = 0;
     for (TaskWork.SourceSplit split : splits) {
-      long bufferBytes = getUploadBufferBytes(split.source());
-      memoryBytes =
-          Math.max(memoryBytes, bufferBytes + layout.getNativeMemoryBytes(split.source().file()));
+      memoryBytes = Math.max(memoryBytes, getReadMemoryBytes(layout, split.source()));
     }
-    return memoryBytes;
+    return memoryBytes + inspection.nameCacheBytes();
+  }
+
+  private static long getReadMemoryBytes(InputLayout layout, TaskWork.SourceFile source) {
+    return getUploadBufferBytes(source) + layout.getNativeMemoryBytes(source.file());
   }
 
   byte[] inspectInput(TaskWork.InspectInput work) {
@@ -78,7 +83,12 @@ final class InputTask {
         new TaskWork.Inspection(
             layout.schema(),
             layout.sourceColumns(),
-            RecordCodec.encode(InputLayout.class, layout)));
+            RecordCodec.encode(InputLayout.class, layout),
+            work.files().stream()
+                .mapToLong(source -> getReadMemoryBytes(layout, source))
+                .max()
+                .orElse(0),
+            0));
   }
 
   byte[] countRecords(TaskWork.CountRecords work) {
@@ -98,17 +108,17 @@ final class InputTask {
     return RecordCodec.encode(TaskWork.RecordCount.class, new TaskWork.RecordCount(recordCount));
   }
 
-  byte[] loadInput(TaskWork.LoadInput work, RecordWriter writer) {
-    InputStatisticsCollector statistics =
-        new InputStatisticsCollector(work.inspection().schema(), work.sketch());
-    readSplits(
-        work.inspection(),
-        work.splits(),
-        batch -> {
-          statistics.addBatch(batch);
-          writer.writeBatch(batch);
-        });
-    return statistics.encodeState();
+  byte[] loadInput(TaskWork.LoadInput work, TaskOutputWriter output) {
+    LoadWriter writer =
+        new LoadWriter(
+            new InputStatisticsCollector(work.inspection().schema(), work.sketch()),
+            NameHash.createHash(work.sketch().seed(), NameHash.BIT_COUNT),
+            memory,
+            work.inspection().nameCacheBytes(),
+            work.kind(),
+            kind -> output.startRun(kind, 0));
+    readSplits(work.inspection(), work.splits(), writer);
+    return writer.finishLoad();
   }
 
   private void readSplits(

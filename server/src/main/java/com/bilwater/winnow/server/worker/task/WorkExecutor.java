@@ -113,8 +113,7 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.CountRecords work ->
           new InputTask(context, inputStore, session, memory).countRecords(work);
       case TaskWork.LoadInput work ->
-          new InputTask(context, inputStore, session, memory)
-              .loadInput(work, output.startRun(work.kind(), 0));
+          new InputTask(context, inputStore, session, memory).loadInput(work, output);
       case TaskWork.DigestTable work ->
           RecordCodec.encode(
               TaskWork.TableDigest.class,

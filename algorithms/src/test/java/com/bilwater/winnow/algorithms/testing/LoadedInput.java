@@ -1,0 +1,58 @@
+package com.bilwater.winnow.algorithms.testing;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.job.SketchOptions;
+import com.bilwater.winnow.core.names.LoadWriter;
+import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.names.VertexIdEncoder;
+import com.bilwater.winnow.core.round.OutputKind;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The output of a job's load tasks. */
+public record LoadedInput(List<Task> tasks, InputStatistics statistics) {
+  /** The records of one task, and its side input or name bindings. */
+  public record Task(RecordTable records, @Nullable RecordTable state) {}
+
+  /** Returns {@code input} stored unchanged, which is how release 1.0.0 stored string ids. */
+  public static LoadedInput storeUnchanged(JobInput input) {
+    return new LoadedInput(List.of(new Task(input.records(), null)), input.computeStatistics());
+  }
+
+  /** Loads string ids as {@code taskCount} tasks with the smallest name cache do. */
+  public static LoadedInput encodeStringIds(
+      JobInput input, long seed, int hashBits, int taskCount) {
+    InputStatisticsCollector statistics =
+        new InputStatisticsCollector(input.schema(), new SketchOptions(seed, true));
+    List<Task> tasks = new ArrayList<>();
+    RecordBatch batch = new RecordBatch(input.records().getTypes(), 300);
+    int rowCount = input.records().getRowCount();
+    int cacheBytes = VertexIdEncoder.MIN_CACHE_BYTES;
+    for (int task = 0; task < taskCount; task++) {
+      RecordTable records = new RecordTable(VertexIdEncoder.getEncodedTypes(batch.getTypes()));
+      RecordTable bindings = new RecordTable(VertexIdEncoder.BINDING_TYPES);
+      try (CheckedTaskMemory memory = new CheckedTaskMemory(Arena.ofConfined(), cacheBytes, task)) {
+        LoadWriter writer =
+            new LoadWriter(
+                statistics,
+                NameHash.createHash(seed, hashBits),
+                memory,
+                cacheBytes,
+                OutputKind.ROUND_RECORDS,
+                kind -> (kind.isCapped() ? records : bindings)::appendBatch);
+        int endRow = rowCount * (task + 1) / taskCount;
+        for (int row = rowCount * task / taskCount; row < endRow; row += batch.getCapacity()) {
+          input.records().copyRows(row, Math.min(batch.getCapacity(), endRow - row), batch);
+          writer.writeBatch(batch);
+        }
+        writer.finishLoad();
+      }
+      tasks.add(new Task(records, bindings));
+    }
+    return new LoadedInput(tasks, statistics.getStatistics(input.computeStatistics().byteCount()));
+  }
+}

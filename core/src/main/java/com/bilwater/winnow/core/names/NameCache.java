@@ -1,0 +1,168 @@
+package com.bilwater.winnow.core.names;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.round.TaskMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * An off-heap cache of the latest name of each hash, which empties itself when it is full.
+ *
+ * <p>A slot holds the low 32 bits of a hash and the offset of a name. The first slot with those
+ * bits is the hash's only entry, so a name that collides with an earlier one always replaces it.
+ */
+final class NameCache {
+  /** The offset of an absent entry. */
+  static final int ABSENT = 0;
+
+  private static final int FIRST_TEXT_OFFSET = Character.BYTES;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  private final MemorySegment slots;
+  private final MemorySegment text;
+  private final int slotMask;
+  private final int maxEntryCount;
+  private int entryCount;
+  private int textEnd;
+  private long generation;
+
+  /** Allocates at most {@code byteCount} bytes, between a sixth and a third of them for slots. */
+  NameCache(TaskMemory memory, int byteCount) {
+    int slotBytes = Integer.highestOneBit(byteCount / 3);
+    slots = memory.allocateBytes("name cache slots", slotBytes);
+    text =
+        memory.allocateBytes(
+            "name cache text", (byteCount - slotBytes) & -TaskMemory.ALIGNMENT_BYTES);
+    slotMask = slotBytes / Long.BYTES - 1;
+    maxEntryCount = slotMask / 4 * 3;
+    clearEntries();
+  }
+
+  private void clearEntries() {
+    slots.fill((byte) 0);
+    // No name is empty, so none equals the text of an absent entry.
+    text.set(JAVA_CHAR_UNALIGNED, ABSENT, (char) 0);
+    entryCount = 0;
+    textEnd = FIRST_TEXT_OFFSET;
+    generation++;
+  }
+
+  /** Returns a number that changes whenever the offsets of {@link #findEntries} become invalid. */
+  long getGeneration() {
+    return generation;
+  }
+
+  /**
+   * Finds the text offsets of {@code count} hashes, and loads their cache lines. Each step is a
+   * loop of its own, so that the cache misses overlap.
+   */
+  void findEntries(long[] hashes, int count, int[] offsets, long[] scratch) {
+    loadHomeSlots(hashes, count, scratch);
+    probeSlots(hashes, count, offsets);
+    loadNames(offsets, count, scratch);
+  }
+
+  private void loadHomeSlots(long[] hashes, int count, long[] scratch) {
+    for (int index = 0; index < count; index++) {
+      scratch[index] = getSlot(getHome(hashes[index]));
+    }
+  }
+
+  private void probeSlots(long[] hashes, int count, int[] offsets) {
+    for (int index = 0; index < count; index++) {
+      offsets[index] = (int) getSlot(findSlot(hashes[index]));
+    }
+  }
+
+  /** Loads the first 32 bytes of each entry, which may lie in two cache lines. */
+  private void loadNames(int[] offsets, int count, long[] scratch) {
+    for (int index = 0; index < count; index++) {
+      int offset = offsets[index];
+      scratch[index] =
+          (long) text.get(JAVA_BYTE, offset)
+              + text.get(JAVA_BYTE, Math.min(offset + 31, textEnd - 1));
+    }
+  }
+
+  /** Returns whether the entry at {@code offset} has the name in {@code row}. */
+  boolean hasName(int offset, StringColumn names, int row) {
+    int length = names.getLength(row);
+    if (text.get(JAVA_CHAR_UNALIGNED, offset) != length) {
+      return false;
+    }
+    byte[] bytes = names.getBytes();
+    int start = names.getOffset(row);
+    long textStart = (long) offset + Character.BYTES;
+    int lastWord = length - Long.BYTES;
+    if (lastWord < 0) {
+      return hasShortName(textStart, bytes, start, length);
+    }
+    long differences = compareWords(textStart + lastWord, bytes, start + lastWord);
+    for (int index = 0; index < lastWord; index += Long.BYTES) {
+      differences |= compareWords(textStart + index, bytes, start + index);
+    }
+    return differences == 0;
+  }
+
+  private long compareWords(long textOffset, byte[] bytes, int offset) {
+    return text.get(JAVA_LONG_UNALIGNED, textOffset) ^ (long) WORDS.get(bytes, offset);
+  }
+
+  private boolean hasShortName(long textStart, byte[] bytes, int start, int length) {
+    int differences = 0;
+    for (int index = 0; index < length; index++) {
+      differences |= text.get(JAVA_BYTE, textStart + index) ^ bytes[start + index];
+    }
+    return differences == 0;
+  }
+
+  /**
+   * Makes the name in {@code row} the latest one of {@code hash}; returns false if it already was.
+   */
+  boolean putName(long hash, StringColumn names, int row) {
+    int slot = findSlot(hash);
+    int offset = (int) getSlot(slot);
+    if (hasName(offset, names, row)) {
+      return false;
+    }
+    int length = names.getLength(row);
+    if (entryCount == maxEntryCount || textEnd + Character.BYTES + length > text.byteSize()) {
+      clearEntries();
+      slot = findSlot(hash);
+    } else if (offset != ABSENT) {
+      generation++;
+    }
+    slots.setAtIndex(JAVA_LONG_UNALIGNED, slot, hash << Integer.SIZE | textEnd);
+    text.set(JAVA_CHAR_UNALIGNED, textEnd, (char) length);
+    MemorySegment.copy(
+        names.getBytes(), names.getOffset(row), text, JAVA_BYTE, textEnd + Character.BYTES, length);
+    textEnd += Character.BYTES + length;
+    entryCount++;
+    return true;
+  }
+
+  /** Returns the slot of {@code hash}, or the empty slot where it belongs. */
+  private int findSlot(long hash) {
+    int slot = getHome(hash);
+    for (long entry = getSlot(slot); entry != 0 && (int) (entry >>> Integer.SIZE) != (int) hash; ) {
+      slot = (slot + 1) & slotMask;
+      entry = getSlot(slot);
+    }
+    return slot;
+  }
+
+  private int getHome(long hash) {
+    return (int) (hash >>> Integer.SIZE) & slotMask;
+  }
+
+  private long getSlot(int slot) {
+    return slots.getAtIndex(JAVA_LONG_UNALIGNED, slot);
+  }
+}
