@@ -13,7 +13,8 @@ from typing import Any
 
 from .transport import RetrySchedule, TransientError, Transport, read_body
 
-MAX_CONCURRENT_RANGES = 8
+# More threads contend for the interpreter lock.
+MAX_CONCURRENT_RANGES = 4
 READ_BYTES = 64 << 10
 # A request is slow after this multiple of the median time of recent ones, and at least the minimum.
 SLOW_REQUEST_FACTOR = 4

@@ -134,7 +134,8 @@ public final class HttpEndpoint implements AutoCloseable {
     }
     // Not in a finally block: an exception must drop the connection, not end the body normally.
     deadline.arm();
-    exchange.close();
+    // The exchange's own close hides a failure, after which the JDK counts the connection for ever.
+    exchange.getResponseBody().close();
   }
 
   private void dispatchCall(HttpCall call) throws IOException {

@@ -148,6 +148,8 @@ class WorkerNodeTest {
                 + sendGet(path + "first_row=5000&row_count=1").body()
                 + sendGet(path + "first_row=5001").body())
         .isEqualTo(CSV);
+    assertThat(sendGet(path + "first_row=1&row_count=1").headers().firstValue("Content-Length"))
+        .contains("5");
     assertThat(sendGet(path + "first_row=1&row_count=100000").statusCode()).isEqualTo(400);
     assertThat(sendGet(path + "first_row=1&format=parquet").statusCode()).isEqualTo(400);
 

@@ -13,8 +13,10 @@ import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /** Formats rows of a published table as the response to one download. */
@@ -22,10 +24,17 @@ final class TableResponse {
   /** A preempted download keeps one batch and its text, which takes 4 times the bytes of pages. */
   private static final int TEXT_BATCH_DIVISOR = 4;
 
+  /**
+   * A range of up to this size is formatted twice, to learn its length. The JDK sends a body of
+   * unknown length in chunks of 4 KiB, which costs a client more; see journal/parallel-results.md.
+   */
+  private static final long MAX_MEASURED_BYTES = 16 << 20;
+
   private final HttpCall call;
   private final ResultManifest.Table table;
   private final DownloadSession session;
   private final RecordBatch batch;
+  private final ByteArrayOutputStream formattedBatch = new ByteArrayOutputStream();
 
   TableResponse(
       HttpCall call, ResultManifest.Table table, DownloadSession session, boolean sendsPages) {
@@ -41,13 +50,40 @@ final class TableResponse {
 
   /** Sends a row range as CSV, with the header if {@code firstRow} is 0. */
   void sendCsv(long firstRow, long rowCount) throws IOException {
-    RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
-    long byteCount = rowCount == table.recordCount() ? table.csvBytes() : -1;
-    OutputStream body = startResponse(reader, "text/csv; charset=utf-8", byteCount);
-    if (firstRow == 0) {
-      body.write(CsvWriter.encodeHeader(table.columns()));
+    long byteCount = -1;
+    if (rowCount == table.recordCount()) {
+      byteCount = table.csvBytes();
+    } else if (!call.isHeadRequest()
+        && (double) rowCount / (double) table.recordCount() * (double) table.csvBytes()
+            <= MAX_MEASURED_BYTES) {
+      byteCount = measureCsv(firstRow, rowCount);
     }
-    sendBatches(reader, body, output -> new CsvWriter(table.columns(), output));
+    RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
+    writeCsv(reader, firstRow, startResponse(reader, "text/csv; charset=utf-8", byteCount));
+  }
+
+  private long measureCsv(long firstRow, long rowCount) throws IOException {
+    LongAdder byteCount = new LongAdder();
+    OutputStream counter =
+        new FilterOutputStream(OutputStream.nullOutputStream()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            byteCount.add(length);
+          }
+        };
+    try (RecordReader reader = session.openRows(firstRow, rowCount, 0, 1)) {
+      reader.readBatch(batch);
+      writeCsv(reader, firstRow, counter);
+    }
+    return byteCount.sum();
+  }
+
+  private void writeCsv(RecordReader reader, long firstRow, OutputStream output)
+      throws IOException {
+    if (firstRow == 0) {
+      output.write(CsvWriter.encodeHeader(table.columns()));
+    }
+    sendBatches(reader, output, text -> new CsvWriter(table.columns(), text));
   }
 
   /** Sends a row range as a {@link PageStream}. */
@@ -110,7 +146,6 @@ final class TableResponse {
   private void sendBatches(
       RecordReader reader, OutputStream body, Function<OutputStream, ResultWriter> writerFactory)
       throws IOException {
-    ByteArrayOutputStream formattedBatch = new ByteArrayOutputStream();
     for (; hasRowsToSend(); reader.readBatch(batch)) {
       session.formatBatch(batch, () -> writerFactory.apply(formattedBatch));
       formattedBatch.writeTo(body);
