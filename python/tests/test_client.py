@@ -133,11 +133,12 @@ class ClientTest(unittest.TestCase):
 
         slow_worker, failing_worker = self.serve_requests(EndlessHandler), self.start_server((503, b""))
         texts = [RESULT[:14], RESULT[14:], b""]
+        first_urls: list[list[str]] = [[slow_worker], [failing_worker], []]
         parts = [
             {"first_row": row, "row_count": 1, "worker_urls": [*urls, self.start_server((200, texts[row]))]}
-            for row, urls in enumerate([[slow_worker], [failing_worker], []])
+            for row, urls in enumerate(first_urls)
         ]
-        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [{**TABLE, "byte_count": 1 << 30}]})))
+        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [dict(TABLE, byte_count=1 << 30)]})))
         client = Client(self.start_server((200, json.dumps({"parts": parts}).encode())), self.directory)
         client.download_result(job, self.directory / "result.csv")
         self.assertEqual((self.directory / "result.csv").read_bytes(), RESULT)
@@ -145,7 +146,8 @@ class ClientTest(unittest.TestCase):
     def test_refuses_output_url(self) -> None:
         job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [TABLE]})))
         client = Client(self.start_server((200, RESULT)), self.directory)
-        for output_file in ("s3://results/today.csv", Path("s3://results/today.csv")):
+        output_files: list[str | Path] = ["s3://results/today.csv", Path("s3://results/today.csv")]
+        for output_file in output_files:
             with self.assertRaisesRegex(WinnowError, "scheme s3"):
                 client.download_result(job, output_file)
 

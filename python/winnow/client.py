@@ -109,7 +109,7 @@ class Client:
         self.download_result(job, output_file)
 
     def _submit_request(self, members: dict[str, object], request_id: str | None, upload: Upload | None) -> Job:
-        request = {"request_id": request_id or str(uuid.uuid4()), "upload": upload.offer if upload else None, **members}
+        request = dict(members, request_id=request_id or str(uuid.uuid4()), upload=upload.offer if upload else None)
         return self._await_acceptance(self._request_job("POST", "/v1/jobs", request), upload)
 
     def _await_acceptance(self, job: Job, upload: Upload | None) -> Job:
