@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The map task that assigns each row to its nearest broadcast center. It shuffles {@link
@@ -40,7 +41,14 @@ record AssignTask(
   @Override
   public byte[] runTask(TaskContext context) {
     PointSet centers = loadCenters(context);
-    List<SplitTotals> totals = scan.runSplits(context, split -> assignRows(split, centers));
+    CenterIndex index = scan.createIndex(context, format.space(), centers);
+    CenterCache cache =
+        CenterCache.isSuitable(centers, Runs.countRecords(context.getInputs()) / rowStride)
+            ? new CenterCache(context, centers)
+            : null;
+    List<SplitTotals> totals =
+        scan.runSplits(
+            context, split -> assignRows(split, centers, index.createSearch(split), cache));
     CellTotals.combineTotals(context, totals.stream().map(SplitTotals::cells).toList())
         .writeShuffle(context, partitionSize);
     if (source.shuffled()) {
@@ -60,7 +68,8 @@ record AssignTask(
         : Reclustering.findCenters(context, format.space(), source.reclusteredCount(), broadcast);
   }
 
-  private SplitTotals assignRows(TaskContext split, PointSet centers) {
+  private SplitTotals assignRows(
+      TaskContext split, PointSet centers, CenterIndex.Search index, @Nullable CenterCache cache) {
     CellTotals totals = new CellTotals(split.getMemory(), format, 0, centers.getCount());
     ExactSum cost = new ExactSum();
     Consumer<PointBatch> accumulator =
@@ -73,11 +82,10 @@ record AssignTask(
     RowSampler sampler = rowStride == 1 ? null : new RowSampler(rowStride, hashKey);
     try (PointReader reader =
         PointReader.openInputs(split, format.space(), scan.buffers(), sampler)) {
-      CenterIndex index = new CenterIndex(split, centers, format.space().geographic());
       PointBatch batch = reader.getBatch();
-      if (CachedSearch.isSuitable(centers, Runs.countRecords(split.getInputs()) / rowStride)) {
+      if (cache != null) {
         CachedSearch search =
-            new CachedSearch(split, centers, index, scan.buffers().batchRows(), accumulator);
+            new CachedSearch(cache, index, scan.buffers().batchRows(), accumulator);
         while (reader.readBatch()) {
           search.searchBatch(batch);
         }

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -14,28 +13,16 @@ import java.util.function.Consumer;
  */
 final class CachedSearch {
   private static final int CELL_BITS = 15;
-  private static final int TABLE_BITS = Character.SIZE;
-  private static final int MAX_CENTER_COUNT = 1 << TABLE_BITS;
-
-  /** Fewer rows do not repay the distances between all centers. */
-  private static final int MIN_ROWS_PER_CENTER = 64;
 
   /** The misses per center that fill the table. Beyond them, a third of the rows must be hits. */
   private static final int INITIAL_MISSES_PER_CENTER = 16;
 
-  /** A quarter, less a margin that exceeds the rounding error of any distance. */
-  private static final double SQUARED_RADIUS_SHARE = 0.2499;
-
-  /** Smaller squared distances may have lost precision to underflow. */
-  private static final double MIN_SQUARED_SEPARATION = 0x1p-900;
-
   private final PointSet centers;
-  private final CenterIndex index;
+  private final CenterIndex.Search index;
   private final Consumer<PointBatch> consumer;
   private final CentralCube cube;
-  private final char[] centersBySlot = new char[1 << TABLE_BITS];
+  private final char[] centersBySlot;
 
-  /** For each center, the squared distance below which it is the nearest. */
   private final double[] squaredRadii;
 
   private final PointBatch misses;
@@ -48,35 +35,19 @@ final class CachedSearch {
 
   /** Creates a search that passes each row to {@code consumer} once, with its nearest center. */
   CachedSearch(
-      TaskContext context,
-      PointSet centers,
-      CenterIndex index,
-      int batchRows,
-      Consumer<PointBatch> consumer) {
-    this.centers = centers;
+      CenterCache cache, CenterIndex.Search index, int batchRows, Consumer<PointBatch> consumer) {
+    centers = cache.centers;
     this.index = index;
     this.consumer = consumer;
-    cube = CentralCube.create(centers);
-    squaredRadii = new double[centers.getCount()];
+    cube = cache.cube;
+    centersBySlot = cache.centersBySlot;
+    squaredRadii = cache.squaredRadii;
     misses =
         new PointBatch(new double[centers.getDimensionCount()][batchRows], new double[batchRows]);
     scratch = new double[batchRows];
     hitRows = new int[batchRows];
     missRows = new int[batchRows];
     remainingMissCount = 2L * batchRows + (long) INITIAL_MISSES_PER_CENTER * centers.getCount();
-    for (int first = 0; first < centers.getCount(); first += batchRows) {
-      computeRadii(context, first, Math.min(batchRows, centers.getCount() - first));
-    }
-  }
-
-  static boolean supportsDimensions(int dimensionCount) {
-    return dimensionCount > CenterGrid.MAX_DIMENSION_COUNT;
-  }
-
-  /** Returns whether the cache can speed up the search of {@code rowCount} rows. */
-  static boolean isSuitable(PointSet centers, long rowCount) {
-    return supportsDimensions(centers.getDimensionCount())
-        && centers.getCount() <= Math.min(MAX_CENTER_COUNT, rowCount / MIN_ROWS_PER_CENTER);
   }
 
   /** Searches the rows of {@code batch}, some of them in a later call, and overwrites it. */
@@ -174,36 +145,6 @@ final class CachedSearch {
       if (misses.squaredDistances[row] < squaredRadii[center]) {
         centersBySlot[getSlot(row)] = (char) center;
       }
-    }
-  }
-
-  /** Computes the radii of {@code count} centers, with the empty {@link #misses} as a buffer. */
-  private void computeRadii(TaskContext context, int first, int count) {
-    Arrays.setAll(missRows, row -> first + row);
-    double[][] columns = misses.coordinates;
-    for (int dimension = 0; dimension < columns.length; dimension++) {
-      centers.gatherCoordinates(missRows, count, dimension, columns[dimension]);
-    }
-    double[] point = new double[columns.length];
-    double[] separations = misses.squaredDistances;
-    Arrays.fill(separations, Double.POSITIVE_INFINITY);
-    for (int other = 0; other < centers.getCount(); other++) {
-      context.checkCancellation();
-      PivotBounds.computeSquaredDistances(columns, count, centers.getPoint(other, point), scratch);
-      if (other >= first && other < first + count) {
-        scratch[other - first] = Double.POSITIVE_INFINITY;
-      }
-      lowerMinima(scratch, count, separations);
-    }
-    for (int row = 0; row < count; row++) {
-      squaredRadii[first + row] =
-          separations[row] < MIN_SQUARED_SEPARATION ? 0 : SQUARED_RADIUS_SHARE * separations[row];
-    }
-  }
-
-  private static void lowerMinima(double[] values, int count, double[] minima) {
-    for (int row = 0; row < count; row++) {
-      minima[row] = Math.min(minima[row], values[row]);
     }
   }
 }

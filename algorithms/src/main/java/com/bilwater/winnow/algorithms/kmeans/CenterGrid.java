@@ -1,6 +1,11 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import com.bilwater.winnow.core.round.TaskMemory;
+import static com.bilwater.winnow.algorithms.kmeans.GridCells.HEADER_LENGTH;
+import static com.bilwater.winnow.algorithms.kmeans.GridCells.INTS_PER_SLOT;
+import static com.bilwater.winnow.algorithms.kmeans.GridCells.MAX_SCAN_LENGTH;
+import static com.bilwater.winnow.algorithms.kmeans.GridCells.NEVER_SPLIT;
+
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -12,21 +17,20 @@ import java.util.Arrays;
  * up, and a query in a dense region compares about four centers. Lists are conservative and in
  * index order, so no result depends on which cells exist. Each step of a lookup is a loop over a
  * batch without data-dependent branches, which lets the cache misses of many rows overlap.
+ *
+ * <p>Threads refine the same {@link GridCells} without locks. A list or node is complete before a
+ * slot refers to it, and a slot only ever gets the reference of a cell that contains it. So a race
+ * can repeat or undo a split, or lose a query count, but every reference remains correct.
  */
 final class CenterGrid implements BatchSearch {
   static final int MAX_DIMENSION_COUNT = 3;
-  static final long MAX_BYTES = 48L << 20;
 
-  /** A list starts with the number of queries until its cell is split, its length and its depth. */
-  private static final int HEADER_LENGTH = 3;
-
-  private static final int MAX_SCAN_LENGTH = 128;
-  private static final int INTS_PER_SLOT = 2;
-  private static final int QUERIES_PER_CHILD = 6;
-  private static final int MAX_TABLE_BITS = 18;
   private static final int MAX_NODE_BITS = 4;
 
-  private final PointSet centers;
+  /** The least that a thread takes from the shared pool at once. */
+  private static final int CHUNK_LENGTH = 2048;
+
+  private final GridCells cells;
   private final GridFrame frame;
   private final int dimensionCount;
   private final int maxDepth;
@@ -36,33 +40,28 @@ final class CenterGrid implements BatchSearch {
 
   private final CellFilter filter;
   private final ListScanner scanner;
-  private final PackedCenters packedCenters;
-
-  /** The lists. They share their memory with {@link #slots}. */
   private final IntArray pool;
-
-  /**
-   * A trie over Morton codes. Its root, at slot 0, spans {@link #tableDepth} levels of cells, and
-   * every other node {@link #nodeDepth} levels. A cell fills all slots that it covers with one
-   * reference: {@link PackedCenters}, a list's offset, or ~(the first slot of a node).
-   */
   private final LongArray slots;
-
   private final int tableDepth;
   private final int nodeDepth;
-  private final int poolCapacity;
-  private int poolLength;
+
+  /** The range [poolPosition, poolEnd) of the pool is free for this thread. */
+  private int poolPosition;
+
+  private int poolEnd;
+
   private final long[] codes;
   private final long[] references;
   private final int[] rows;
   private final double[] middle;
 
-  /**
-   * Creates a grid that allocates at most {@code maxBytes}, which is at least {@link #getMinBytes}.
-   */
-  CenterGrid(TaskMemory memory, PointSet centers, boolean geographic, long maxBytes) {
-    this.centers = centers;
-    frame = GridFrame.create(centers, geographic);
+  /** Creates one thread's search of {@code cells}. */
+  CenterGrid(GridCells cells, PointSet centers) {
+    this.cells = cells;
+    frame = cells.frame;
+    pool = cells.pool;
+    slots = cells.slots;
+    tableDepth = cells.tableDepth;
     dimensionCount = frame.origin().length;
     maxDepth = frame.maxDepth();
     codeMask = ((1L << (maxDepth * dimensionCount)) - 1) / ((1 << dimensionCount) - 1);
@@ -71,39 +70,9 @@ final class CenterGrid implements BatchSearch {
     references = new long[batchRows];
     rows = new int[batchRows];
     middle = new double[dimensionCount];
-    tableDepth =
-        Math.min(MAX_TABLE_BITS, 37 - Integer.numberOfLeadingZeros(centers.getCount()))
-            / dimensionCount;
     nodeDepth = MAX_NODE_BITS / dimensionCount;
-    poolCapacity = (int) (maxBytes / Integer.BYTES);
-    pool = IntArray.allocate(memory, "grid cells", poolCapacity);
-    slots = new LongArray(pool.segment());
-    packedCenters = new PackedCenters(centers);
     filter = new CellFilter(centers, pool, frame);
     scanner = new ListScanner(centers, pool);
-    createRoot();
-  }
-
-  /** Returns the size of a grid that has only its root cell. */
-  static long getMinBytes(long centerCount) {
-    return 1024
-        + Math.min(512 * centerCount, Long.BYTES << MAX_TABLE_BITS)
-        + Integer.BYTES * centerCount;
-  }
-
-  /** Returns a size at which a grid rarely runs out of cells. */
-  static long getPreferredBytes(long centerCount, long queryCount) {
-    long refinedBytes = Math.min(2048 * centerCount, 4 * queryCount);
-    return Math.min(MAX_BYTES, getMinBytes(centerCount) + 65536 + 512 * centerCount + refinedBytes);
-  }
-
-  private void createRoot() {
-    int slotCount = 1 << (tableDepth * dimensionCount);
-    poolLength = slotCount * INTS_PER_SLOT;
-    for (int index = 0; index < centers.getCount(); index++) {
-      pool.set((long) poolLength + HEADER_LENGTH + index, index);
-    }
-    fillSlots(0, slotCount, endList(centers.getCount(), 0));
   }
 
   @Override
@@ -113,12 +82,14 @@ final class CenterGrid implements BatchSearch {
       addCodeBits(batch.positions[dimension], batch.rowCount, dimension);
     }
     int activeCount = readTable(batch.rowCount);
+    VarHandle.acquireFence();
     for (int depth = tableDepth + nodeDepth; activeCount > 0; depth += nodeDepth) {
       activeCount = descendLevel(activeCount, getShift(depth));
+      VarHandle.acquireFence();
     }
     int listCount = selectListRows(batch.rowCount);
     countQueries(listCount);
-    packedCenters.findNearest(batch, references);
+    cells.packedCenters.findNearest(batch, references);
     return scanLists(batch, listCount);
   }
 
@@ -185,9 +156,10 @@ final class CenterGrid implements BatchSearch {
       int row = rows[position];
       if (codes[row] >= 0) {
         int remainingCount = pool.get(references[row]);
-        pool.set(references[row], remainingCount - 1);
         if (remainingCount <= 0) {
           references[row] = refineCell(codes[row]);
+        } else if (remainingCount != NEVER_SPLIT) {
+          pool.set(references[row], remainingCount - 1);
         }
       }
     }
@@ -222,6 +194,7 @@ final class CenterGrid implements BatchSearch {
     while (true) {
       int index = (int) (code >>> getShift(slotDepth)) & ((1 << (levelCount * dimensionCount)) - 1);
       long reference = slots.get((long) node + index);
+      VarHandle.acquireFence();
       if (reference < 0) {
         node = (int) ~reference;
         levelCount = nodeDepth;
@@ -243,17 +216,31 @@ final class CenterGrid implements BatchSearch {
     int nodeSlotCount = 1 << (nodeDepth * dimensionCount);
     long listInts = (pool.get(list + 1L) + HEADER_LENGTH + 1L) << dimensionCount;
     if (depth + nodeDepth > maxDepth
-        || poolLength + listInts + (long) nodeSlotCount * INTS_PER_SLOT > poolCapacity) {
-      pool.set(list, Integer.MAX_VALUE);
+        || !reserveInts(listInts + (long) nodeSlotCount * INTS_PER_SLOT)) {
+      pool.set(list, NEVER_SPLIT);
     } else if (depth < slotDepth) {
       int slotCount = 1 << ((slotDepth - depth) * dimensionCount);
       createChildren(list, code, node + (index & -slotCount), slotCount);
     } else {
-      int childNode = poolLength / INTS_PER_SLOT;
-      poolLength += nodeSlotCount * INTS_PER_SLOT;
-      slots.set((long) node + index, ~childNode);
+      int childNode = poolPosition / INTS_PER_SLOT;
+      poolPosition += nodeSlotCount * INTS_PER_SLOT;
       createChildren(list, code, childNode, nodeSlotCount);
+      cells.publishSlots(node + index, 1, ~childNode);
     }
+  }
+
+  /** Returns whether {@code length} ints are free at {@link #poolPosition}. */
+  private boolean reserveInts(long length) {
+    if (length <= poolEnd - poolPosition) {
+      return true;
+    }
+    long chunkLength = Math.max(CHUNK_LENGTH, length);
+    int start = cells.allocateInts(chunkLength);
+    if (start >= 0) {
+      poolPosition = start == poolEnd ? poolPosition : start;
+      poolEnd = start + (int) chunkLength;
+    }
+    return start >= 0;
   }
 
   /** Divides {@code slotCount} slots among the children of the cell that has {@code list}. */
@@ -270,35 +257,10 @@ final class CenterGrid implements BatchSearch {
         middle[dimension] = (double) Long.compress(corner, codeMask << dimension) + halfSide;
       }
       int length =
-          filter.filterCenters(start, end, middle, halfSide + 1, poolLength + HEADER_LENGTH);
-      fillSlots(firstSlot + child * childSlotCount, childSlotCount, endList(length, depth));
+          filter.filterCenters(start, end, middle, halfSide + 1, poolPosition + HEADER_LENGTH);
+      long reference = cells.completeList(poolPosition, length, depth);
+      poolPosition += reference == poolPosition ? GridCells.getListLength(length) : 0;
+      cells.publishSlots(firstSlot + child * childSlotCount, childSlotCount, reference);
     }
-  }
-
-  private void fillSlots(int firstSlot, int slotCount, long reference) {
-    for (int slot = firstSlot; slot < firstSlot + slotCount; slot++) {
-      slots.set(slot, reference);
-    }
-  }
-
-  /**
-   * Completes the list whose members were written at the end of the pool; returns its reference.
-   */
-  private long endList(int length, int depth) {
-    int list = poolLength;
-    if (length <= PackedCenters.LENGTH && PackedCenters.canPack(centers)) {
-      return PackedCenters.packIndexes(pool, list + HEADER_LENGTH, length);
-    }
-    // The last third of the pool is kept for the busiest cells.
-    int delayBits = poolLength > poolCapacity / 3 * 2 ? 3 : 0;
-    int queryCount =
-        length <= PackedCenters.LENGTH
-            ? Integer.MAX_VALUE
-            : QUERIES_PER_CHILD << (dimensionCount + delayBits);
-    pool.set(list, length > MAX_SCAN_LENGTH ? 0 : queryCount);
-    pool.set(list + 1L, length);
-    pool.set(list + 2L, depth);
-    poolLength += (HEADER_LENGTH + length + 1) & -INTS_PER_SLOT;
-    return list;
   }
 }

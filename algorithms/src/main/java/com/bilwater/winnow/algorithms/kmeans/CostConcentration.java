@@ -27,7 +27,7 @@ final class CostConcentration {
     double totalCost = 0;
     for (int position = 0; position < costs.length; position++) {
       sample.getPoint(order.getIndex(position), point);
-      costs[position] = candidates.computeSquaredDistance(candidates.findNearest(point), point);
+      costs[position] = candidates.computeMinDistance(point, -1);
       totalCost += Math.max(costs[position], threshold);
     }
     double squaredShares = 0;

@@ -23,9 +23,10 @@ record CostEstimate(double totalCost, double bulkCost) {
   static CostEstimate create(PointSet points, PointTree tree, double rowCount) {
     double[] costs = new double[Math.min(MAX_POINT_COUNT, points.getCount())];
     double[] point = new double[points.getDimensionCount()];
+    PointTree.Search search = tree.createSearch();
     for (int index = 0; index < costs.length; index++) {
-      tree.findMergePartner(points.getPoint(index, point), 1, index, Double.MAX_VALUE);
-      costs[index] = 2 * tree.getFoundCost();
+      search.findMergePartner(points.getPoint(index, point), 1, index, Double.MAX_VALUE);
+      costs[index] = 2 * search.getFoundCost();
     }
     Arrays.sort(costs);
     return new CostEstimate(

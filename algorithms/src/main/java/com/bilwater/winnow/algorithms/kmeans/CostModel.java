@@ -151,7 +151,7 @@ class CostModel {
   private double estimateRowNanos(int searchedCount) {
     int dimensionCount = schedule.space().dimensionCount();
     double maxComparedCount =
-        schedule.isDense() ? DistanceMatrix.getMaxCenterCount(dimensionCount) : 400;
+        schedule.isDense() ? FloatCenters.getMaxCenterCount(dimensionCount) : 400;
     return dimensionCount * (8 + 0.05 * Math.min(searchedCount, maxComparedCount));
   }
 }

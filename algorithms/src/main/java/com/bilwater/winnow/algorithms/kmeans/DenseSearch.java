@@ -3,27 +3,53 @@ package com.bilwater.winnow.algorithms.kmeans;
 import static com.bilwater.winnow.algorithms.kmeans.DistanceKernel.CENTER_COUNT;
 
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.Arrays;
 
 /**
  * Exact search in high dimensions. It finds each row's two nearest groups in a {@link
  * DistanceMatrix}. If the second is farther by more than the rounding error, the nearest center is
- * in the first, which is then measured in double precision.
+ * in the first, which is then measured in double precision. An {@link ExactScan} takes the others.
  */
 final class DenseSearch implements BatchSearch {
+  /** After a batch that single precision mostly left undecided, this many batches skip it. */
+  private static final int SKIPPED_BATCH_COUNT = 15;
+
   private final PointSet centers;
   private final DistanceMatrix matrix;
+  private final ExactScan exactScan;
   private final RowMinima minima;
   private final double[] point;
+  private final int[] undecidedRows;
+  private int remainingSkipCount;
 
-  DenseSearch(TaskContext context, PointSet centers) {
+  DenseSearch(TaskContext context, PointSet centers, FloatCenters floatCenters) {
     this.centers = centers;
-    matrix = new DistanceMatrix(context, centers);
+    matrix = new DistanceMatrix(context, floatCenters);
+    exactScan = new ExactScan(context, centers);
     point = new double[centers.getDimensionCount()];
-    minima = new RowMinima(PointBatch.getMaxRowCount(point.length));
+    undecidedRows = new int[PointBatch.getMaxRowCount(point.length)];
+    minima = new RowMinima(undecidedRows.length);
   }
 
   @Override
   public int findNearest(PointBatch batch) {
+    int undecidedCount = batch.rowCount;
+    if (remainingSkipCount > 0 && batch.rowCount >= ExactScan.MIN_ROW_COUNT) {
+      remainingSkipCount--;
+      Arrays.setAll(undecidedRows, row -> row);
+    } else {
+      undecidedCount = searchMatrix(batch);
+      remainingSkipCount = 2 * undecidedCount > batch.rowCount ? SKIPPED_BATCH_COUNT : 0;
+    }
+    if (undecidedCount < ExactScan.MIN_ROW_COUNT) {
+      return undecidedCount;
+    }
+    exactScan.findNearest(batch, undecidedRows, undecidedCount);
+    return 0;
+  }
+
+  /** Collects the rows that it cannot decide, and returns their count. */
+  private int searchMatrix(PointBatch batch) {
     matrix.loadRows(batch);
     minima.resetRows();
     for (int first = 0; first < centers.getCount(); first += CENTER_COUNT) {
@@ -32,11 +58,12 @@ final class DenseSearch implements BatchSearch {
           first / CENTER_COUNT,
           batch.rowCount);
     }
-    int ambiguousCount = 0;
+    int undecidedCount = 0;
     for (int row = 0; row < batch.rowCount; row++) {
-      ambiguousCount += resolveRow(batch, row) ? 0 : 1;
+      undecidedRows[undecidedCount] = row;
+      undecidedCount += resolveRow(batch, row) ? 0 : 1;
     }
-    return ambiguousCount;
+    return undecidedCount;
   }
 
   private static float[] reduceGroup(float[][] distances, int rowCount) {

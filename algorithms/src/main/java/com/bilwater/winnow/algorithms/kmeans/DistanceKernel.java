@@ -15,6 +15,10 @@ final class DistanceKernel {
 
   private DistanceKernel() {}
 
+  static int alignDimensions(int dimensionCount) {
+    return Math.ceilDiv(dimensionCount, DIMENSION_ALIGNMENT) * DIMENSION_ALIGNMENT;
+  }
+
   /**
    * Computes {@code distances[center][row]}.
    *

@@ -9,7 +9,8 @@ import com.bilwater.winnow.core.round.TaskMemory;
  *
  * <p>The threshold is the (l + 1)-th highest such priority, or 0, and the sample is the points
  * strictly above it. It therefore never exceeds l points, and depends neither on the order of the
- * offers nor on how partial samples are merged. An offer takes amortized constant time.
+ * offers nor on how partial samples are merged. An offer takes amortized constant time. Several
+ * threads may compute priorities and offer batches at once.
  *
  * <p>In a coarse sample, points count as repeats if they share a cell whose side is 1/8 to 1/4 of
  * their distance to the nearest candidate. A group that has no candidate yet then takes a few
@@ -35,7 +36,7 @@ final class DistinctSample {
 
   private final int tableLength;
   private final double[] scratchPoint;
-  private double threshold;
+  private volatile double threshold;
 
   /** Creates a sample that ignores priorities up to {@code threshold}. */
   DistinctSample(
@@ -82,7 +83,7 @@ final class DistinctSample {
   }
 
   /** Offers each row with its weight as the priority; {@code point} is a buffer. */
-  void offerBatch(PointBatch batch, double[] point) {
+  synchronized void offerBatch(PointBatch batch, double[] point) {
     for (int row = 0; row < batch.rowCount; row++) {
       if (batch.weights[row] > threshold) {
         offerPoint(batch.getPoint(row, point), batch.weights[row]);
@@ -135,14 +136,6 @@ final class DistinctSample {
     }
   }
 
-  /** Adds the points of another sample with the same limit, as if its rows had been offered. */
-  void addSample(DistinctSample other) {
-    if (other.threshold > threshold) {
-      raiseThreshold(other.threshold);
-    }
-    offerPoints(other.points, other.points.getCount());
-  }
-
   /** Drops the points beyond the limit. */
   void trimPoints() {
     int count = points.getCount();
@@ -155,21 +148,12 @@ final class DistinctSample {
     for (int position = limit; position < count; position++) {
       maxDroppedPriority = Math.max(maxDroppedPriority, -order.getKey(position));
     }
-    raiseThreshold(maxDroppedPriority);
-  }
-
-  private void raiseThreshold(double priority) {
-    int count = points.getCount();
-    threshold = priority;
+    threshold = maxDroppedPriority;
     table.segment().fill((byte) 0);
     points.setCount(0);
-    offerPoints(points, count);
-  }
-
-  private void offerPoints(PointSet source, int count) {
     for (int index = 0; index < count; index++) {
-      if (source.getWeight(index) > threshold) {
-        offerPoint(source.getPoint(index, scratchPoint), source.getWeight(index));
+      if (points.getWeight(index) > maxDroppedPriority) {
+        offerPoint(points.getPoint(index, scratchPoint), points.getWeight(index));
       }
     }
   }

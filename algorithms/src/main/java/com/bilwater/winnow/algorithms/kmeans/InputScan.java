@@ -8,10 +8,16 @@ import java.util.function.Function;
 /**
  * How the threads of a map task read its rows.
  *
+ * @param optionalIndexBytes the optional memory of the {@link CenterIndex} that the splits share
  * @param splitBytes the memory of each split
  * @param buffers the buffers of each split
  */
-record InputScan(TaskSplits splits, long splitBytes, PointReader.Buffers buffers) {
+record InputScan(
+    TaskSplits splits, long optionalIndexBytes, long splitBytes, PointReader.Buffers buffers) {
+  CenterIndex createIndex(TaskContext context, PointSpace space, PointSet centers) {
+    return new CenterIndex(context, centers, space.geographic(), optionalIndexBytes);
+  }
+
   <T> List<T> runSplits(TaskContext context, Function<TaskContext, T> body) {
     return splits.runSplits(context, splitBytes, body);
   }

@@ -62,8 +62,7 @@ public final class KMeansAlgorithm implements Algorithm {
       schedule.parameters().checkInitialCenterCount(Runs.countRecords(sideInput));
     }
     return new KMeansProgram(
-        schedule,
-        new KMeansPlanner(schedule, limits).planRounds(),
+        new KMeansPlanner(schedule, limits),
         spec.seed(),
         statistics.schema().columns(),
         input,

@@ -19,7 +19,7 @@ import java.util.List;
  * would exceed the task memory or the input-fraction cap gets fewer of them.
  */
 final class KMeansPlanner {
-  /** Covers the alignment of all allocations of a task, or of a split. */
+  /** Covers the alignment of all allocations of a task. */
   private static final int PADDING_BYTES = 32 * TaskMemory.ALIGNMENT_BYTES;
 
   private final Schedule schedule;
@@ -30,7 +30,8 @@ final class KMeansPlanner {
   private final int inputColumnCount;
 
   /** The map tasks of a round; see {@link RoundLayout}. */
-  private record MapStage(RoundLayout.Tasks tasks, PointReader.Buffers buffers, long splitBytes) {}
+  private record MapStage(
+      RoundLayout.Tasks tasks, PointReader.Buffers buffers, long optionalBytes, long splitBytes) {}
 
   KMeansPlanner(Schedule schedule, ClusterLimits limits) {
     this(schedule, limits, new CostModel(schedule, limits));
@@ -64,15 +65,43 @@ final class KMeansPlanner {
     return rounds;
   }
 
-  JobPlan planJob() {
+  Schedule getSchedule() {
+    return schedule;
+  }
+
+  /** Returns the planner of {@link Schedule#endSeedingEarly}. */
+  KMeansPlanner endSeedingEarly() {
+    return new KMeansPlanner(schedule.endSeedingEarly(), limits, model);
+  }
+
+  /** Returns bounds that hold for each round, wherever the seeding ends. */
+  private List<RoundBound> planBounds() {
     List<RoundBound> bounds = new ArrayList<>();
+    planRounds().forEach(round -> bounds.add(round.bound()));
+    if (schedule.mayEndSeedingEarly()) {
+      List<RoundBound> alternatives = endSeedingEarly().planBounds();
+      for (int index = 0; index < alternatives.size(); index++) {
+        bounds.set(index, combineBounds(bounds.get(index), alternatives.get(index)));
+      }
+    }
+    return bounds;
+  }
+
+  private static RoundBound combineBounds(RoundBound first, RoundBound second) {
+    return new RoundBound(
+        first.name().equals(second.name()) ? first.name() : first.name() + " or " + second.name(),
+        Math.max(first.taskMemoryBytes(), second.taskMemoryBytes()),
+        Math.max(first.taskRecords(), second.taskRecords()),
+        Math.max(first.shuffleRecords(), second.shuffleRecords()),
+        Math.max(first.outputRecords(), second.outputRecords()));
+  }
+
+  JobPlan planJob() {
+    List<RoundBound> bounds = planBounds();
     long stateRecords = 0;
-    for (RoundLayout round : planRounds()) {
-      bounds.add(round.bound());
+    for (RoundBound bound : bounds) {
       // Two replicas of the broadcast, and up to three of the output.
-      stateRecords =
-          Math.max(
-              stateRecords, round.bound().shuffleRecords() + 5 * round.bound().outputRecords());
+      stateRecords = Math.max(stateRecords, bound.shuffleRecords() + 5 * bound.outputRecords());
     }
     long storedRecords = 2 * schedule.rowCount();
     long valueCount =
@@ -83,7 +112,7 @@ final class KMeansPlanner {
 
   private RoundLayout planSeeding(int index) {
     int previousCount = schedule.getMaxCandidateCount(index);
-    int sampleSize = schedule.sampleSizes().get(index);
+    int sampleSize = schedule.getMaxSampleSize(index);
     int taskCount = model.countMapTasks(previousCount, sampleSize);
     long taskRows = Math.ceilDiv(schedule.rowCount(), taskCount);
     MapStage map =
@@ -91,9 +120,10 @@ final class KMeansPlanner {
             taskCount,
             previousCount,
             sampleSize,
-            DistinctSample.getRequiredBytes(dimensionCount, Math.min(taskRows, sampleSize)));
+            DistinctSample.getRequiredBytes(dimensionCount, Math.min(taskRows, sampleSize)),
+            0);
     int bufferBytes = getShuffleBufferBytes(dimensionCount + 1, sampleSize, taskCount);
-    int capacity = schedule.getMaxCandidateCount(index + 1);
+    int capacity = Math.min(schedule.maxCandidateCount(), previousCount + sampleSize);
     long reduceBytes =
         checkBytes(
             getPointBytes(capacity)
@@ -114,6 +144,7 @@ final class KMeansPlanner {
         false,
         map.tasks(),
         map.buffers(),
+        map.optionalBytes(),
         map.splitBytes(),
         new RoundLayout.Tasks(1, 1, 1, reduceBytes),
         bufferBytes,
@@ -125,7 +156,7 @@ final class KMeansPlanner {
     int cellCount = phase == Phase.WEIGH ? schedule.maxCandidateCount() : centerCount;
     int taskCount = model.countMapTasks(cellCount, cellCount);
     MapStage map =
-        planMapStage(taskCount, cellCount, cellCount, format.getRequiredBytes(cellCount));
+        planMapStage(taskCount, cellCount, cellCount, 0, format.getRequiredBytes(cellCount));
     RoundLayout.Tasks mapTasks = mapsRecluster ? addReclustering(map.tasks()) : map.tasks();
 
     int reducerCount = model.countReducers(phase, cellCount, taskCount);
@@ -160,6 +191,7 @@ final class KMeansPlanner {
         mapsRecluster,
         mapTasks,
         map.buffers(),
+        map.optionalBytes(),
         map.splitBytes(),
         reduceTasks,
         bufferBytes,
@@ -191,41 +223,35 @@ final class KMeansPlanner {
         Math.max(tasks.memoryBytes(), requiredBytes));
   }
 
-  /** Plans map tasks whose splits each hold {@code stateBytes} for {@code outputCount} records. */
+  /**
+   * Plans map tasks that write {@code outputCount} records from one sample, or from split totals.
+   */
   private MapStage planMapStage(
-      int taskCount, int searchedCount, int outputCount, long stateBytes) {
+      int taskCount, int searchedCount, int outputCount, long sampleBytes, long totalsBytes) {
     long bufferedRecords = limits.getRecordCap(schedule.rowCount()).bufferedRecords();
     // The reader of each split needs two pages, and a quarter of the cap is for prefetching.
     long maxSplitCount = bufferedRecords / 4 / (2L * RecordBatch.getMaxCapacity(inputColumnCount));
     int preferredCount =
         Math.clamp(maxSplitCount, 1, model.countMapSplits(searchedCount, outputCount, taskCount));
     PointReader.Buffers buffers = planScan(taskCount, preferredCount);
-    long sharedBytes = getPointBytes(searchedCount);
-    long requiredBytes =
-        TaskMemory.alignSize(
-            buffers.bufferBytes()
-                + stateBytes
-                + PointTree.getRequiredBytes(searchedCount)
-                + PADDING_BYTES);
-    long optionalBytes =
-        CenterIndex.getOptionalBytes(
-            dimensionCount, searchedCount, schedule.rowCount() / taskCount / preferredCount);
-    int splitCount = fitSplits(preferredCount, sharedBytes, requiredBytes);
-    // A task takes no memory that the other cores of its worker need.
-    long availableBytes =
-        splitCount > limits.taskMemoryBytes() / limits.slotMemoryBytes()
-            ? limits.taskMemoryBytes()
-            : splitCount * limits.slotMemoryBytes();
+    long sharedBytes =
+        getPointBytes(searchedCount) + CenterIndex.getRequiredBytes(searchedCount) + sampleBytes;
     long splitBytes =
+        TaskMemory.alignSize(buffers.bufferBytes()) + TaskMemory.alignSize(totalsBytes);
+    int splitCount = fitSplits(preferredCount, sharedBytes, splitBytes);
+    long requiredBytes = sharedBytes + splitCount * splitBytes;
+    // The index takes no memory that the other cores of the worker need.
+    long availableBytes = Math.min(limits.taskMemoryBytes(), splitCount * limits.slotMemoryBytes());
+    long optionalBytes =
         Math.clamp(
-                (availableBytes - sharedBytes) / splitCount,
-                requiredBytes,
-                requiredBytes + optionalBytes)
-            & -TaskMemory.ALIGNMENT_BYTES;
+            availableBytes - requiredBytes,
+            0,
+            CenterIndex.getOptionalBytes(
+                dimensionCount, searchedCount, schedule.rowCount() / taskCount, splitCount));
     return new MapStage(
-        new RoundLayout.Tasks(
-            taskCount, splitCount, splitCount, sharedBytes + splitCount * splitBytes),
+        new RoundLayout.Tasks(taskCount, splitCount, splitCount, requiredBytes + optionalBytes),
         buffers,
+        optionalBytes,
         splitBytes);
   }
 
@@ -240,7 +266,7 @@ final class KMeansPlanner {
         Math.min(quarterRecords * quarterCount, TaskContext.SCAN_BUFFER_BYTES / inputColumnCount);
     int bufferBytes =
         getBufferBytes(inputColumnCount, schedule.rowCount(), Math.min(splitRows, prefetchRecords));
-    int maxBatchCount = CachedSearch.supportsDimensions(dimensionCount) ? 3 : 2;
+    int maxBatchCount = CenterCache.supportsDimensions(dimensionCount) ? 3 : 2;
     return new PointReader.Buffers(
         bufferBytes,
         prefetchRecords,

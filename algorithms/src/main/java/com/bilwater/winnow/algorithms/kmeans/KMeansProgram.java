@@ -19,11 +19,12 @@ import java.util.TreeMap;
 
 /** Runs the planned rounds. Each one broadcasts the candidates or centers of the previous one. */
 final class KMeansProgram implements JobProgram {
-  private final Schedule schedule;
-  private final List<RoundLayout> rounds;
+  private final KMeansPlanner planner;
   private final long seed;
   private final List<Column> inputColumns;
   private final List<Run> input;
+  private Schedule schedule;
+  private List<RoundLayout> rounds;
   private List<Run> centers;
   private int roundIndex;
   private int candidateCount;
@@ -33,14 +34,14 @@ final class KMeansProgram implements JobProgram {
   private double effectiveRowCount = Double.POSITIVE_INFINITY;
 
   KMeansProgram(
-      Schedule schedule,
-      List<RoundLayout> rounds,
+      KMeansPlanner planner,
       long seed,
       List<Column> inputColumns,
       List<Run> input,
       List<Run> initialCenters) {
-    this.schedule = schedule;
-    this.rounds = rounds;
+    this.planner = planner;
+    schedule = planner.getSchedule();
+    rounds = planner.planRounds();
     this.seed = seed;
     this.inputColumns = inputColumns;
     this.input = input;
@@ -65,7 +66,8 @@ final class KMeansProgram implements JobProgram {
     for (List<Run> runs : Runs.splitEvenly(input, layout.taskCount())) {
       List<Run> inputs = new ArrayList<>();
       TaskSplits splits = TaskSplits.appendSplits(runs, layout.splitCount(), inputs);
-      InputScan scan = new InputScan(splits, round.splitBytes(), buffers);
+      InputScan scan =
+          new InputScan(splits, round.optionalIndexBytes(), round.splitBytes(), buffers);
       tasks.add(
           planTask(createMapTask(round, scan, tasks.isEmpty()), inputs, layout, bufferedRecords));
     }
@@ -78,7 +80,7 @@ final class KMeansProgram implements JobProgram {
       return 2;
     }
     return (getRowStride(round) > 1 ? 2L : 1L)
-        + (CachedSearch.supportsDimensions(schedule.space().dimensionCount()) ? 1 : 0);
+        + (CenterCache.supportsDimensions(schedule.space().dimensionCount()) ? 1 : 0);
   }
 
   private KMeansTask createMapTask(RoundLayout round, InputScan scan, boolean isFirstTask) {
@@ -192,6 +194,11 @@ final class KMeansProgram implements JobProgram {
           RecordCodec.decode(SelectTask.Estimates.class, reduceOutput.summaries().getFirst());
       costEstimate = round.index() == 0 ? estimates.cost() : costEstimate;
       effectiveRowCount = Math.min(effectiveRowCount, estimates.effectiveRowCount());
+      if (estimates.endsSeeding()) {
+        KMeansPlanner remaining = planner.endSeedingEarly();
+        schedule = remaining.getSchedule();
+        rounds = remaining.planRounds();
+      }
     }
     roundIndex++;
     return planRound();

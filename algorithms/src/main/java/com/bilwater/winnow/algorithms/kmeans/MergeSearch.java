@@ -1,64 +1,64 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
-import static com.bilwater.winnow.algorithms.kmeans.DistanceKernel.CENTER_COUNT;
-
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, for each of a batch of weighted points, the cluster whose merge with it adds least to the
- * k-means cost. It uses a {@link PointTree} in low dimensions. In high ones it uses a {@link
- * DistanceMatrix}, wherever that is accurate to 0.1%. The choice depends only on the data.
+ * k-means cost. It uses a {@link PointTree} in low dimensions, and a {@link DenseMergeSearch} in
+ * high ones. Threads search chunks of the batch; no result depends on their number.
  */
 final class MergeSearch {
+  /** The most rows of a batch. */
+  static final int CAPACITY = 2048;
+
   private static final int MIN_DENSE_ROW_COUNT = 8;
-  private static final double MIN_DENSE_WEIGHT = 0x1p-40;
-  private static final double MAX_RELATIVE_ERROR = 1e-3;
+
+  /** Shorter chunks cost more to dispatch or to vectorize than they save. */
+  private static final int MIN_CHUNK_LENGTH = 64;
 
   private final TaskContext context;
   private final PointSet clusters;
+  private final PointSet queries;
   private final PointTree tree;
-  private final @Nullable DistanceMatrix matrix;
+  private final @Nullable FloatCenters floatCenters;
+  private final List<ChunkSearch> chunkSearches = new ArrayList<>();
+  private final int[] queryIndexes = new int[CAPACITY];
 
-  /** Each row's center is first the excluded cluster, then the partner; its distance is a cost. */
-  private final PointBatch batch;
+  /** For each row, first the excluded cluster and then the partner. */
+  private final int[] partners = new int[CAPACITY];
 
-  private final RowMinima minima;
-  private final float[] rowWeights;
-  private final long[] exclusions;
-  private final double[] point;
+  /** For each row, first the maximum cost and then that of the partner. */
+  private final double[] costs = new double[CAPACITY];
+
   private int clusterCount;
   private int treeSize;
 
-  MergeSearch(TaskContext context, PointSet clusters) {
+  /** Whether single precision has decided most rows of every batch so far. */
+  private boolean singlePrecision = true;
+
+  MergeSearch(TaskContext context, PointSet clusters, PointSet queries) {
     this.context = context;
     this.clusters = clusters;
-    point = new double[clusters.getDimensionCount()];
+    this.queries = queries;
     tree = new PointTree(context, clusters);
     clusterCount = clusters.getCount();
     treeSize = clusterCount;
-    boolean dense =
-        point.length > CenterGrid.MAX_DIMENSION_COUNT
-            && clusters.getCount() <= DistanceMatrix.getMaxCenterCount(point.length);
-    matrix = dense ? new DistanceMatrix(context, clusters) : null;
-    int capacity = dense ? PointBatch.getMaxRowCount(point.length) : 1;
-    batch = new PointBatch(new double[point.length][capacity], new double[capacity]);
-    minima = new RowMinima(capacity);
-    rowWeights = new float[capacity];
-    exclusions = new long[capacity];
+    floatCenters =
+        FloatCenters.isSuitable(clusters.getDimensionCount(), clusterCount)
+            ? new FloatCenters(context.getMemory(), clusters)
+            : null;
   }
 
   static long getRequiredBytes(int dimensionCount, int clusterCount) {
     return PointTree.getRequiredBytes(clusterCount)
         + (dimensionCount > CenterGrid.MAX_DIMENSION_COUNT
-            ? DistanceMatrix.getRequiredBytes(dimensionCount, clusterCount)
+            ? FloatCenters.getRequiredBytes(dimensionCount, clusterCount)
             : 0);
-  }
-
-  /** Returns the number of rows that are best searched together. */
-  int getCapacity() {
-    return exclusions.length;
   }
 
   /**
@@ -74,93 +74,114 @@ final class MergeSearch {
   /** Rereads a cluster that moved. */
   void updateCluster(int cluster) {
     tree.updatePoint(cluster);
-    if (matrix != null) {
-      matrix.updateCenter(cluster);
+    if (floatCenters != null) {
+      floatCenters.updateCenter(cluster);
     }
   }
 
   /** Makes {@code row} ask for a cluster other than {@code excluded} below {@code maxCost}. */
-  void setQuery(int row, double[] query, double weight, int excluded, double maxCost) {
-    for (int dimension = 0; dimension < query.length; dimension++) {
-      batch.coordinates[dimension][row] = query[dimension];
-    }
-    batch.weights[row] = weight;
-    batch.nearestCenters[row] = excluded;
-    batch.squaredDistances[row] = maxCost;
+  void setQuery(int row, int queryIndex, int excluded, double maxCost) {
+    queryIndexes[row] = queryIndex;
+    partners[row] = excluded;
+    costs[row] = maxCost;
   }
 
   /** Returns the partner of a searched row, or {@link PointTree#NOT_FOUND}. */
   int getPartner(int row) {
-    return batch.nearestCenters[row];
+    return partners[row];
   }
 
   double getCost(int row) {
-    return batch.squaredDistances[row];
+    return costs[row];
   }
 
   void findPartners(int rowCount) {
-    batch.rowCount = rowCount;
-    DistanceMatrix distances = rowCount < MIN_DENSE_ROW_COUNT ? null : matrix;
-    if (distances != null) {
-      findMinima(distances);
+    boolean approximates = singlePrecision && rowCount >= MIN_DENSE_ROW_COUNT;
+    int maxLength = PointBatch.getMaxRowCount(clusters.getDimensionCount());
+    int threadCount =
+        Math.clamp(rowCount / Math.min(MIN_CHUNK_LENGTH, maxLength), 1, context.getThreadCount());
+    int chunkLength = Math.clamp(Math.ceilDiv(rowCount, threadCount), 1, maxLength);
+    while (chunkSearches.size() < threadCount) {
+      chunkSearches.add(new ChunkSearch(maxLength));
     }
-    for (int row = 0; row < rowCount; row++) {
+    AtomicInteger nextRow = new AtomicInteger();
+    AtomicInteger undecidedCount = new AtomicInteger();
+    context.runInParallel(
+        threadCount,
+        thread -> {
+          for (int start = nextRow.getAndAdd(chunkLength);
+              start < rowCount;
+              start = nextRow.getAndAdd(chunkLength)) {
+            int count = Math.min(chunkLength, rowCount - start);
+            undecidedCount.addAndGet(
+                chunkSearches.get(thread).searchRows(start, count, approximates));
+          }
+        });
+    singlePrecision &= !approximates || 2 * undecidedCount.get() <= rowCount;
+  }
+
+  /** The buffers of one thread. The tree and the exact scan give equal results. */
+  private final class ChunkSearch {
+    private final PointTree.Search treeSearch = tree.createSearch();
+    private final double[] point = new double[clusters.getDimensionCount()];
+    private final PointBatch batch;
+    private final int[] undecidedRows;
+    private final @Nullable DenseMergeSearch denseSearch;
+    private @Nullable ExactScan exactScan;
+
+    ChunkSearch(int capacity) {
+      batch = new PointBatch(new double[point.length][capacity], new double[capacity]);
+      undecidedRows = new int[capacity];
+      denseSearch =
+          floatCenters == null
+              ? null
+              : new DenseMergeSearch(clusters, new DistanceMatrix(context, floatCenters), batch);
+    }
+
+    /** Returns how many of the rows were not decided in single precision. */
+    int searchRows(int start, int count, boolean approximates) {
+      loadRows(start, count);
+      int undecidedCount = count;
+      if (denseSearch != null && approximates) {
+        undecidedCount = denseSearch.findPartners(undecidedRows);
+      } else {
+        Arrays.setAll(undecidedRows, row -> row);
+      }
+      if (denseSearch != null && undecidedCount >= ExactScan.MIN_ROW_COUNT) {
+        exactScan = exactScan == null ? new ExactScan(context, clusters) : exactScan;
+        exactScan.findMergePartners(batch, undecidedRows, undecidedCount);
+      } else {
+        for (int position = 0; position < undecidedCount; position++) {
+          searchTree(undecidedRows[position]);
+        }
+      }
+      System.arraycopy(batch.nearestCenters, 0, partners, start, count);
+      System.arraycopy(batch.squaredDistances, 0, costs, start, count);
+      return undecidedCount;
+    }
+
+    private void loadRows(int start, int count) {
+      batch.rowCount = count;
+      System.arraycopy(queryIndexes, start, undecidedRows, 0, count);
+      for (int dimension = 0; dimension < point.length; dimension++) {
+        queries.gatherCoordinates(undecidedRows, count, dimension, batch.coordinates[dimension]);
+      }
+      for (int row = 0; row < count; row++) {
+        batch.weights[row] = queries.getWeight(queryIndexes[start + row]);
+      }
+      System.arraycopy(partners, start, batch.nearestCenters, 0, count);
+      System.arraycopy(costs, start, batch.squaredDistances, 0, count);
+    }
+
+    private void searchTree(int row) {
       context.checkCancellation();
-      batch.getPoint(row, point);
-      if (distances == null || !acceptMinimum(distances, row)) {
-        batch.nearestCenters[row] =
-            tree.findMergePartner(point, batch.weights[row], getPartner(row), getCost(row));
-        batch.squaredDistances[row] = tree.getFoundCost();
-      }
+      batch.nearestCenters[row] =
+          treeSearch.findMergePartner(
+              batch.getPoint(row, point),
+              batch.weights[row],
+              batch.nearestCenters[row],
+              batch.squaredDistances[row]);
+      batch.squaredDistances[row] = treeSearch.getFoundCost();
     }
-  }
-
-  private void findMinima(DistanceMatrix distances) {
-    distances.loadRows(batch);
-    minima.resetRows();
-    for (int row = 0; row < batch.rowCount; row++) {
-      rowWeights[row] = (float) batch.weights[row];
-      exclusions[row] = ((long) batch.nearestCenters[row] << Integer.SIZE) | row;
-    }
-    Arrays.sort(exclusions, 0, batch.rowCount);
-    int position = 0;
-    float[][] group = {};
-    for (int cluster = 0; cluster < clusters.getCount(); cluster++) {
-      if (cluster % CENTER_COUNT == 0) {
-        group = distances.computeGroup(cluster);
-      }
-      float[] column = group[cluster % CENTER_COUNT];
-      while (position < batch.rowCount && exclusions[position] >> Integer.SIZE == cluster) {
-        column[(int) exclusions[position++]] = Float.POSITIVE_INFINITY;
-      }
-      if (clusters.getWeight(cluster) > 0) {
-        convertToCosts(
-            column, (float) Math.min(0x1p60, 1 / clusters.getWeight(cluster)), batch.rowCount);
-        minima.addColumn(column, cluster, batch.rowCount);
-      }
-    }
-  }
-
-  /** Converts squared distances to merge costs per unit of each row's weight. */
-  private void convertToCosts(float[] column, float inverseWeight, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      column[row] /= 1 + rowWeights[row] * inverseWeight;
-    }
-  }
-
-  private boolean acceptMinimum(DistanceMatrix distances, int row) {
-    int partner = minima.getSmallestColumn(row);
-    double distance =
-        distances.convertDistance(Math.sqrt(clusters.computeSquaredDistance(partner, point)));
-    if (partner == batch.nearestCenters[row]
-        || clusters.getWeight(partner) == 0
-        || batch.weights[row] < MIN_DENSE_WEIGHT
-        || distances.getMaxError(row, distance) > MAX_RELATIVE_ERROR * distance) {
-      return false;
-    }
-    double cost = clusters.computeMergeCost(partner, point, batch.weights[row]);
-    batch.nearestCenters[row] = cost < getCost(row) ? partner : PointTree.NOT_FOUND;
-    batch.squaredDistances[row] = cost;
-    return true;
   }
 }

@@ -87,11 +87,11 @@ final class Partition {
   void refineClusters() {
     for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
       long allocatedBytes = context.getMemory().getAllocatedBytes();
-      MergeSearch search = new MergeSearch(context, centers);
+      MergeSearch search = new MergeSearch(context, centers, points);
       double gain = 0;
-      for (int first = 0; first < points.getCount(); first += search.getCapacity()) {
+      for (int first = 0; first < points.getCount(); first += MergeSearch.CAPACITY) {
         gain +=
-            movePoints(search, first, Math.min(search.getCapacity(), points.getCount() - first));
+            movePoints(search, first, Math.min(MergeSearch.CAPACITY, points.getCount() - first));
       }
       context.getMemory().releaseTo(allocatedBytes);
       computeCentroids(centers.getCount());
@@ -150,13 +150,7 @@ final class Partition {
   /** Moves a range of points to their cheapest clusters, and returns the decrease of the cost. */
   private double movePoints(MergeSearch search, int first, int count) {
     for (int index = first; index < first + count; index++) {
-      double removalGain = computeRemovalGain(index);
-      search.setQuery(
-          index - first,
-          points.getPoint(index, point),
-          points.getWeight(index),
-          labels.get(index),
-          removalGain);
+      search.setQuery(index - first, index, labels.get(index), computeRemovalGain(index));
     }
     search.findPartners(count);
     double gain = 0;

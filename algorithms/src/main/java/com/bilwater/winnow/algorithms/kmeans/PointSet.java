@@ -117,6 +117,17 @@ final class PointSet {
     return nearest;
   }
 
+  /** Returns the squared distance to the nearest point other than {@code excluded}, by a scan. */
+  double computeMinDistance(double[] point, int excluded) {
+    double smallest = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < count; index++) {
+      if (index != excluded) {
+        smallest = Math.min(smallest, computeSquaredDistance(index, point, smallest));
+      }
+    }
+    return smallest;
+  }
+
   /** The definition of distance. Every search reproduces its rounding exactly. */
   double computeSquaredDistance(int index, double[] point) {
     return computeSquaredDistance(index, point, Double.POSITIVE_INFINITY);

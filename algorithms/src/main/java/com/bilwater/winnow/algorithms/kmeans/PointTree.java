@@ -17,6 +17,9 @@ final class PointTree {
   private static final int LEAF_SIZE = 8;
   private static final int MAX_SAMPLE_COUNT = 16;
 
+  /** The fewest points that a thread arranges on its own. */
+  private static final int MIN_SUBTREE_SIZE = 1024;
+
   /** Keeps incrementally computed bounds below the rounded distances. */
   private static final double BOUND_FACTOR = 1 - 1e-9;
 
@@ -36,13 +39,8 @@ final class PointTree {
   /** For each node, an upper bound on 1 / weight of its points. */
   private final DoubleArray inverseWeights;
 
-  private final double[] squaredGaps;
   private int pointCount;
   private int leafCount;
-  private double queryInverseWeight;
-  private int excludedIndex;
-  private double bestCost;
-  private int bestIndex;
 
   PointTree(TaskContext context, PointSet points) {
     this.points = points;
@@ -55,7 +53,6 @@ final class PointTree {
     planes = DoubleArray.allocate(memory, "tree planes", 2L * leafCount);
     inverseWeights = DoubleArray.allocate(memory, "tree weights", 2L * leafCount);
 
-    squaredGaps = new double[points.getDimensionCount()];
     for (int index = 0; index < count; index++) {
       order.setEntry(index, 0, index);
     }
@@ -78,10 +75,14 @@ final class PointTree {
   }
 
   private void buildNodes(TaskContext context) {
-    inverseWeights.segment().fill((byte) 0);
-    for (int node = 1; node < 2 * leafCount; node++) {
-      context.checkCancellation();
-      buildNode(node);
+    int subtreeCount = Integer.highestOneBit(Math.max(1, pointCount / MIN_SUBTREE_SIZE));
+    for (int level = 1; level < subtreeCount; level *= 2) {
+      int firstNode = level;
+      context.runInParallel(level, offset -> splitNode(context, firstNode + offset));
+    }
+    context.runInParallel(subtreeCount, offset -> buildSubtree(context, subtreeCount + offset));
+    for (int node = subtreeCount - 1; node > 0; node--) {
+      combineWeights(node);
     }
   }
 
@@ -103,32 +104,60 @@ final class PointTree {
     return (int) ((((long) node + offset - (1L << depth)) * pointCount) >> depth);
   }
 
-  private void buildNode(int node) {
-    int from = getBoundary(node, 0);
-    int to = getBoundary(node, 1);
+  private void buildSubtree(TaskContext context, int node) {
     if (node >= leafCount) {
-      for (int position = from; position < to; position++) {
-        leaves.set(order.getIndex(position), node);
-        updatePoint(order.getIndex(position));
-      }
+      buildLeaf(node);
       return;
     }
+    splitNode(context, node);
+    buildSubtree(context, 2 * node);
+    buildSubtree(context, 2 * node + 1);
+    combineWeights(node);
+  }
+
+  private void buildLeaf(int node) {
+    double minWeight = Double.POSITIVE_INFINITY;
+    for (int position = getBoundary(node, 0); position < getBoundary(node, 1); position++) {
+      leaves.set(order.getIndex(position), node);
+      minWeight = Math.min(minWeight, points.getWeight(order.getIndex(position)));
+    }
+    inverseWeights.set(node, 1 / minWeight);
+  }
+
+  private void combineWeights(int node) {
+    inverseWeights.set(
+        node, Math.max(inverseWeights.get(2L * node), inverseWeights.get(2L * node + 1)));
+  }
+
+  private void splitNode(TaskContext context, int node) {
+    context.checkCancellation();
+    int from = getBoundary(node, 0);
+    int middle = getBoundary(2 * node, 1);
+    int to = getBoundary(node, 1);
     int dimension = findWidestDimension(from, to);
     for (int position = from; position < to; position++) {
       int index = order.getIndex(position);
       order.setEntry(position, points.getCoordinate(index, dimension), index);
     }
-    order.partitionAt(from, to, getBoundary(2 * node, 1));
+    order.partitionAt(from, to, middle);
     dimensions.set(node, dimension);
-    planes.set(2L * node, Double.NEGATIVE_INFINITY);
-    planes.set(2L * node + 1, Double.NEGATIVE_INFINITY);
+    planes.set(2L * node, findMaxKey(from, middle, 1));
+    planes.set(2L * node + 1, findMaxKey(middle, to, -1));
+  }
+
+  private double findMaxKey(int from, int to, double sign) {
+    double maxKey = Double.NEGATIVE_INFINITY;
+    for (int position = from; position < to; position++) {
+      maxKey = Math.max(maxKey, sign * order.getKey(position));
+    }
+    return maxKey;
   }
 
   private int findWidestDimension(int from, int to) {
     int step = Math.ceilDiv(to - from, MAX_SAMPLE_COUNT);
     int widest = 0;
     double maxSpread = 0;
-    for (int dimension = 0; dimension < squaredGaps.length; dimension++) {
+    for (int dimension = 0; dimension < points.getDimensionCount(); dimension++) {
       double spread = 0;
       double previous = 0;
       for (int position = from; position < to; position += step) {
@@ -165,73 +194,90 @@ final class PointTree {
     }
   }
 
-  /** Returns the index of the point nearest to {@code query}; its cost is the squared distance. */
-  int findNearest(double[] query) {
-    return findCheapest(query, 0, NOT_FOUND, Double.MAX_VALUE);
+  /** Returns a search for one thread. Several may run at once while no point changes. */
+  Search createSearch() {
+    return new Search();
   }
 
-  /**
-   * Returns the point whose merge with {@code query} adds least to the k-means cost: squared
-   * distance / (1 / weight + 1 / its weight). Points of weight 0 are skipped.
-   *
-   * @return an index other than {@code excluded} whose cost is below {@code maxCost}, or {@link
-   *     #NOT_FOUND}
-   */
-  int findMergePartner(double[] query, double weight, int excluded, double maxCost) {
-    return findCheapest(query, 1 / weight, excluded, maxCost);
-  }
+  /** The state of one query at a time. */
+  final class Search {
+    private final double[] squaredGaps = new double[points.getDimensionCount()];
+    private double queryInverseWeight;
+    private int excludedIndex;
+    private double bestCost;
+    private int bestIndex;
 
-  /** Returns the cost of the point that the last search found. */
-  double getFoundCost() {
-    return bestCost;
-  }
-
-  private int findCheapest(double[] query, double inverseWeight, int excluded, double maxCost) {
-    queryInverseWeight = inverseWeight;
-    excludedIndex = excluded;
-    bestCost = maxCost;
-    bestIndex = NOT_FOUND;
-    searchNode(query, 1, 0);
-    return bestIndex;
-  }
-
-  private void searchNode(double[] query, int node, double minDistance) {
-    if (node >= leafCount) {
-      searchLeaf(query, getBoundary(node, 0), getBoundary(node, 1));
-      return;
+    /**
+     * Returns the index of the point nearest to {@code query}; its cost is the squared distance.
+     */
+    int findNearest(double[] query) {
+      return findCheapest(query, 0, NOT_FOUND, Double.MAX_VALUE);
     }
-    int dimension = dimensions.get(node);
-    double previousGap = squaredGaps[dimension];
-    int nearChild =
-        2 * node
-            + (int) (Double.doubleToRawLongBits(planes.get(2L * node) - query[dimension]) >>> 63);
-    int child = nearChild;
-    do {
-      double gap = query[dimension] * (1 - 2 * (child & 1)) - planes.get(child);
-      double squaredGap = Math.max(previousGap, gap * Math.abs(gap));
-      double distance = minDistance + (squaredGap - previousGap);
-      double divisor = queryInverseWeight == 0 ? 1 : queryInverseWeight + inverseWeights.get(child);
-      if (distance * BOUND_FACTOR <= bestCost * divisor) {
-        squaredGaps[dimension] = squaredGap;
-        searchNode(query, child, distance);
-      }
-      child ^= 1;
-    } while (child != nearChild);
-    squaredGaps[dimension] = previousGap;
-  }
 
-  private void searchLeaf(double[] query, int from, int to) {
-    for (int position = from; position < to; position++) {
-      int index = order.getIndex(position);
-      double divisor =
-          queryInverseWeight == 0 ? 1 : queryInverseWeight + 1 / points.getWeight(index);
-      if (index != excludedIndex && divisor <= Double.MAX_VALUE) {
-        double cost =
-            points.computeSquaredDistance(index, query, bestCost * divisor * (2 - BOUND_FACTOR))
-                / divisor;
-        if (cost < bestCost || (cost == bestCost && index < bestIndex)) {
-          bestCost = cost;
-          bestIndex = index;
+    /**
+     * Returns the point whose merge with {@code query} adds least to the k-means cost: squared
+     * distance / (1 / weight + 1 / its weight). Points of weight 0 are skipped.
+     *
+     * @return an index other than {@code excluded} whose cost is below {@code maxCost}, or {@link
+     *     #NOT_FOUND}
+     */
+    int findMergePartner(double[] query, double weight, int excluded, double maxCost) {
+      return findCheapest(query, 1 / weight, excluded, maxCost);
+    }
+
+    /** Returns the cost of the point that the last search found. */
+    double getFoundCost() {
+      return bestCost;
+    }
+
+    private int findCheapest(double[] query, double inverseWeight, int excluded, double maxCost) {
+      queryInverseWeight = inverseWeight;
+      excludedIndex = excluded;
+      bestCost = maxCost;
+      bestIndex = NOT_FOUND;
+      searchNode(query, 1, 0);
+      return bestIndex;
+    }
+
+    private void searchNode(double[] query, int node, double minDistance) {
+      if (node >= leafCount) {
+        searchLeaf(query, getBoundary(node, 0), getBoundary(node, 1));
+        return;
+      }
+      int dimension = dimensions.get(node);
+      double previousGap = squaredGaps[dimension];
+      int nearChild =
+          2 * node
+              + (int) (Double.doubleToRawLongBits(planes.get(2L * node) - query[dimension]) >>> 63);
+      int child = nearChild;
+      do {
+        double gap = query[dimension] * (1 - 2 * (child & 1)) - planes.get(child);
+        double squaredGap = Math.max(previousGap, gap * Math.abs(gap));
+        double distance = minDistance + (squaredGap - previousGap);
+        double divisor =
+            queryInverseWeight == 0 ? 1 : queryInverseWeight + inverseWeights.get(child);
+        if (distance * BOUND_FACTOR <= bestCost * divisor) {
+          squaredGaps[dimension] = squaredGap;
+          searchNode(query, child, distance);
+        }
+        child ^= 1;
+      } while (child != nearChild);
+      squaredGaps[dimension] = previousGap;
+    }
+
+    private void searchLeaf(double[] query, int from, int to) {
+      for (int position = from; position < to; position++) {
+        int index = order.getIndex(position);
+        double divisor =
+            queryInverseWeight == 0 ? 1 : queryInverseWeight + 1 / points.getWeight(index);
+        if (index != excludedIndex && divisor <= Double.MAX_VALUE) {
+          double cost =
+              points.computeSquaredDistance(index, query, bestCost * divisor * (2 - BOUND_FACTOR))
+                  / divisor;
+          if (cost < bestCost || (cost == bestCost && index < bestIndex)) {
+            bestCost = cost;
+            bestIndex = index;
+          }
         }
       }
     }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.RoundBound;
  * @param index the position of the round among those of its phase
  * @param reclusters whether the map tasks recluster the candidates of the previous round
  * @param scanBuffers the buffers of each split of a map task
+ * @param optionalIndexBytes the optional memory of the {@link CenterIndex} of a map task
  * @param splitBytes the memory of each split of a map task
  * @param shuffleBufferBytes the reader buffer of each split of a reduce task
  */
@@ -17,6 +18,7 @@ record RoundLayout(
     boolean reclusters,
     Tasks mapTasks,
     PointReader.Buffers scanBuffers,
+    long optionalIndexBytes,
     long splitBytes,
     Tasks reduceTasks,
     int shuffleBufferBytes,

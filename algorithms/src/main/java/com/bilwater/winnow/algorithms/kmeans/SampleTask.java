@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
-import java.util.List;
 
 /**
  * The map task of a seeding round. A row's priority is weight x squared distance to the nearest
@@ -22,35 +21,31 @@ record SampleTask(PointSpace space, InputScan scan, long hashKey, SampleSpec spe
   public byte[] runTask(TaskContext context) {
     PointSet candidates = CenterRuns.readBroadcast(context, space, 0);
     int limit = Math.clamp(Runs.countRecords(context.getInputs()), 1, spec.size());
-    List<DistinctSample> samples =
-        scan.runSplits(context, split -> sampleRows(split, candidates, limit));
-    samples.subList(1, samples.size()).forEach(samples.getFirst()::addSample);
-    return writeSample(context, samples.getFirst());
-  }
-
-  private DistinctSample sampleRows(TaskContext split, PointSet candidates, int limit) {
     DistinctSample sample =
         new DistinctSample(
-            split.getMemory(), space.dimensionCount(), limit, spec.minPriority(), spec.coarse());
+            context.getMemory(), space.dimensionCount(), limit, spec.minPriority(), spec.coarse());
+    CenterIndex index = scan.createIndex(context, space, candidates);
+    scan.runSplits(context, split -> sampleRows(split, candidates, index, sample));
+    return writeSample(context, sample);
+  }
+
+  private DistinctSample sampleRows(
+      TaskContext split, PointSet candidates, CenterIndex index, DistinctSample sample) {
     double[] point = new double[space.dimensionCount()];
     DistanceBounds bounds = DistanceBounds.create(space, candidates, sample);
     SampleFilter filter = new SampleFilter(sample, bounds, space.weighted(), hashKey);
+    CenterIndex.Search search = candidates.getCount() == 0 ? null : index.createSearch(split);
     try (PointReader reader = PointReader.openInputs(split, space, scan.buffers(), filter)) {
-      CenterIndex index =
-          candidates.getCount() == 0
-              ? null
-              : new CenterIndex(split, candidates, space.geographic());
       PointBatch batch = reader.getBatch();
       while (reader.readBatch()) {
-        if (index != null) {
-          index.findNearest(batch);
+        if (search != null) {
+          search.findNearest(batch);
           bounds.recordDistances(batch);
           sample.computePriorities(batch);
         }
         sample.offerBatch(batch, point);
       }
     }
-    sample.trimPoints();
     return sample;
   }
 

@@ -26,7 +26,7 @@ record Schedule(
   private static final int MAX_LLOYD_ROUND_COUNT = 100;
   private static final double LONG_STEP_LENGTH = 1.7;
 
-  /** Without a grid, few rows are near a boundary, and a longer step mostly overshoots. */
+  /** Without a grid, few rows are near a boundary, and a longer last step mostly overshoots. */
   private static final double DENSE_STEP_LENGTH = 1.35;
 
   private static final int MIN_LONG_STEP_CENTER_COUNT = 100;
@@ -164,7 +164,7 @@ record Schedule(
     if (sampleSizes.isEmpty() || endsOnCentroids) {
       return 1;
     }
-    return isDense() ? DENSE_STEP_LENGTH : LONG_STEP_LENGTH;
+    return isDense() && lloydRoundCount == 1 ? DENSE_STEP_LENGTH : LONG_STEP_LENGTH;
   }
 
   /** Returns whether there are too many dimensions for a grid. */
@@ -172,9 +172,37 @@ record Schedule(
     return space.dimensionCount() > CenterGrid.MAX_DIMENSION_COUNT;
   }
 
+  /** Returns the size of the sample that seeding round {@code index} draws, and may keep. */
+  int getMaxSampleSize(int index) {
+    return index == COARSE_ROUND_INDEX && mayEndSeedingEarly()
+        ? maxCandidateCount - sampleSizes.getFirst()
+        : sampleSizes.get(index);
+  }
+
+  /**
+   * Returns whether the coarse round may be the last. In low dimensions it always removes most of
+   * the cost, and Lloyd passes gain less.
+   */
+  boolean mayEndSeedingEarly() {
+    return isDense() && sampleSizes.size() > COARSE_ROUND_INDEX + 1;
+  }
+
+  /** Returns the schedule in which a Lloyd pass replaces the seeding round after the coarse one. */
+  Schedule endSeedingEarly() {
+    return new Schedule(
+        space,
+        parameters,
+        rowCount,
+        maxCandidateCount,
+        List.of(sampleSizes.getFirst(), getMaxSampleSize(COARSE_ROUND_INDEX)),
+        Math.min(lloydRoundCount + 1, MAX_LLOYD_ROUND_COUNT));
+  }
+
   /** Returns whether a round may use a sample of the rows, if the cost is not concentrated. */
   boolean maySampleRows() {
-    return getMaxRowStride(Phase.WEIGH, 0) > 1 || getMaxRowStride(Phase.LLOYD, 0) > 1;
+    return getMaxRowStride(Phase.WEIGH, 0) > 1
+        || getMaxRowStride(Phase.LLOYD, 0) > 1
+        || (mayEndSeedingEarly() && endSeedingEarly().maySampleRows());
   }
 
   /**
@@ -185,7 +213,7 @@ record Schedule(
    * @param cost the estimate of the first round
    */
   SampleSpec getSampleSpec(int index, int candidateCount, CostEstimate cost) {
-    int size = Math.min(sampleSizes.get(index), maxCandidateCount - candidateCount);
+    int size = Math.min(getMaxSampleSize(index), maxCandidateCount - candidateCount);
     double totalPriority =
         switch (index) {
           case 0 -> (double) rowCount / UNIFORM_OVERSAMPLING;
@@ -194,6 +222,7 @@ record Schedule(
         };
     return new SampleSpec(
         size,
+        Math.min(size, sampleSizes.get(index)),
         space.weighted() || sampleSizes.size() == 1 ? 0 : totalPriority / size,
         index == COARSE_ROUND_INDEX && index < sampleSizes.size() - 1);
   }

@@ -41,8 +41,9 @@ record SelectTask(
    *
    * @param cost unknown unless this is a first round that dropped points
    * @param effectiveRowCount the estimate of {@link CostConcentration}, or infinity without one
+   * @param endsSeeding whether the round kept a sample that makes the next one unnecessary
    */
-  record Estimates(CostEstimate cost, double effectiveRowCount) {}
+  record Estimates(CostEstimate cost, double effectiveRowCount, boolean endsSeeding) {}
 
   /** Creates the task for the output of {@link SampleTask}s, and appends its {@code inputs}. */
   static SelectTask create(
@@ -104,7 +105,13 @@ record SelectTask(
     // Each point of a full uniform sample represents as many rows as the threshold.
     double rowsPerPoint =
         candidates.getCount() == 0 && !space.weighted() && overflowed ? sample.getThreshold() : 0;
-    for (int position = 0; position < sample.getPoints().getCount(); position++) {
+    boolean endsSeeding =
+        spec.keptCount() < spec.size()
+            && overflowed
+            && SampleSufficiency.isSufficient(candidates, sample.getPoints(), order);
+    int keptCount =
+        Math.min(sample.getPoints().getCount(), endsSeeding ? spec.size() : spec.keptCount());
+    for (int position = 0; position < keptCount; position++) {
       candidates.addPoint(sample.getPoints().getPoint(order.getIndex(position), point), 1);
     }
     context.getMemory().releaseTo(allocatedBytes);
@@ -114,7 +121,7 @@ record SelectTask(
         rowsPerPoint < MIN_ROWS_PER_POINT
             ? CostEstimate.UNKNOWN
             : CostEstimate.create(candidates, tree, rowsPerPoint * candidates.getCount());
-    return RecordCodec.encode(Estimates.class, new Estimates(cost, effectiveRowCount));
+    return RecordCodec.encode(Estimates.class, new Estimates(cost, effectiveRowCount, endsSeeding));
   }
 
   private void readTier(TaskContext context, int tier, DistinctSample sample, double[] point) {

@@ -32,8 +32,8 @@ final class WardMerging {
     clusters = points.createCopy(memory);
     partners = IntArray.allocate(memory, "merge partners", count);
     heap = new KeyedIndexes(memory, count);
-    search = new MergeSearch(context, clusters);
-    pending = new int[search.getCapacity()];
+    search = new MergeSearch(context, clusters, clusters);
+    pending = new int[MergeSearch.CAPACITY];
     for (int index = 0; index < count; index++) {
       parents.set(index, index);
       requestPartner(index);
@@ -72,12 +72,7 @@ final class WardMerging {
 
   private void searchPending() {
     for (int row = 0; row < pendingCount; row++) {
-      search.setQuery(
-          row,
-          clusters.getPoint(pending[row], point),
-          clusters.getWeight(pending[row]),
-          pending[row],
-          Double.MAX_VALUE);
+      search.setQuery(row, pending[row], pending[row], Double.MAX_VALUE);
     }
     search.findPartners(pendingCount);
     for (int row = 0; row < pendingCount; row++) {

@@ -62,7 +62,10 @@ class CachedSearchTest {
       PointSet centerSet = PointShape.copyPoints(context, centers);
       CachedSearch search =
           new CachedSearch(
-              context, centerSet, new CenterIndex(context, centerSet, false), BATCH_ROWS, checker);
+              new CenterCache(context, centerSet),
+              new CenterIndex(context, centerSet, false, 1 << 18).createSearch(context),
+              BATCH_ROWS,
+              checker);
       for (int start = 0; start < ROW_COUNT; start += BATCH_ROWS) {
         int firstRow = start;
         batch.rowCount = Math.min(BATCH_ROWS, ROW_COUNT - start);

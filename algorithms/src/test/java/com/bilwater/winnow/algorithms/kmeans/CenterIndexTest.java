@@ -31,7 +31,7 @@ class CenterIndexTest {
         batch.rowCount = QUERY_COUNT;
         int[] expected = searchExhaustively(batch, centers);
         for (long optionalBytes :
-            new long[] {0, CenterGrid.getMinBytes(centerCount) + 1024, 4 << 20}) {
+            new long[] {0, GridCells.getMinBytes(centerCount) + 20_000, 4 << 20}) {
           assertNearestCenters(expected, centers, batch, optionalBytes);
         }
       }
@@ -50,13 +50,15 @@ class CenterIndexTest {
             .toArray();
     long byteCount =
         PointSet.getRequiredBytes(centers.length, centerCount)
-            + 128
-            + PointTree.getRequiredBytes(centerCount)
+            + 192
+            + CenterIndex.getRequiredBytes(centerCount)
             + optionalBytes;
     String label =
         "%d centers, %d dimensions, %d bytes".formatted(centerCount, centers.length, byteCount);
     try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(byteCount, 1)) {
-      CenterIndex index = new CenterIndex(context, PointShape.copyPoints(context, centers), false);
+      CenterIndex.Search index =
+          new CenterIndex(context, PointShape.copyPoints(context, centers), false, optionalBytes)
+              .createSearch(context);
       // Repeated queries refine a grid down to its smallest cells.
       int repeatCount =
           optionalBytes > 0 && centers.length <= CenterGrid.MAX_DIMENSION_COUNT
@@ -77,6 +79,35 @@ class CenterIndexTest {
         new PointBatch(PointShape.CAUCHY.createPoints(QUERY_COUNT, 2, 0), new double[QUERY_COUNT]);
     batch.rowCount = QUERY_COUNT;
     assertNearestCenters(searchExhaustively(batch, centers), centers, batch, 16 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CITIES,1", "CITIES,2", "MULTISCALE,2", "CAUCHY,3"})
+  void threadsThatRefineOneGridAgreeWithATree(PointShape shape, int dimensionCount) {
+    int batchCount = 100;
+    double[][] points = shape.createPoints(batchCount * QUERY_COUNT, dimensionCount, 0);
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(8 << 20, 4)) {
+      PointSet centers = PointShape.copyPoints(context, sliceRows(points, 0, 2000));
+      PointTree tree = new PointTree(context, centers);
+      CenterIndex index = new CenterIndex(context, centers, false, 4 << 20);
+      context.runInParallel(
+          4,
+          thread -> {
+            CenterIndex.Search search = index.createSearch(context);
+            PointTree.Search reference = tree.createSearch();
+            double[] point = new double[dimensionCount];
+            for (int start = 0; start < points[0].length; start += QUERY_COUNT) {
+              PointBatch batch =
+                  new PointBatch(sliceRows(points, start, QUERY_COUNT), new double[QUERY_COUNT]);
+              batch.rowCount = QUERY_COUNT;
+              search.findNearest(batch);
+              for (int row = thread; row < QUERY_COUNT; row += 4) {
+                assertEquals(
+                    reference.findNearest(batch.getPoint(row, point)), batch.nearestCenters[row]);
+              }
+            }
+          });
+    }
   }
 
   /** The regions include the poles, the antimeridian and longitudes above 180 degrees. */
@@ -109,7 +140,9 @@ class CenterIndexTest {
     Sphere.convertToVectors(positions[0], positions[1], rowCount, points);
     double[][] centers = sliceRows(points, 0, centerCount);
     try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(4 << 20, 1)) {
-      CenterIndex index = new CenterIndex(context, PointShape.copyPoints(context, centers), true);
+      CenterIndex.Search index =
+          new CenterIndex(context, PointShape.copyPoints(context, centers), true, 3 << 20)
+              .createSearch(context);
       for (int start = centerCount; start < rowCount; start += QUERY_COUNT) {
         PointBatch batch =
             new PointBatch(

@@ -59,7 +59,8 @@ class DistanceBoundsTest {
       DistanceBounds bounds =
           DistanceBounds.create(
               new PointSpace(points.length, geographic, false, 0, 0), candidates, sample);
-      CenterIndex index = new CenterIndex(context, candidates, geographic);
+      CenterIndex.Search index =
+          new CenterIndex(context, candidates, geographic, 1 << 19).createSearch(context);
       for (int start = 0; start < ROW_COUNT; start += BATCH_ROWS) {
         PointBatch batch =
             new PointBatch(

@@ -38,6 +38,8 @@ class PlanCoverageTest {
     ONE_SEEDING_ROUND,
     TWO_SEEDING_ROUNDS,
     THREE_SEEDING_ROUNDS,
+    SEEDING_ENDS_EARLY,
+    SEEDING_COULD_END_EARLY_BUT_CONTINUES,
     REDUCER_RECLUSTERS,
     LLOYD_TASKS_RECLUSTER,
     MEASURE_TASKS_RECLUSTER,
@@ -148,7 +150,11 @@ class PlanCoverageTest {
           limits.taskMemoryBytes() == ONE_THREAD.taskMemoryBytes()
               && splitCount < countSplits(schedule, limits.withInputFraction(1)));
       return new KMeansProgram(
-          schedule, rounds, spec.seed(), statistics.schema().columns(), input, sideInput);
+          createPlanner(schedule, limits),
+          spec.seed(),
+          statistics.schema().columns(),
+          input,
+          sideInput);
     }
 
     private int countSplits(Schedule schedule, ClusterLimits limits) {
@@ -165,7 +171,14 @@ class PlanCoverageTest {
           Feature.SAMPLED_WEIGHING,
           firstStep instanceof CentroidTask centroids && centroids.rowStride() > 1);
       recordFeature(Feature.SAMPLED_LLOYD_PASS, task instanceof LloydTask pass && pass.sampled());
-      return task.runTask(context);
+      byte[] summary = task.runTask(context);
+      if (task instanceof SelectTask select && select.spec().keptCount() < select.spec().size()) {
+        reached.add(
+            RecordCodec.decode(SelectTask.Estimates.class, summary).endsSeeding()
+                ? Feature.SEEDING_ENDS_EARLY
+                : Feature.SEEDING_COULD_END_EARLY_BUT_CONTINUES);
+      }
+      return summary;
     }
   }
 
@@ -216,7 +229,7 @@ class PlanCoverageTest {
               random.nextInt(1, 5),
               ONE_THREAD.taskMemoryBytes(),
               random.nextBoolean() ? 1 : 0.9);
-      checkJob(spec, rowCount, random.nextInt(1, 7), limits, random);
+      checkJob(spec, rowCount, random.nextInt(1, 4) * (seed % 4 < 2 ? 1 : 5), limits, random);
     }
     // Enough rows for a sample.
     JobSpec spec = KMeansJobs.createSpec(2, 2).withMaxRounds(7);

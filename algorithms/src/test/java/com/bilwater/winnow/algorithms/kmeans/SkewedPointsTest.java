@@ -3,9 +3,12 @@ package com.bilwater.winnow.algorithms.kmeans;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.bilwater.winnow.algorithms.testing.JobOutcome;
+import com.bilwater.winnow.core.job.RoundBound;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +43,20 @@ class SkewedPointsTest {
       assertThat(KMeansJobs.runJob(points, cityCount, seed).getValue("cost"))
           .isLessThan(1.03 * rowCount * dimensionCount);
     }
+  }
+
+  @Test
+  void aLloydPassReplacesTheLastSeedingRoundUnlessAGroupIsDistant() {
+    double[][] points = PointShape.UNIFORM.createPoints(10_000, 16, 0);
+    assertThat(KMeansJobs.runJob(points, 20, 0).rounds())
+        .extracting(RoundBound::name)
+        .contains("lloyd 2")
+        .doesNotContain("seed 3");
+    Arrays.setAll(points[0], row -> row < 5 ? 1e9 + 1e3 * row : points[0][row]);
+    JobOutcome outcome = KMeansJobs.runJob(points, 20, 0);
+    assertThat(outcome.rounds()).extracting(RoundBound::name).contains("seed 3");
+    // One center for the unit cube would cost 1/12 per value.
+    assertThat(outcome.getValue("cost")).isLessThan(10_000 * 16 / 12.0);
   }
 
   @ParameterizedTest

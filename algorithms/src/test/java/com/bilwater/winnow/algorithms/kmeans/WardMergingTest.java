@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.bilwater.winnow.algorithms.testing.CheckedTaskContext;
@@ -12,12 +13,13 @@ class WardMergingTest {
   private static final int POINT_COUNT = 200;
 
   @ParameterizedTest
-  @CsvSource({"1,1", "2,17", "3,199", "6,2", "20,40"})
-  void equalsExhaustiveAgglomeration(int dimensionCount, int clusterCount) {
+  @CsvSource({"1,1,0", "2,17,0", "3,199,0", "6,2,0", "20,40,0", "7,30,1e9"})
+  void equalsExhaustiveAgglomeration(int dimensionCount, int clusterCount, double offset) {
+    double[][] coordinates =
+        PointShape.CAUCHY.createPoints(POINT_COUNT, dimensionCount, clusterCount);
+    Arrays.setAll(coordinates[0], row -> coordinates[0][row] + row % 2 * offset);
     try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(1 << 20, 1)) {
-      PointSet points =
-          PointShape.copyPoints(
-              context, PointShape.CAUCHY.createPoints(POINT_COUNT, dimensionCount, clusterCount));
+      PointSet points = PointShape.copyPoints(context, coordinates);
       for (int index = 0; index < POINT_COUNT; index++) {
         points.setWeight(index, 1 << (index % 11));
       }
@@ -30,6 +32,24 @@ class WardMergingTest {
               expected[first] == expected[second], labels.get(first) == labels.get(second));
         }
       }
+    }
+  }
+
+  /** Single precision decides no search if the two halves of the points are 10^9 apart. */
+  @ParameterizedTest
+  @CsvSource({"2,0", "9,0", "9,1e9"})
+  void labelsAreIndependentOfTheThreadCount(int dimensionCount, double offset) {
+    double[][] coordinates = PointShape.CITIES.createPoints(2500, dimensionCount, 0);
+    Arrays.setAll(coordinates[0], row -> coordinates[0][row] + row % 2 * offset);
+    assertArrayEquals(computeLabels(coordinates, 1), computeLabels(coordinates, 4));
+  }
+
+  private static int[] computeLabels(double[][] coordinates, int threadCount) {
+    try (CheckedTaskContext context =
+        CheckedTaskContext.createWithoutInputs(1 << 21, threadCount)) {
+      IntArray labels = IntArray.allocate(context.getMemory(), "labels", coordinates[0].length);
+      WardMerging.labelPoints(context, PointShape.copyPoints(context, coordinates), 300, labels);
+      return IntStream.range(0, coordinates[0].length).map(labels::get).toArray();
     }
   }
 

@@ -95,6 +95,7 @@ final class CompilerOptions {
           "CellTotals::writeShuffle",
           "CentralCube::create",
           "DenseSearch::findNearest",
+          "DenseSearch::searchMatrix",
           "ExactSum::computeSum",
           "InputStatisticsCollector::addBatch",
           "PageEncoder::encodePage",
