@@ -1,5 +1,16 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
+import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
+import com.bilwater.winnow.algorithms.kmeans.points.PointReader;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
+import com.bilwater.winnow.algorithms.kmeans.points.RowSampler;
+import com.bilwater.winnow.algorithms.kmeans.reclustering.Reclustering;
+import com.bilwater.winnow.algorithms.kmeans.search.CachedSearch;
+import com.bilwater.winnow.algorithms.kmeans.search.CenterCache;
+import com.bilwater.winnow.algorithms.kmeans.search.CenterIndex;
+import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
+import com.bilwater.winnow.algorithms.kmeans.totals.ExactSum;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;

@@ -1,5 +1,9 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.points.PointReader;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
+import com.bilwater.winnow.algorithms.kmeans.search.CenterIndex;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.List;

@@ -1,5 +1,8 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
+import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;

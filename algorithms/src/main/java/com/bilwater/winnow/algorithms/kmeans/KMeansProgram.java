@@ -1,5 +1,14 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
+import com.bilwater.winnow.algorithms.kmeans.planning.Phase;
+import com.bilwater.winnow.algorithms.kmeans.planning.RoundLayout;
+import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
+import com.bilwater.winnow.algorithms.kmeans.points.PointReader;
+import com.bilwater.winnow.algorithms.kmeans.search.CenterCache;
+import com.bilwater.winnow.algorithms.kmeans.seeding.CostEstimate;
+import com.bilwater.winnow.algorithms.kmeans.seeding.SampleSpec;
+import com.bilwater.winnow.algorithms.kmeans.totals.ExactSum;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.hash.Hashing;

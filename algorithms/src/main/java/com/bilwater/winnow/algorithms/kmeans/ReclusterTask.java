@@ -1,5 +1,8 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
+import com.bilwater.winnow.algorithms.kmeans.reclustering.Reclustering;
 import com.bilwater.winnow.core.round.TaskContext;
 
 /** The only reducer of a round that weighs candidates. It reduces them to at most k centers. */

@@ -1,5 +1,17 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
+import com.bilwater.winnow.algorithms.kmeans.points.KeyedIndexes;
+import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
+import com.bilwater.winnow.algorithms.kmeans.points.PointReader;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
+import com.bilwater.winnow.algorithms.kmeans.search.CenterIndex;
+import com.bilwater.winnow.algorithms.kmeans.seeding.DistanceBounds;
+import com.bilwater.winnow.algorithms.kmeans.seeding.DistinctSample;
+import com.bilwater.winnow.algorithms.kmeans.seeding.SampleFilter;
+import com.bilwater.winnow.algorithms.kmeans.seeding.SampleSpec;
+import com.bilwater.winnow.algorithms.kmeans.seeding.SampleSummary;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Runs;

@@ -1,5 +1,18 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.points.CenterRuns;
+import com.bilwater.winnow.algorithms.kmeans.points.KeyedIndexes;
+import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
+import com.bilwater.winnow.algorithms.kmeans.points.PointReader;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
+import com.bilwater.winnow.algorithms.kmeans.search.PointTree;
+import com.bilwater.winnow.algorithms.kmeans.seeding.CostConcentration;
+import com.bilwater.winnow.algorithms.kmeans.seeding.CostEstimate;
+import com.bilwater.winnow.algorithms.kmeans.seeding.DistinctSample;
+import com.bilwater.winnow.algorithms.kmeans.seeding.SampleSpec;
+import com.bilwater.winnow.algorithms.kmeans.seeding.SampleSufficiency;
+import com.bilwater.winnow.algorithms.kmeans.seeding.SampleSummary;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.Run;

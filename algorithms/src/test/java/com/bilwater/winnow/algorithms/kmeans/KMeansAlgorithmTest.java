@@ -11,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.algorithms.kmeans.planning.Phase;
+import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;

@@ -8,6 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
+import com.bilwater.winnow.algorithms.kmeans.planning.RoundLayout;
+import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;

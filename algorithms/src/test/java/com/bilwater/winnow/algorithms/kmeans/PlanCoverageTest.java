@@ -3,6 +3,13 @@ package com.bilwater.winnow.algorithms.kmeans;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.bilwater.winnow.algorithms.kmeans.planning.CostModel;
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansPlanner;
+import com.bilwater.winnow.algorithms.kmeans.planning.Phase;
+import com.bilwater.winnow.algorithms.kmeans.planning.RoundLayout;
+import com.bilwater.winnow.algorithms.kmeans.planning.Schedule;
+import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
 import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;
@@ -68,27 +75,27 @@ class PlanCoverageTest {
     }
 
     @Override
-    int countMapTasks(int searchedCount, int outputCount) {
+    public int countMapTasks(int searchedCount, int outputCount) {
       return limits.workerCount();
     }
 
     @Override
-    int countMapSplits(int searchedCount, int outputCount, int taskCount) {
+    public int countMapSplits(int searchedCount, int outputCount, int taskCount) {
       return limits.getWorkerSlotCount();
     }
 
     @Override
-    int countReducers(Phase phase, int cellCount, int taskCount) {
+    public int countReducers(Phase phase, int cellCount, int taskCount) {
       return Math.min(reducerCount, cellCount);
     }
 
     @Override
-    int countReduceSplits(CellTotals.Format format, int partitionSize, int taskCount) {
+    public int countReduceSplits(CellTotals.Format format, int partitionSize, int taskCount) {
       return limits.getWorkerSlotCount();
     }
 
     @Override
-    int countReclusterThreads() {
+    public int countReclusterThreads() {
       return limits.getWorkerSlotCount();
     }
   }

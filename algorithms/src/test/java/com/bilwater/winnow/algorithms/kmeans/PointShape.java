@@ -1,11 +1,13 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
+import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Seeded point distributions that are hard for seeding, searching or summing. */
-enum PointShape {
+public enum PointShape {
   CITIES,
   UNIFORM,
   /** Cities with one point in 1,000 up to 10^30 away. */
@@ -22,7 +24,7 @@ enum PointShape {
   private static final int CITY_COUNT = 40;
 
   /** Copies coordinates that are indexed by dimension first; all weights are 1. */
-  static PointSet copyPoints(TaskContext context, double[][] coordinates) {
+  public static PointSet copyPoints(TaskContext context, double[][] coordinates) {
     PointBatch batch = new PointBatch(coordinates, new double[coordinates[0].length]);
     PointSet points = new PointSet(context.getMemory(), coordinates.length, coordinates[0].length);
     for (int row = 0; row < coordinates[0].length; row++) {
@@ -31,14 +33,14 @@ enum PointShape {
     return points;
   }
 
-  static double[][] sliceRows(double[][] points, int start, int count) {
+  public static double[][] sliceRows(double[][] points, int start, int count) {
     return Arrays.stream(points)
         .map(column -> Arrays.copyOfRange(column, start, start + count))
         .toArray(double[][]::new);
   }
 
   /** Returns coordinates indexed by dimension, then by row. */
-  double[][] createPoints(int rowCount, int dimensionCount, long seed) {
+  public double[][] createPoints(int rowCount, int dimensionCount, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     double[] cities = random.doubles((long) CITY_COUNT * dimensionCount, 0, 1000).toArray();
     double[][] coordinates = new double[dimensionCount][rowCount];

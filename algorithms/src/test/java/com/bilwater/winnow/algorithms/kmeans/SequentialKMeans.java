@@ -4,12 +4,13 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** k-means++ with Lloyd iterations, by exhaustive search. Arrays are indexed by dimension first. */
-final class SequentialKMeans {
+public final class SequentialKMeans {
   private static final int ITERATION_COUNT = 40;
 
   private SequentialKMeans() {}
 
-  static double computeSquaredDistance(double[][] points, int row, double[][] centers, int center) {
+  public static double computeSquaredDistance(
+      double[][] points, int row, double[][] centers, int center) {
     double sum = 0;
     for (int dimension = 0; dimension < points.length; dimension++) {
       double difference = points[dimension][row] - centers[dimension][center];
@@ -18,7 +19,7 @@ final class SequentialKMeans {
     return sum;
   }
 
-  static int findNearest(double[][] points, int row, double[][] centers) {
+  public static int findNearest(double[][] points, int row, double[][] centers) {
     int nearest = 0;
     double smallest = Double.POSITIVE_INFINITY;
     for (int center = 0; center < centers[0].length; center++) {

@@ -68,12 +68,12 @@ final class CompilerOptions {
           "algorithms.graph.EdgeBatch::copyEdge",
           "algorithms.matching.DenseVertexSet::setBits",
           "algorithms.matching.ProbeBatch::findCell",
-          "algorithms.kmeans.ListScanner::scanList",
-          "algorithms.kmeans.SpherePatch::compute*",
-          "algorithms.kmeans.KeyedIndexes::setEntry",
-          "algorithms.kmeans.KeyedIndexes::swapEntries",
-          "algorithms.kmeans.BinnedSums::addToField",
-          "algorithms.kmeans.BinnedSums::addHeader");
+          "algorithms.kmeans.search.ListScanner::scanList",
+          "algorithms.kmeans.search.SpherePatch::compute*",
+          "algorithms.kmeans.points.KeyedIndexes::setEntry",
+          "algorithms.kmeans.points.KeyedIndexes::swapEntries",
+          "algorithms.kmeans.totals.BinnedSums::addToField",
+          "algorithms.kmeans.totals.BinnedSums::addHeader");
 
   /** Per-batch methods with much code, which C2 would otherwise compile again for each caller. */
   private static final List<String> NOT_INLINED_METHODS =

@@ -1,0 +1,159 @@
+package com.bilwater.winnow.algorithms.kmeans.planning;
+
+import com.bilwater.winnow.algorithms.kmeans.search.FloatCenters;
+import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
+import com.bilwater.winnow.core.job.ClusterLimits;
+
+/**
+ * Chooses the numbers of tasks and threads from rough times. A stage has at most one task per
+ * worker, so a shuffle grows with neither the row count nor the cores of a worker.
+ */
+public class CostModel {
+  /** The estimated serial cost of one more map task: its dispatch, and one fetch per reducer. */
+  private static final double TASK_OVERHEAD_NANOS = 2.5e5;
+
+  /** In a larger cluster, more of a task's requests need a new connection. */
+  private static final double TASK_NANOS_PER_WORKER = 750;
+
+  /** The request for one of the blocks that the input-fraction cap scatters. */
+  private static final double REMOTE_BLOCK_NANOS = 5e5;
+
+  private static final double MIN_THREAD_NANOS = 8e6;
+
+  /** The time of a round's map tasks for which one reducer merges their totals. */
+  private static final double MAP_NANOS_PER_REDUCER = 2e9;
+
+  /** The time to read one value from another machine. */
+  private static final double REMOTE_VALUE_NANOS = 100;
+
+  /** The time to fetch and merge one value of the totals. */
+  private static final double MERGED_VALUE_NANOS = 55;
+
+  /** The time that a second reducer adds, besides its connections. */
+  private static final double REDUCER_OVERHEAD_NANOS = 1e8;
+
+  /** The TLS handshake of a reducer with a worker that ran a map task. */
+  private static final double CONNECTION_NANOS = 1.6e6;
+
+  /** Reclustering takes about as long as this many searches per candidate. */
+  private static final double RECLUSTER_SEARCH_COUNT = 4;
+
+  /** The time of a search in a k-d tree during reclustering. */
+  private static final double TREE_SEARCH_NANOS = 1500;
+
+  private static final int MAX_SHUFFLE_RUN_COUNT = 32_768;
+
+  private final Schedule schedule;
+  private final ClusterLimits limits;
+
+  public CostModel(Schedule schedule, ClusterLimits limits) {
+    this.schedule = schedule;
+    this.limits = limits;
+  }
+
+  /**
+   * Returns the map task count for a round in which each task writes {@code outputCount} records.
+   * Rounds with similar estimates share one count, so that a task reads the same blocks in each of
+   * them and can reuse its connections.
+   */
+  public int countMapTasks(int searchedCount, int outputCount) {
+    int centerCount = schedule.parameters().centerCount();
+    int count = estimateMapTasks(searchedCount, outputCount);
+    int sharedCount = estimateMapTasks(centerCount, centerCount);
+    return count < 2 * sharedCount && sharedCount < 2 * count ? sharedCount : count;
+  }
+
+  private int estimateMapTasks(int searchedCount, int outputCount) {
+    double nanos = estimateScanNanos(searchedCount);
+    double overheadNanos = TASK_OVERHEAD_NANOS + limits.workerCount() * TASK_NANOS_PER_WORKER;
+    if (schedule.isDense()) {
+      // Merging a task's wide totals can take longer than dispatching it.
+      overheadNanos +=
+          estimateMergeNanos(schedule.getFormat(Phase.LLOYD, 1), outputCount)
+              / Math.max(1, nanos / MAP_NANOS_PER_REDUCER);
+    }
+    // Fewer tasks than workers must read most of their rows from other machines.
+    double remoteNanos =
+        (double) schedule.rowCount() * schedule.space().getInputColumnCount() * REMOTE_VALUE_NANOS;
+    double balancedCount =
+        Math.sqrt((nanos / limits.getWorkerSlotCount() + remoteNanos) / overheadNanos);
+    long taskCount = (long) Math.min(balancedCount, countMapThreads(searchedCount, outputCount));
+    if (taskCount > 1 && 2 * taskCount > limits.workerCount()) {
+      taskCount = limits.workerCount();
+    }
+    return Math.clamp(Math.min(taskCount, schedule.rowCount()), 1, limits.workerCount());
+  }
+
+  /** Returns how many threads of each of {@code taskCount} map tasks have enough work. */
+  public int countMapSplits(int searchedCount, int outputCount, int taskCount) {
+    return limitThreads(countMapThreads(searchedCount, outputCount) / taskCount);
+  }
+
+  private double countMapThreads(int searchedCount, int outputCount) {
+    return Math.min(
+        estimateScanNanos(searchedCount) / MIN_THREAD_NANOS,
+        (double) schedule.rowCount() / (2.0 * outputCount));
+  }
+
+  /**
+   * Returns the reducer count for {@code cellCount} totals from each of {@code taskCount} tasks.
+   */
+  public int countReducers(Phase phase, int cellCount, int taskCount) {
+    // Every reducer connects to every worker, so each needs at least that much merging to do.
+    double reducerNanos = REDUCER_OVERHEAD_NANOS + taskCount * CONNECTION_NANOS;
+    double mergeNanos =
+        estimateMergeNanos(
+            schedule.getFormat(phase, 1), schedule.getMaxShuffledCount(cellCount, taskCount));
+    // After several reducers, every map task of the next round repeats the reclustering.
+    if (phase == Phase.WEIGH && mergeNanos < estimateReclusterNanos()) {
+      return 1;
+    }
+    int maxCount =
+        Math.min(Math.min(cellCount, limits.workerCount()), MAX_SHUFFLE_RUN_COUNT / taskCount);
+    return Math.clamp(
+        (long) (mergeNanos / limits.getWorkerSlotCount() / reducerNanos), 1, Math.max(1, maxCount));
+  }
+
+  /** Returns how many threads have enough work in a reducer of {@code partitionSize} cells. */
+  public int countReduceSplits(CellTotals.Format format, int partitionSize, int taskCount) {
+    double nanos =
+        estimateMergeNanos(format, schedule.getMaxShuffledCount(partitionSize, taskCount));
+    return limitThreads(Math.min(taskCount, nanos / MIN_THREAD_NANOS));
+  }
+
+  public int countReclusterThreads() {
+    return limitThreads(estimateReclusterNanos() / MIN_THREAD_NANOS);
+  }
+
+  private int limitThreads(double threadCount) {
+    return Math.clamp(Math.round(threadCount), 1, limits.getWorkerSlotCount());
+  }
+
+  private double estimateReclusterNanos() {
+    int candidateCount = schedule.maxCandidateCount();
+    return RECLUSTER_SEARCH_COUNT
+        * candidateCount
+        * (schedule.isDense() ? estimateRowNanos(candidateCount) : TREE_SEARCH_NANOS);
+  }
+
+  private static double estimateMergeNanos(CellTotals.Format format, long cellCount) {
+    return MERGED_VALUE_NANOS
+        * (double) cellCount
+        * format.getCellRecordCount()
+        * format.getColumnCount();
+  }
+
+  private double estimateScanNanos(int searchedCount) {
+    double rowCount = (double) schedule.rowCount();
+    double blockCount = rowCount / (double) limits.getRecordCap(schedule.rowCount()).blockRecords();
+    return rowCount * estimateRowNanos(searchedCount) + blockCount * REMOTE_BLOCK_NANOS;
+  }
+
+  /** Returns the time to decode one row, search {@code searchedCount} centers and add it. */
+  private double estimateRowNanos(int searchedCount) {
+    int dimensionCount = schedule.space().dimensionCount();
+    double maxComparedCount =
+        schedule.isDense() ? FloatCenters.getMaxCenterCount(dimensionCount) : 400;
+    return dimensionCount * (8 + 0.05 * Math.min(searchedCount, maxComparedCount));
+  }
+}

@@ -1,0 +1,99 @@
+package com.bilwater.winnow.algorithms.kmeans.points;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputStatistics;
+
+/**
+ * The Euclidean space in which a job clusters: unit vectors for geographic input, else the input's
+ * coordinates. The scales are powers of two, so they are exact, and keep squares in range.
+ *
+ * @param coordinateExponent coordinates are multiplied by 2 to this power
+ * @param weightExponent weights are multiplied by 2 to this power, which makes them less than 2
+ */
+public record PointSpace(
+    int dimensionCount,
+    boolean geographic,
+    boolean weighted,
+    int coordinateExponent,
+    int weightExponent) {
+  /** The largest binary exponent of a scaled input coordinate. */
+  static final int MAX_EXPONENT = 440;
+
+  public static PointSpace create(InputStatistics statistics) {
+    InputSchema schema = statistics.schema();
+    int columnCount = schema.columns().size() - (schema.weighted() ? 1 : 0);
+    double maxMagnitude = 0;
+    for (int column = 0; column < Math.min(columnCount, statistics.maxValues().size()); column++) {
+      maxMagnitude =
+          Math.max(
+              maxMagnitude,
+              Math.max(statistics.maxValues().get(column), -statistics.minValues().get(column)));
+    }
+    double maxWeight = schema.weighted() ? statistics.maxValues().getLast() : 1;
+    if (maxWeight == 0) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "Weight column '%s' is 0 in every row; name a column with a positive value or omit --weight-column"
+              .formatted(schema.columns().getLast().name()));
+    }
+    int exponent = schema.geographic() || maxMagnitude == 0 ? 0 : Math.getExponent(maxMagnitude);
+    return new PointSpace(
+        schema.geographic() ? Sphere.DIMENSION_COUNT : columnCount,
+        schema.geographic(),
+        schema.weighted(),
+        Math.clamp(exponent, -64, MAX_EXPONENT) - exponent,
+        -Math.getExponent(maxWeight));
+  }
+
+  /** Returns the number of coordinate columns in the input and in the result. */
+  public int getColumnCount() {
+    return geographic ? 2 : dimensionCount;
+  }
+
+  /** Returns the number of columns of the input, with its weights. */
+  public int getInputColumnCount() {
+    return getColumnCount() + (weighted ? 1 : 0);
+  }
+
+  /** Replaces {@code centroid} with the nearest point that a result can express. */
+  public void projectCenter(double[] centroid) {
+    if (geographic) {
+      Sphere.projectToSurface(centroid);
+    }
+  }
+
+  /** Returns {@code point} in the coordinates of the input. */
+  public double[] convertPoint(double[] point) {
+    if (geographic) {
+      return Sphere.convertToDegrees(point);
+    }
+    double[] coordinates = new double[dimensionCount];
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      coordinates[dimension] = removeScale(point[dimension]);
+    }
+    return coordinates;
+  }
+
+  /** Converts a coordinate or a distance to the unit of the input. */
+  public double removeScale(double value) {
+    return Math.scalb(value, -coordinateExponent);
+  }
+
+  /** Returns the scaled distance, or the distance along the surface in kilometers. */
+  public double convertDistance(double squaredDistance) {
+    double distance = Math.sqrt(squaredDistance);
+    return geographic ? Sphere.convertToKilometers(distance) : distance;
+  }
+
+  /** Returns a weighted sum of squared distances in {@link #getCostUnit}; it can be infinite. */
+  public double convertCost(double cost) {
+    double factor = geographic ? Sphere.RADIUS_KM * Sphere.RADIUS_KM : 1;
+    return Math.scalb(cost * factor, -2 * coordinateExponent - weightExponent);
+  }
+
+  public String getCostUnit() {
+    return geographic ? "km^2" : "squared input units";
+  }
+}

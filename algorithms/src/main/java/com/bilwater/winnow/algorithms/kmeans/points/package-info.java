@@ -1,0 +1,2 @@
+/** Points in task memory and in batches, and their conversion from and to records. */
+package com.bilwater.winnow.algorithms.kmeans.points;

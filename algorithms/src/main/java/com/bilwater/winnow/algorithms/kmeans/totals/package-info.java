@@ -1,0 +1,2 @@
+/** Counts and sums per center that do not depend on the order of the rows. */
+package com.bilwater.winnow.algorithms.kmeans.totals;
