@@ -67,7 +67,7 @@ public record Schedule(
   private static final double UNIFORM_OVERSAMPLING = 4;
 
   /** The same for the second round; the surplus covers the error of the {@link CostEstimate}. */
-  private static final double COST_OVERSAMPLING = 1.1;
+  private static final double COST_OVERSAMPLING = 1.4;
 
   /** The same for the third round; the surplus also covers the cost that the second removes. */
   private static final double BULK_OVERSAMPLING = 2.2;
