@@ -195,7 +195,7 @@ final class WorkerPartListing {
     if (task.getFailure() != null) {
       throw new WinnowException(task.getFailure());
     }
-    if (!worker.isResponsive()) {
+    if (!worker.isResponsive() || worker.isDegraded()) {
       context.reportWait(
           ErrorCode.INPUT_INCOMPLETE,
           "worker %s to list its parts of %s; restart or remove it, or set --min-records to the exact record count to load without it"
