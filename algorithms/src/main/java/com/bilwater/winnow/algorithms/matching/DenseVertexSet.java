@@ -59,7 +59,12 @@ final class DenseVertexSet extends VertexSet {
   }
 
   @Override
-  void flagAbsentIds(long[] ids, int count, byte[] flags) {
+  VertexLookup createLookup() {
+    return this;
+  }
+
+  @Override
+  public void flagAbsentIds(long[] ids, int count, byte[] flags) {
     MemorySegment bitmap = cells;
     long firstId = minId;
     for (int index = 0; index < count; index++) {

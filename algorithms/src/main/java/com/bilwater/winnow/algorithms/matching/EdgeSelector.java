@@ -44,13 +44,13 @@ final class EdgeSelector {
   }
 
   /** Keeps the live edges: those with no endpoint in {@code matched}. */
-  void keepLiveEdges(EdgeBatch edges, VertexSet matched) {
+  void keepLiveEdges(EdgeBatch edges, VertexLookup matched) {
     keepAbsentIds(edges, edges.getLowerIds(), matched);
     keepAbsentIds(edges, edges.getHigherIds(), matched);
   }
 
   /** Keeps the live edges, and adds every endpoint outside {@code matched} to {@code unmatched}. */
-  void keepLiveEdges(EdgeBatch edges, VertexSet matched, VertexSet unmatched) {
+  void keepLiveEdges(EdgeBatch edges, VertexLookup matched, VertexCollector unmatched) {
     matched.flagAbsentIds(edges.getHigherIds(), edges.getSize(), selection.getFlags());
     int absentCount = selection.selectFlaggedRows(edges.getSize());
     selection.gatherValues(edges.getHigherIds(), scratch);
@@ -60,7 +60,7 @@ final class EdgeSelector {
     keepAbsentIds(edges, edges.getHigherIds(), matched);
   }
 
-  private void keepAbsentIds(EdgeBatch edges, long[] ids, VertexSet vertices) {
+  private void keepAbsentIds(EdgeBatch edges, long[] ids, VertexLookup vertices) {
     vertices.flagAbsentIds(ids, edges.getSize(), selection.getFlags());
     keepFlaggedEdges(edges);
   }

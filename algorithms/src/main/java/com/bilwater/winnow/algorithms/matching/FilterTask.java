@@ -1,7 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.Edge;
-import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
 import com.bilwater.winnow.algorithms.graph.EdgeReader;
 import com.bilwater.winnow.core.data.RecordReader;
@@ -11,18 +10,20 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A map task: scans a part of the input and shuffles the live edges of {@code window}.
+ * A map task: scans a part of the input and shuffles the live edges of {@code window}. Its splits
+ * share both vertex sets, and each sorted run merges one buffer of every split.
  *
  * @param matchedCount the size of the broadcast set of matched vertices
  * @param vertexPartitionCount if positive, the task also shuffles the unmatched vertices that it
  *     sees, in this many partitions, unless it abandons a speculative window
- * @param runCapacity the edges of one sorted run
+ * @param runCapacity the edges of one split's buffer
  */
 record FilterTask(
     MatchingGraph graph,
@@ -31,27 +32,44 @@ record FilterTask(
     int vertexPartitionCount,
     ScanBuffer scanBuffer,
     long runCapacity,
-    int pageRows)
+    int pageRows,
+    TaskSplits splits)
     implements MatchingTask {
-  /** Returns the memory of a task besides its edge buffer, for any {@code matchedCount}. */
-  static long getMaxFixedBytes(MatchingGraph graph, ScanBuffer scanBuffer) {
-    return getFixedBytes(graph, scanBuffer, graph.domain().maxVertexCount(), 0);
+  /** Returns the memory of a task besides its edge buffers, for any {@code matchedCount}. */
+  static long getMaxFixedBytes(MatchingGraph graph, ScanBuffer scanBuffer, int splitCount) {
+    return getFixedBytes(graph, scanBuffer, splitCount, graph.domain().maxVertexCount(), 0);
   }
 
   private static long getFixedBytes(
-      MatchingGraph graph, ScanBuffer scanBuffer, long matchedCount, long unmatchedCount) {
+      MatchingGraph graph,
+      ScanBuffer scanBuffer,
+      int splitCount,
+      long matchedCount,
+      long unmatchedCount) {
     return graph.getVertexSetBytes(matchedCount)
         + graph.getVertexSetBytes(unmatchedCount)
-        + scanBuffer.byteCount()
-        + TaskMemory.ALIGNMENT_BYTES;
+        + splitCount * ((long) scanBuffer.byteCount() + TaskMemory.ALIGNMENT_BYTES)
+        + WindowMerge.getParallelBytes(graph, splitCount, splitCount);
+  }
+
+  /** Returns the records that a task holds besides its edge buffers and its output page. */
+  static long getFixedRecords(ScanBuffer scanBuffer, int splitCount) {
+    return splitCount * scanBuffer.recordCount()
+        + WindowMerge.getParallelRecords(splitCount, splitCount);
   }
 
   TaskPlan createPlan(List<Run> inputs) {
+    int splitCount = splits.getSplitCount();
     return createPlan(
         inputs,
-        getFixedBytes(graph, scanBuffer, matchedCount, getUnmatchedCapacity(inputs))
-            + runCapacity * EdgeBuffer.getEdgeBytes(graph.getBufferDomain()),
-        scanBuffer.recordCount() + runCapacity + pageRows);
+        getFixedBytes(graph, scanBuffer, splitCount, matchedCount, getUnmatchedCapacity(inputs))
+            + splitCount * getBufferBytes(),
+        getFixedRecords(scanBuffer, splitCount) + splitCount * runCapacity + pageRows,
+        splitCount);
+  }
+
+  private long getBufferBytes() {
+    return runCapacity * EdgeBuffer.getEdgeBytes(graph.getBufferDomain());
   }
 
   private long getUnmatchedCapacity(List<Run> inputs) {
@@ -63,7 +81,7 @@ record FilterTask(
 
   /**
    * Returns how many edges at the end of a task's run follow the window, or nothing if the window
-   * was not speculative or the task had too many live rows.
+   * was not speculative or a split had too many live rows.
    */
   static OptionalLong decodeSpeculativeEdgeCount(byte[] summary) {
     return summary.length == 0
@@ -79,64 +97,54 @@ record FilterTask(
     if (matchedCount > 0) {
       matched.mergeBroadcast(context, scanBuffer.byteCount());
     }
-    EdgeReader edgeReader = new EdgeReader(graph.weighted(), EdgeBatch.MAX_CAPACITY);
-    EdgeBatch edges = edgeReader.getEdges();
-    EdgeSelector selector = new EdgeSelector();
-    Consumer<EdgeBatch> windowFilter = createWindowFilter(context, edgeReader, selector);
-    SortedRunWriter runWriter = new SortedRunWriter(context, graph, window, runCapacity, pageRows);
-    long speculativeRows =
-        window instanceof EdgeWindow.RankRange range ? range.speculativeRows() : 0;
-    boolean speculating = speculativeRows > 0;
-    int partitionCount = vertexPartitionCount;
-    try (RecordReader reader = scanBuffer.openInputs(context, 0)) {
-      while (edgeReader.readEdges(reader)) {
-        if (partitionCount > 0) {
-          selector.keepLiveEdges(edges, matched, unmatched);
-        }
-        if (speculating) {
-          // No edge of an earlier window is live, so the ranks need no lower limit.
-          graph.weightRange().removeExcludedEdges(edges);
-          if (runWriter.getBufferedEdgeCount() + edges.getSize() <= speculativeRows) {
-            runWriter.addEdges(edges);
-            continue;
-          }
-          speculating = false;
-          partitionCount = 0;
-          runWriter.discardSpeculativeEdges(selector);
-        }
-        windowFilter.accept(edges);
-        // A rank is cheaper than a set lookup, so the lookups come second where possible.
-        if (partitionCount == 0 && matchedCount > 0) {
-          selector.keepLiveEdges(edges, matched);
-        }
-        graph.weightRange().removeExcludedEdges(edges);
-        runWriter.addEdges(edges);
+    Edge limitEdge = window instanceof EdgeWindow.LightEdges ? readLimitEdge(context) : null;
+    boolean shared = splits.getSplitCount() > 1;
+    List<SplitScanner> scanners =
+        splits.runSplits(
+            context,
+            scanBuffer.byteCount() + getBufferBytes(),
+            split ->
+                new SplitScanner(
+                    this,
+                    split,
+                    shared ? matched.createLookup() : matched,
+                    vertexPartitionCount > 0 ? new VertexCollector(unmatched, shared) : null,
+                    limitEdge));
+    try {
+      return writeOutput(context, scanners, unmatched);
+    } finally {
+      scanners.forEach(SplitScanner::closeReader);
+    }
+  }
+
+  private byte[] writeOutput(
+      TaskContext context, List<SplitScanner> scanners, VertexSet unmatched) {
+    boolean speculative = scanners.getFirst().isSpeculating();
+    boolean abandoned = false;
+    long speculativeEdgeCount;
+    do {
+      context.runInParallel(scanners.size(), split -> scanners.get(split).fillBuffer());
+      if (speculative && !scanners.stream().allMatch(SplitScanner::isSpeculating)) {
+        abandoned = true;
+        context.runInParallel(scanners.size(), split -> scanners.get(split).abandonSpeculation());
       }
-    }
-    runWriter.flushRun();
-    for (int partition = 0; partition < partitionCount; partition++) {
+      speculativeEdgeCount = new SortedRunWriter(context, this).writeRun(scanners);
+    } while (!scanners.stream().allMatch(SplitScanner::isExhausted));
+    for (int partition = 0; partition < vertexPartitionCount && !abandoned; partition++) {
       unmatched.writeState(
-          partition, partitionCount, context.startRun(OutputKind.SHUFFLE_STATE, partition));
+          partition, vertexPartitionCount, context.startRun(OutputKind.SHUFFLE_STATE, partition));
     }
-    return speculating
-        ? ByteBuffer.allocate(Long.BYTES).putLong(runWriter.getSpeculativeEdgeCount()).array()
+    return speculative && !abandoned
+        ? ByteBuffer.allocate(Long.BYTES).putLong(speculativeEdgeCount).array()
         : new byte[0];
   }
 
-  private Consumer<EdgeBatch> createWindowFilter(
-      TaskContext context, EdgeReader edgeReader, EdgeSelector selector) {
-    if (window instanceof EdgeWindow.RankRange(long minRank, long maxRank, long _)) {
-      RankOrder order = graph.getRankOrder();
-      return edges -> selector.keepRankRange(edges, order, minRank, maxRank);
-    }
+  private @Nullable Edge readLimitEdge(TaskContext context) {
+    EdgeReader edgeReader = new EdgeReader(graph.weighted(), 1);
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     try (RecordReader reader =
         context.openBroadcast(0, context.getBroadcast().size(), scanBuffer.byteCount())) {
-      if (!edgeReader.readEdges(reader)) {
-        return _ -> {};
-      }
-      Edge limit = edgeReader.getEdges().getEdge(0);
-      return edges -> selector.keepLightEdges(edges, limit);
+      return edgeReader.readEdges(reader) ? edgeReader.getEdges().getEdge(0) : null;
     } finally {
       context.getMemory().releaseTo(allocatedBytes);
     }

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.matching;
 
-import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.RecordWriter;
@@ -22,7 +21,7 @@ record GreedyTask(
     EdgeWindow window,
     long matchedCount,
     boolean last,
-    RunMerger merger,
+    WindowMerge merge,
     ScanBuffer scanBuffer,
     int resultPageRows)
     implements MatchingTask {
@@ -41,36 +40,25 @@ record GreedyTask(
         inputs,
         getRequiredBytes(
             graph,
-            getSetCapacity(inputs.size() > merger.runCount()),
+            getSetCapacity(inputs.size() > merge.getRunCount()),
             scanBuffer,
-            merger.getRequiredBytes(graph.getBufferDomain())),
-        merger.getBufferedRecords() + resultPageRows);
+            merge.getRequiredBytes()),
+        merge.getBufferedRecords() + resultPageRows,
+        merge.threadCount());
   }
 
   /** Returns the {@linkplain WeightSum#getExactSum exact sum} of the new pairs' weights. */
   @Override
   public byte[] runTask(TaskContext context) {
-    boolean listsUnmatched = context.getInputs().size() > merger.runCount();
+    boolean listsUnmatched = context.getInputs().size() > merge.getRunCount();
     VertexSet matched = graph.createVertexSet(context.getMemory(), getSetCapacity(listsUnmatched));
     if (listsUnmatched) {
       matched.mergeBroadcast(context, scanBuffer.byteCount());
     }
-    boolean ranked = window instanceof EdgeWindow.RankRange;
-    GreedyMatcher matcher =
-        new GreedyMatcher(
-            matched,
-            graph.getRankOrder(),
-            ranked,
-            resultPageRows,
-            context.startRun(OutputKind.ROUND_RECORDS, 0));
-    merger.mergeRuns(
-        context,
-        0,
-        ranked ? graph.getBufferDomain() : graph.domain(),
-        graph.weighted(),
-        matcher::assignKeys,
-        matcher);
-    BigInteger weightSum = matcher.finishRun();
+    PairWriter writer = new PairWriter(context, graph.weighted(), resultPageRows);
+    merge.mergeRuns(
+        context, window instanceof EdgeWindow.RankRange, new GreedyMatcher(matched, writer));
+    BigInteger weightSum = writer.finishRun();
     RecordWriter state = context.startRun(OutputKind.ROUND_STATE, 0);
     if (last) {
       writeUnmatchedIds(context, matched, state);
@@ -84,7 +72,7 @@ record GreedyTask(
     RecordBatch page = new RecordBatch(VertexSet.ID_TYPES);
     RecordBatch candidates = new RecordBatch(VertexSet.ID_TYPES);
     byte[] unmatchedFlags = new byte[candidates.getCapacity()];
-    try (RecordReader reader = scanBuffer.openInputs(context, merger.runCount())) {
+    try (RecordReader reader = scanBuffer.openInputs(context, merge.getRunCount())) {
       while (reader.readBatch(candidates)) {
         matched.flagAbsentIds(candidates.getLongs(0), candidates.getRowCount(), unmatchedFlags);
         for (int row = 0; row < candidates.getRowCount(); row++) {

@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -81,7 +82,7 @@ final class MatchingPlan {
             ? vertexCount
             : statistics.unseededVertexCount();
     distinctEdgeCount = boundDistinctEdges(vertexCount);
-    sizes =
+    TaskSizes oneLevelSizes =
         TaskSizes.chooseSizes(
             graph, recordCount, limits, options.prefersLightEdges() && !samplesWeights());
 
@@ -106,7 +107,7 @@ final class MatchingPlan {
     }
     costModel =
         new WindowCostModel(
-            sizes, widest, recordCount, limits.machineCount(), options.prefersLightEdges());
+            oneLevelSizes, widest, recordCount, limits.machineCount(), options.prefersLightEdges());
     schedule =
         costModel.chooseSchedule(
             candidate ->
@@ -114,10 +115,11 @@ final class MatchingPlan {
     twoLevelMerge =
         listRoundNames(schedule).equals(List.of(LIGHT_ROUND))
             && spec.maxRounds() > 1
-            && sizes.hasSmallPages()
-            && sizes.estimateFetchCount((double) recordCount) > MAX_ONE_LEVEL_FETCHES
+            && oneLevelSizes.hasSmallPages()
+            && oneLevelSizes.estimateFetchCount((double) recordCount) > MAX_ONE_LEVEL_FETCHES
             && TWO_LEVEL_INPUT_COPIES * recordCount
                 <= limits.getRecordCap(recordCount).clusterStoredRecords();
+    sizes = twoLevelMerge ? oneLevelSizes.fitTwoLevelPages(recordCount) : oneLevelSizes;
   }
 
   private long boundDistinctEdges(long maxVertexCount) {
@@ -203,7 +205,7 @@ final class MatchingPlan {
   JobPlan computeBounds() {
     long pairCount = Math.min(distinctEdgeCount, vertexCount / 2);
     long stateRecords = getStateRecords() + (options.listsUnmatched() ? vertexCount : 0);
-    long runCount = sizes.mapTaskCount() + recordCount / sizes.runCapacity();
+    long runCount = sizes.getSplitCount() + recordCount / sizes.runCapacity();
     long sampleRecords =
         Math.min(recordCount, (long) sizes.mapTaskCount() * WeightSampleTask.SAMPLE_SIZE);
     long maxEdgeRecords = sampleRecords;
@@ -211,7 +213,12 @@ final class MatchingPlan {
     for (String name : listRoundNames(schedule)) {
       if (name.equals(SAMPLE_ROUND)) {
         rounds.add(
-            new RoundBound(name, sizes.scanBuffer().byteCount(), sampleRecords, sampleRecords, 1));
+            new RoundBound(
+                name,
+                TaskSplits.getRequiredBytes(sizes.threadCount(), sizes.scanBuffer().byteCount()),
+                sampleRecords,
+                sampleRecords,
+                1));
         continue;
       }
       long windowEdges = name.equals(LIGHT_ROUND) ? getLightEdgeLimit() : schedule.windowEdges();

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
-import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.algorithms.graph.WeightSum;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
@@ -14,6 +13,7 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,7 @@ final class MatchingProgram implements JobProgram {
       "Every row is a self-loop or outside the weight range; if the two columns number different"
           + " things, such as workers and tasks, give them distinct ids";
 
-  /** A map task may write this multiple of its share of a speculative window. */
+  /** A split may write this multiple of its share of a speculative window. */
   private static final int MAX_TASK_SKEW = 4;
 
   /** The estimate of the live edges is high if the bound on the vertex count is. */
@@ -50,7 +50,7 @@ final class MatchingProgram implements JobProgram {
   private final MatchingGraph graph;
   private final boolean listsUnmatched;
   private final long declaredVertexCount;
-  private final List<List<Run>> splits;
+  private final List<Run> input;
   private final List<Run> pairs = new ArrayList<>();
 
   /** The vertices of the pairs, as one run per round; workers cache the earlier runs. */
@@ -77,7 +77,7 @@ final class MatchingProgram implements JobProgram {
     sizes = plan.getSizes();
     graph = sizes.graph();
     listsUnmatched = plan.getOptions().listsUnmatched();
-    splits = Runs.splitEvenly(input, sizes.mapTaskCount());
+    this.input = input;
   }
 
   @Override
@@ -86,7 +86,8 @@ final class MatchingProgram implements JobProgram {
     if (sampling) {
       return new Step.Round(
           MatchingPlan.SAMPLE_ROUND,
-          splits.stream().map(createSampleTask(false)::createPlan).toList(),
+          sizes.planMapTasks(
+              input, (splits, runs) -> createSampleTask(false, splits).createPlan(runs)),
           List.of(),
           List.of());
     }
@@ -96,15 +97,15 @@ final class MatchingProgram implements JobProgram {
   }
 
   /** The limit edge is expected to follow half as many edges as the weight phase may have. */
-  private WeightSampleTask createSampleTask(boolean reduces) {
+  private WeightSampleTask createSampleTask(boolean reduces, TaskSplits splits) {
     double sampleFraction = 2.0 * WeightSampleTask.SAMPLE_SIZE / plan.getLightEdgeLimit();
     return new WeightSampleTask(
-        graph, RankOrder.getMaxRank(sampleFraction), reduces, sizes.scanBuffer());
+        graph, RankOrder.getMaxRank(sampleFraction), reduces, sizes.scanBuffer(), splits);
   }
 
   private Step planLightRound(List<Run> limitEdge) {
     windowEnd = limitEdge.isEmpty() ? 1 : 0;
-    return planFilterRound(MatchingPlan.LIGHT_ROUND, splits, limitEdge);
+    return planFilterRound(MatchingPlan.LIGHT_ROUND, input, limitEdge);
   }
 
   private Step planRankRound(double end, long speculativeRows) {
@@ -116,30 +117,21 @@ final class MatchingProgram implements JobProgram {
             windowStart == 0 ? Long.MIN_VALUE : RankOrder.getMaxRank(windowStart) + 1,
             RankOrder.getMaxRank(end),
             speculativeRows);
-    return planFilterRound(MatchingPlan.RANK_ROUND, splits, List.copyOf(matchedSets));
+    return planFilterRound(MatchingPlan.RANK_ROUND, input, List.copyOf(matchedSets));
   }
 
-  private Step planFilterRound(String name, List<List<Run>> inputs, List<Run> broadcast) {
+  private Step planFilterRound(String name, List<Run> edges, List<Run> broadcast) {
     lastRound = windowEnd == 1 && (collectedVertices || !listsUnmatched);
     boolean collectsVertices =
         !collectedVertices
             && (windowEnd == 1
                 || (listsUnmatched && plan.getSchedule().getWindowEnd(windowEnd) == 1));
     collectedVertices |= collectsVertices;
-    FilterTask task =
-        new FilterTask(
-            graph,
-            window,
-            countMatchedVertices(),
-            collectsVertices || speculating
-                ? plan.countVertexPartitions(countMatchedVertices())
-                : 0,
-            sizes.scanBuffer(),
-            sizes.runCapacity(),
-            sizes.pageRows());
+    int vertexPartitionCount =
+        collectsVertices || speculating ? plan.countVertexPartitions(countMatchedVertices()) : 0;
     return new Step.Round(
         name,
-        inputs.stream().map(task::createPlan).toList(),
+        sizes.planFilterTasks(edges, window, countMatchedVertices(), vertexPartitionCount),
         broadcast,
         Stream.concat(pairs.stream(), matchedSets.stream()).toList());
   }
@@ -152,16 +144,17 @@ final class MatchingProgram implements JobProgram {
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
     List<Run> edgeRuns = mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS);
     if (sampling) {
-      return List.of(createSampleTask(true).createPlan(edgeRuns));
+      return List.of(
+          createSampleTask(true, new TaskSplits(0, List.of(edgeRuns.size()))).createPlan(edgeRuns));
     }
-    long runEdges = edgeRuns.stream().mapToLong(Run::recordCount).max().orElse(1);
+    long runEdges = TaskSizes.countLongestRun(edgeRuns);
     if (speculating) {
       edgeRuns = resolveSpeculation(edgeRuns, mapOutput.summaries());
     }
     windowEdgeCount = Runs.countRecords(edgeRuns);
     List<TaskPlan> tasks = new ArrayList<>();
     tasks.add(
-        createGreedyTask(sizes.createMerger(edgeRuns.size(), runEdges))
+        createGreedyTask(sizes.createMerge(edgeRuns, runEdges))
             .createPlan(Stream.concat(edgeRuns.stream(), unmatchedCandidates.stream()).toList()));
     if (!collectedVertices) {
       return tasks;
@@ -180,13 +173,13 @@ final class MatchingProgram implements JobProgram {
     return tasks;
   }
 
-  GreedyTask createGreedyTask(RunMerger merger) {
+  GreedyTask createGreedyTask(WindowMerge merge) {
     return new GreedyTask(
         graph,
         window,
         countMatchedVertices(),
         lastRound,
-        merger,
+        merge,
         sizes.scanBuffer(),
         sizes.resultPageRows());
   }
@@ -232,7 +225,7 @@ final class MatchingProgram implements JobProgram {
     matchedSets.addAll(greedyState);
     if (windowEnd == 1) {
       window = new EdgeWindow.RankRange(0, 0, 0);
-      return planFilterRound(MatchingPlan.LIST_ROUND, List.of(List.of()), List.copyOf(matchedSets));
+      return planFilterRound(MatchingPlan.LIST_ROUND, List.of(), List.copyOf(matchedSets));
     }
     return planNextWindow(previousMatchedCount);
   }
@@ -251,7 +244,8 @@ final class MatchingProgram implements JobProgram {
             > ESTIMATE_TOLERANCE * costModel.getMaxSpeculativeEdges()) {
       return planRankRound(end, 0);
     }
-    long taskRows = MAX_TASK_SKEW * Math.ceilDiv(costModel.getMaxFinalEdges(), splits.size());
+    long taskRows =
+        MAX_TASK_SKEW * Math.ceilDiv(costModel.getMaxFinalEdges(), sizes.getSplitCount());
     return planRankRound(end, Math.min(sizes.runCapacity(), taskRows));
   }
 

@@ -12,8 +12,13 @@ sealed interface MatchingTask
   /** Runs the task and returns its summary. */
   byte[] runTask(TaskContext context);
 
-  default TaskPlan createPlan(List<Run> inputs, long memoryBytes, long bufferedRecords) {
+  default TaskPlan createPlan(
+      List<Run> inputs, long memoryBytes, long bufferedRecords, int threadCount) {
     return new TaskPlan(
-        RecordCodec.encode(MatchingTask.class, this), inputs, memoryBytes, bufferedRecords, 1);
+        RecordCodec.encode(MatchingTask.class, this),
+        inputs,
+        memoryBytes,
+        bufferedRecords,
+        threadCount);
   }
 }

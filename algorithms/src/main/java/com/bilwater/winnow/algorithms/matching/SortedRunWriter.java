@@ -2,104 +2,67 @@ package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
-import com.bilwater.winnow.algorithms.graph.EdgeSorter;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
-import com.bilwater.winnow.algorithms.graph.SortedEdgeSink;
+import com.bilwater.winnow.algorithms.graph.ParallelEdgeSink;
+import com.bilwater.winnow.algorithms.graph.ParallelMerge;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.List;
 
-/** Buffers edges, and writes each full buffer to the shuffle as a sorted run without duplicates. */
-final class SortedRunWriter {
+/** Writes the buffers of a task's splits to the shuffle as one sorted run. */
+final class SortedRunWriter implements ParallelEdgeSink {
   private final TaskContext context;
+  private final FilterTask task;
   private final RankOrder order;
-  private final boolean sortsByWeight;
-  private final EdgeBuffer buffer;
-  private final EdgeSorter sorter;
   private final EdgeWriter writer;
-  private final long maxRank;
+  private final RecordWriter run;
+  private final DuplicateFilter filter = new DuplicateFilter();
   private long speculativeEdgeCount;
-  private boolean hasPreviousEdge;
-  private long previousRank;
-  private long previousLowerId;
 
-  SortedRunWriter(
-      TaskContext context, MatchingGraph graph, EdgeWindow window, long runCapacity, int pageRows) {
+  SortedRunWriter(TaskContext context, FilterTask task) {
     this.context = context;
-    order = graph.getRankOrder();
-    sortsByWeight = window instanceof EdgeWindow.LightEdges;
-    maxRank = window instanceof EdgeWindow.RankRange range ? range.maxRank() : Long.MAX_VALUE;
-    buffer = new EdgeBuffer(context.getMemory(), graph.getBufferDomain(), runCapacity);
-    sorter = new EdgeSorter(buffer, context::checkCancellation);
-    writer = new EdgeWriter(graph.weighted(), pageRows);
+    this.task = task;
+    order = task.graph().getRankOrder();
+    writer = new EdgeWriter(task.graph().weighted(), task.pageRows());
+    run = context.startRun(OutputKind.SHUFFLE_RECORDS, 0);
   }
 
-  /** Adds {@code edges}, and overwrites the batch. */
-  void addEdges(EdgeBatch edges) {
-    order.assignRanks(edges);
-    int start = buffer.appendEdges(edges, 0);
-    while (start < edges.getSize()) {
-      flushRun();
-      start = buffer.appendEdges(edges, start);
+  /** Empties the buffers into the run, and returns how many of its edges follow the window. */
+  long writeRun(List<SplitScanner> scanners) {
+    if (scanners.size() == 1) {
+      scanners.getFirst().drainEdges(this::writeEdges);
+    } else {
+      List<EdgeBuffer> buffers = scanners.stream().map(SplitScanner::getBuffer).toList();
+      context.runInParallel(
+          scanners.size(),
+          split ->
+              scanners.get(split).drainEdges(edges -> buffers.get(split).appendEdges(edges, 0)));
+      long allocatedBytes = context.getMemory().getAllocatedBytes();
+      ParallelMerge.mergeBuffers(context, task.graph().getBufferDomain(), buffers, this);
+      context.getMemory().releaseTo(allocatedBytes);
+      buffers.forEach(buffer -> buffer.truncate(0));
     }
-  }
-
-  long getBufferedEdgeCount() {
-    return buffer.getSize();
-  }
-
-  /** Removes the buffered edges that follow the window. */
-  void discardSpeculativeEdges(EdgeSelector selector) {
-    EdgeBatch edges = new EdgeBatch(EdgeBatch.MAX_CAPACITY);
-    long size = buffer.getSize();
-    buffer.truncate(0);
-    for (long position = 0; position < size; position += edges.getCapacity()) {
-      buffer.readEdges(position, (int) Math.min(edges.getCapacity(), size - position), edges);
-      selector.keepKeysUpTo(edges, maxRank);
-      buffer.appendEdges(edges, 0);
-    }
-  }
-
-  /** Returns how many of the written edges follow the window. */
-  long getSpeculativeEdgeCount() {
+    writer.flushPage(run);
     return speculativeEdgeCount;
   }
 
-  void flushRun() {
-    RecordWriter run = context.startRun(OutputKind.SHUFFLE_RECORDS, 0);
-    SortedEdgeSink runSink = edges -> writer.writeEdges(edges, run);
-    SortedEdgeSink distinctSink = sortsByWeight ? edges -> buffer.appendEdges(edges, 0) : runSink;
-    hasPreviousEdge = false;
-    sorter.drainEdges(
-        edges -> {
-          removeDuplicates(edges);
-          countSpeculativeEdges(edges.getKeys(), edges.getSize());
-          order.restoreEdges(edges);
-          distinctSink.acceptEdges(edges);
-        });
-    if (sortsByWeight) {
-      sorter.drainEdges(runSink);
-    }
-    writer.flushPage(run);
-  }
+  @Override
+  public void pruneEdges(int thread, EdgeBatch edges) {}
 
-  private void countSpeculativeEdges(long[] ranks, int size) {
-    speculativeEdgeCount +=
-        BinarySearch.findLargest(size, count -> ranks[size - (int) count] > maxRank);
-  }
+  @Override
+  public void finishBlock(int block, EdgeBatch edges) {}
 
-  private void removeDuplicates(EdgeBatch edges) {
-    int distinctCount = 0;
-    for (int index = 0; index < edges.getSize(); index++) {
-      long rank = edges.getKeys()[index];
-      long lowerId = edges.getLowerIds()[index];
-      if (rank != previousRank || lowerId != previousLowerId || !hasPreviousEdge) {
-        edges.copyEdge(distinctCount++, edges, index);
-      }
-      hasPreviousEdge = true;
-      previousRank = rank;
-      previousLowerId = lowerId;
+  @Override
+  public void writeEdges(EdgeBatch edges) {
+    if (task.window() instanceof EdgeWindow.RankRange range) {
+      filter.removeDuplicates(edges);
+      long[] ranks = edges.getKeys();
+      int size = edges.getSize();
+      speculativeEdgeCount +=
+          BinarySearch.findLargest(size, count -> ranks[size - (int) count] > range.maxRank());
+      order.restoreEdges(edges);
     }
-    edges.setSize(distinctCount);
+    writer.writeEdges(edges, run);
   }
 }

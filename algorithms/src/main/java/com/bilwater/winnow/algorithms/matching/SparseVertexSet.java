@@ -57,16 +57,27 @@ final class SparseVertexSet extends VertexSet {
     return count;
   }
 
-  private void flagAbsentRows() {
-    probes.flagAbsentHashes(hasLargestHash ? 0 : 1, absentRows.getFlags());
+  private void flagAbsentRows(ProbeBatch batch, byte[] flags) {
+    batch.flagAbsentHashes(hasLargestHash ? 0 : 1, flags);
   }
 
   @Override
-  void flagAbsentIds(long[] ids, int count, byte[] flags) {
+  VertexLookup createLookup() {
+    ProbeBatch batch = new ProbeBatch(cells, lineCount);
+    byte[] batchFlags = new byte[ProbeBatch.CAPACITY];
+    return (ids, count, flags) -> probeIds(batch, batchFlags, ids, count, flags);
+  }
+
+  @Override
+  public void flagAbsentIds(long[] ids, int count, byte[] flags) {
+    probeIds(probes, absentRows.getFlags(), ids, count, flags);
+  }
+
+  private void probeIds(ProbeBatch batch, byte[] batchFlags, long[] ids, int count, byte[] flags) {
     for (int start = 0; start < count; start += ProbeBatch.CAPACITY) {
-      int probeCount = findIds(probes, ids, start, count);
-      flagAbsentRows();
-      System.arraycopy(absentRows.getFlags(), 0, flags, start, probeCount);
+      int probeCount = findIds(batch, ids, start, count);
+      flagAbsentRows(batch, batchFlags);
+      System.arraycopy(batchFlags, 0, flags, start, probeCount);
     }
   }
 
@@ -78,7 +89,7 @@ final class SparseVertexSet extends VertexSet {
   }
 
   private void addProbedHashes(int probeCount) {
-    flagAbsentRows();
+    flagAbsentRows(probes, absentRows.getFlags());
     int absentCount = absentRows.selectFlaggedRows(probeCount);
     for (int index = 0; index < absentCount; index++) {
       int row = absentRows.getRow(index);

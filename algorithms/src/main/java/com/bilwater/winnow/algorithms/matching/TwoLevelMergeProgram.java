@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.matching;
 
-import com.bilwater.winnow.algorithms.graph.RunMerger;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
@@ -14,9 +13,9 @@ import java.util.stream.Stream;
 /**
  * Runs a matching whose only round is by weight as two rounds, with the same result.
  *
- * <p>At a small input fraction, one task that merges all sorted runs may buffer a few dozen edges
- * of each, and so makes tens of thousands of requests. Here the first round merges groups of runs,
- * and the second matches their output.
+ * <p>At a small input fraction or task memory, one task that merges all sorted runs may buffer a
+ * few dozen edges of each, and so makes tens of thousands of requests. Here the first round merges
+ * groups of runs, and the second matches their output.
  */
 final class TwoLevelMergeProgram implements JobProgram {
   private final MatchingProgram oneRound;
@@ -28,6 +27,11 @@ final class TwoLevelMergeProgram implements JobProgram {
   TwoLevelMergeProgram(MatchingProgram oneRound, TaskSizes sizes) {
     this.oneRound = oneRound;
     this.sizes = sizes;
+  }
+
+  /** Returns the runs of a group, which also bounds the group count. */
+  static int getGroupSize(int runCount) {
+    return (int) Math.sqrt(runCount) + 1;
   }
 
   @Override
@@ -43,11 +47,11 @@ final class TwoLevelMergeProgram implements JobProgram {
       return List.of();
     }
     List<Run> runs = mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS);
-    int groupSize = (int) Math.sqrt(runs.size()) + 1;
+    int groupSize = getGroupSize(runs.size());
     List<TaskPlan> tasks = new ArrayList<>();
     for (int start = 0; start < runs.size(); start += groupSize) {
       List<Run> group = runs.subList(start, Math.min(runs.size(), start + groupSize));
-      tasks.add(new MergeTask(sizes.graph(), createMerger(group)).createPlan(group));
+      tasks.add(new MergeTask(sizes.createMerge(group)).createPlan(group));
     }
     mergeTaskCount = tasks.size();
     // The greedy task is the first; the others count the vertices.
@@ -65,12 +69,7 @@ final class TwoLevelMergeProgram implements JobProgram {
     merged = true;
     vertexCountSummaries = reduceOutput.summaries().stream().skip(mergeTaskCount).toList();
     List<Run> runs = reduceOutput.getRuns(OutputKind.ROUND_RECORDS);
-    TaskPlan greedyTask = oneRound.createGreedyTask(createMerger(runs)).createPlan(runs);
+    TaskPlan greedyTask = oneRound.createGreedyTask(sizes.createMerge(runs)).createPlan(runs);
     return new Step.Round(MatchingPlan.LIGHT_ROUND, List.of(greedyTask), List.of(), List.of());
-  }
-
-  private RunMerger createMerger(List<Run> runs) {
-    return sizes.createMerger(
-        runs.size(), runs.stream().mapToLong(Run::recordCount).max().orElse(1));
   }
 }

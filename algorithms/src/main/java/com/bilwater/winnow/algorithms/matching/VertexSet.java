@@ -11,11 +11,14 @@ import java.util.List;
  * An off-heap set of vertex ids in an array of 64-bit cells. The order in which it writes its
  * members depends neither on the insertion order nor on its capacity.
  */
-abstract sealed class VertexSet permits DenseVertexSet, SparseVertexSet {
+abstract sealed class VertexSet implements VertexLookup permits DenseVertexSet, SparseVertexSet {
   static final List<ColumnType> ID_TYPES = List.of(ColumnType.INT64);
 
-  /** Sets the lowest bit of each of {@code count} flags to whether its id is not a member. */
-  abstract void flagAbsentIds(long[] ids, int count, byte[] flags);
+  /**
+   * Returns a lookup for another thread. While ids are being added it may miss a member, but it
+   * never finds an id that is not one.
+   */
+  abstract VertexLookup createLookup();
 
   abstract void addIds(long[] ids, int count);
 

@@ -25,7 +25,8 @@ record VertexUnionTask(
   }
 
   TaskPlan createPlan(List<Run> inputs) {
-    return createPlan(inputs, graph.getVertexSetBytes(getCapacity()) + scanBuffer.byteCount(), 0);
+    return createPlan(
+        inputs, graph.getVertexSetBytes(getCapacity()) + scanBuffer.byteCount(), 0, 1);
   }
 
   /** A partition is a range of the set's cells, so the set has the capacity of all partitions. */

@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,8 @@ import java.util.TreeSet;
  * seed. A map task writes its lightest sampled edges. The reduce task writes the limit, or nothing
  * if the sample is smaller.
  */
-record WeightSampleTask(MatchingGraph graph, long maxRank, boolean reduces, ScanBuffer scanBuffer)
+record WeightSampleTask(
+    MatchingGraph graph, long maxRank, boolean reduces, ScanBuffer scanBuffer, TaskSplits splits)
     implements MatchingTask {
   /** Twice the expected number of edges precede the limit with probability below 1e-17. */
   static final int SAMPLE_SIZE = 128;
@@ -33,12 +35,22 @@ record WeightSampleTask(MatchingGraph graph, long maxRank, boolean reduces, Scan
   }
 
   TaskPlan createPlan(List<Run> inputs) {
-    return createPlan(inputs, scanBuffer.byteCount(), scanBuffer.recordCount() + 2 * SAMPLE_SIZE);
+    int splitCount = splits.getSplitCount();
+    return createPlan(
+        inputs,
+        TaskSplits.getRequiredBytes(splitCount, scanBuffer.byteCount()),
+        splitCount * (scanBuffer.recordCount() + 2 * SAMPLE_SIZE),
+        splitCount);
   }
 
   @Override
   public byte[] runTask(TaskContext context) {
-    TreeSet<Edge> sample = readSample(context);
+    TreeSet<Edge> sample = new TreeSet<>();
+    Map<Endpoints, Edge> sampleByEndpoints = new HashMap<>();
+    for (TreeSet<Edge> splitSample :
+        splits.runSplits(context, scanBuffer.byteCount(), this::readSample)) {
+      splitSample.forEach(edge -> offerEdge(edge, sample, sampleByEndpoints));
+    }
     if (!reduces) {
       writeEdges(List.copyOf(sample), context.startRun(OutputKind.SHUFFLE_RECORDS, 0));
     } else if (sample.size() == SAMPLE_SIZE) {

@@ -16,6 +16,7 @@ final class WindowCostModel {
   private static final double ROUND_NANOSECONDS = 50e6;
   private static final double SCAN_EDGE_NANOSECONDS = 6;
   private static final double MERGE_EDGE_NANOSECONDS = 15;
+  private static final double FETCH_NANOSECONDS = 200e3;
   private static final double SPARSE_EDGE_FACTOR = 3;
   private static final double SPARSE_VERTEX_NANOSECONDS = 25;
 
@@ -24,7 +25,6 @@ final class WindowCostModel {
 
   private static final double REMOTE_ROUND_NANOSECONDS = 400e6;
   private static final double REMOTE_EDGE_NANOSECONDS = 100;
-  private static final double REMOTE_FETCH_NANOSECONDS = 200e3;
   private static final double REMOTE_TASK_NANOSECONDS = 3e6;
 
   private static final double VERTICES_PER_UNMATCHED_AFTER_WEIGHT_PHASE = 3;
@@ -53,7 +53,7 @@ final class WindowCostModel {
         (remote
                 ? REMOTE_ROUND_NANOSECONDS + REMOTE_TASK_NANOSECONDS * sizes.mapTaskCount()
                 : ROUND_NANOSECONDS)
-            + SCAN_EDGE_NANOSECONDS * recordCount / sizes.mapTaskCount()
+            + SCAN_EDGE_NANOSECONDS * recordCount / sizes.getSplitCount()
             + (dense ? 0 : SPARSE_VERTEX_NANOSECONDS * widest.vertexCount());
     edgeNanoseconds =
         (remote ? REMOTE_EDGE_NANOSECONDS : MERGE_EDGE_NANOSECONDS)
@@ -71,7 +71,8 @@ final class WindowCostModel {
 
   /** Returns the most live edges with which a speculative window is expected to succeed. */
   double getMaxSpeculativeEdges() {
-    return Math.min((double) getMaxFinalEdges(), 0.75 * sizes.mapTaskCount() * sizes.runCapacity());
+    return Math.min(
+        (double) getMaxFinalEdges(), 0.75 * sizes.getSplitCount() * sizes.runCapacity());
   }
 
   /** Returns the fastest schedule that {@code fitsRoundLimit}, which the widest must. */
@@ -125,6 +126,8 @@ final class WindowCostModel {
   private double estimateWindowNanoseconds(double liveEdges) {
     return roundNanoseconds
         + liveEdges * edgeNanoseconds
-        + (remote ? sizes.estimateFetchCount(liveEdges) * REMOTE_FETCH_NANOSECONDS : 0);
+        + (remote || sizes.hasSmallPages()
+            ? sizes.estimateFetchCount(liveEdges) * FETCH_NANOSECONDS
+            : 0);
   }
 }
