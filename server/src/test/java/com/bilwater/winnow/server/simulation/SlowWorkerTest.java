@@ -82,6 +82,35 @@ class SlowWorkerTest extends ScriptedScenario {
   }
 
   @Test
+  void duplicatesARunningTaskWhoseInputIsOnADegradedWorker() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(SyntheticTask::isReduceTask, 60_000);
+    submitJob(new JobShape(1, 4, 1, 50, false, 8), 4_000_000, 1);
+    waitUntil(
+        "the reduce task starts", () -> !getStartedAttempts(SyntheticTask::isReduceTask).isEmpty());
+    String reader =
+        sentMessages.stream()
+            .filter(sent -> sent.message() instanceof TaskMessage.UpdateAttempts)
+            .toList()
+            .getLast()
+            .target();
+    SimulatedWorker holder =
+        getWrittenBlocks(getStartedAttempts(_ -> true)).stream()
+            .map(block -> getHolders(block).getFirst())
+            .filter(worker -> !worker.address.equals(reader) && !worker.equals(getDriverHost()))
+            .findFirst()
+            .orElseThrow();
+    loop.advanceTime(100);
+    delayTasks(_ -> false, 0);
+    WorkerFault.SLOW_DISK.injectInto(holder.health);
+    waitUntil("the job has finished", () -> getEntry().isFinished());
+
+    assertThat(loop.getTimeMillis()).isLessThan(30_000);
+    assertThat(getStartedAttempts(SyntheticTask::isReduceTask)).hasSize(2);
+    assertJobSucceeds();
+  }
+
+  @Test
   void duplicatesTheLongestTaskOfANarrowStageFromItsStart() {
     startCluster(8, 1, LARGE_DISK_BYTES);
     delayTasks(SyntheticTask::isReduceTask, 5000);

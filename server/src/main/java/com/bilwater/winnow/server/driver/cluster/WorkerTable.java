@@ -31,6 +31,8 @@ public final class WorkerTable {
   private Set<String> degradedWorkerIds = Set.of();
   private boolean degradedWorkersRequired;
   private int upMachineCount;
+  private int degradedWorkerCount;
+  private int degradationCount;
   private boolean severalRacks;
   private double meanLatencyMillis;
 
@@ -59,7 +61,9 @@ public final class WorkerTable {
     // The threshold follows the latency of the other workers, so overload is not taken for failure.
     long overdueMillis =
         Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
+    degradedWorkerCount = 0;
     for (WorkerState worker : ring) {
+      boolean wasDegraded = worker.isDegraded();
       boolean late = isLate(view, worker);
       boolean degraded = degradedWorkerIds.contains(worker.getInfo().id());
       WorkerHealth verdict = late ? WorkerHealth.LATE : WorkerHealth.HEALTHY;
@@ -68,6 +72,8 @@ public final class WorkerTable {
           degraded && !degradedWorkersRequired,
           late ? overdueMillis / 2 : 2 * overdueMillis,
           now);
+      degradedWorkerCount += worker.isDegraded() ? 1 : 0;
+      degradationCount += worker.isDegraded() && !wasDegraded ? 1 : 0;
     }
   }
 
@@ -167,6 +173,15 @@ public final class WorkerTable {
 
   public boolean hasBrokenPaths() {
     return !context.environment.getClusterView().brokenPaths().isEmpty();
+  }
+
+  public int countDegradedWorkers() {
+    return degradedWorkerCount;
+  }
+
+  /** Returns how often a worker has become degraded. */
+  public int getDegradationCount() {
+    return degradationCount;
   }
 
   public int getUpMachineCount() {

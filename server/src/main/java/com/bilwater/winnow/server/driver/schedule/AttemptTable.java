@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.Placement;
 import com.bilwater.winnow.server.driver.output.QuotaTable;
@@ -30,6 +31,7 @@ final class AttemptTable {
   private static final long EXPIRY_CHECK_MILLIS = 1000;
 
   private final DriverContext context;
+  private final WorkerTable workers;
   private final Placement placement;
   private final QuotaTable quotas;
   private final QuotaAllocator allocator;
@@ -40,11 +42,13 @@ final class AttemptTable {
 
   AttemptTable(
       DriverContext context,
+      WorkerTable workers,
       JobStorage storage,
       QuotaAllocator allocator,
       WorkerMap<WorkerLoad> loads,
       WorkerSelector selector) {
     this.context = context;
+    this.workers = workers;
     this.allocator = allocator;
     this.loads = loads;
     this.selector = selector;
@@ -121,6 +125,8 @@ final class AttemptTable {
             context.createId(), task, worker, task.getResources(placement.getCap()), now);
     attempts.put(attempt.id, attempt);
     task.attempts.add(attempt);
+    attempt.readsFromDegradedWorker =
+        workers.countDegradedWorkers() > 0 && !task.hasReliableInputs();
     WorkerLoad load = loads.getValue(worker);
     load.attempts.add(attempt);
     load.usedSlotCount += attempt.slotCount;

@@ -166,8 +166,7 @@ public final class Lineage {
     for (Run run : runs) {
       for (BlockRange range : getRanges(run)) {
         Task producer = getProducer(run);
-        available &=
-            ensureAvailable(producer, range.block()) && !awaitsRerun(producer, range.block());
+        available &= ensureAvailable(producer, range.block());
       }
     }
     return available;
@@ -179,8 +178,8 @@ public final class Lineage {
    */
   private boolean awaitsRerun(Task producer, Block block) {
     if (block.hasReliableHolder()
-        || !(producer instanceof RunTask)
-        || producer.stage.index <= lastRetiredStageIndex) {
+        || !producer.canRerunElsewhere()
+        || (!producer.stage.durable && producer.stage.index <= lastRetiredStageIndex)) {
       return false;
     }
     if (producer.rerunDeadlineMillis < 0) {
@@ -200,7 +199,7 @@ public final class Lineage {
 
   private boolean ensureAvailable(Task producer, Block block) {
     if (block.isAvailable()) {
-      return true;
+      return !awaitsRerun(producer, block);
     }
     if (producer.rerunnable) {
       scheduler.rerunTask(producer, block);

@@ -69,6 +69,11 @@ public final class RunTask extends Task {
     return lineage.ensureAvailable(inputs.unpackRuns()) && broadcastAvailable;
   }
 
+  @Override
+  boolean hasReliableInputs() {
+    return getInputBlocks().stream().allMatch(Block::hasReliableHolder);
+  }
+
   Set<Block> getInputBlocks() {
     Set<Block> blocks = lineage.getBlocks(inputs.unpackRuns());
     blocks.addAll(lineage.getBlocks(broadcast));

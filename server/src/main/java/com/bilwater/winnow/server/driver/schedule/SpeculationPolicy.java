@@ -5,6 +5,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -23,6 +24,7 @@ final class SpeculationPolicy {
   private static final long SPECULATION_BACKOFF_MILLIS = 5000;
 
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
+  private static final long INPUT_CHECK_MILLIS = 200;
 
   /** The rerun of a task that reads this much would delay its job by several seconds. */
   private static final long MIN_CRITICAL_TASK_BYTES = 256 << 20;
@@ -38,6 +40,8 @@ final class SpeculationPolicy {
   private final AttemptTable attempts;
   private final Map<Stage, StageTimes> timesByStage = new WeakHashMap<>();
   private long nextSpeculationMillis;
+  private long nextInputCheckMillis;
+  private int checkedDegradationCount;
 
   SpeculationPolicy(
       DriverContext context,
@@ -57,6 +61,32 @@ final class SpeculationPolicy {
     nextSpeculationMillis = context.getTimeMillis() + SPECULATION_BACKOFF_MILLIS;
   }
 
+  /**
+   * Recomputes the inputs that attempts of {@code tasks} read from degraded workers, and then has
+   * those attempts duplicated.
+   */
+  void checkInputs(Collection<Task> tasks) {
+    boolean newlyDegraded = checkedDegradationCount != workers.getDegradationCount();
+    if (!newlyDegraded
+        && (checkedDegradationCount == 0 || context.getTimeMillis() < nextInputCheckMillis)) {
+      return;
+    }
+    checkedDegradationCount = workers.getDegradationCount();
+    nextInputCheckMillis = context.getTimeMillis() + INPUT_CHECK_MILLIS;
+    for (Task task : List.copyOf(tasks)) {
+      TaskAttempt attempt = task.attempts.isEmpty() ? null : task.attempts.getLast();
+      if (attempt == null || !(newlyDegraded || attempt.readsFromDegradedWorker)) {
+        continue;
+      }
+      boolean reliable = task.hasReliableInputs();
+      attempt.inputsReplaced |= attempt.readsFromDegradedWorker && reliable;
+      attempt.readsFromDegradedWorker = !reliable;
+      if (!reliable) {
+        task.prepareInputs();
+      }
+    }
+  }
+
   StageTimes getTimes(Stage stage) {
     return timesByStage.computeIfAbsent(stage, _ -> new StageTimes(loads));
   }
@@ -74,7 +104,8 @@ final class SpeculationPolicy {
 
   void moveOrDuplicateAttempt(TaskAttempt attempt, long now) {
     Task task = attempt.task;
-    boolean suspect = selector.isSuspect(attempt.worker, task.getWorkBytes());
+    boolean suspect =
+        attempt.inputsReplaced || selector.isSuspect(attempt.worker, task.getWorkBytes());
     if (attempt.state == AttemptStatus.State.QUEUED) {
       moveAttempt(attempt, now);
     } else if (now >= nextSpeculationMillis

@@ -92,6 +92,18 @@ public abstract class Task {
   /** Returns whether all inputs can be read, and requests the recovery of those that cannot. */
   protected abstract boolean prepareInputs();
 
+  /** Returns whether no input has to be read from a degraded or unresponsive worker. */
+  boolean hasReliableInputs() {
+    return true;
+  }
+
+  /** Returns whether a rerun could put the output on a healthy worker. */
+  final boolean canRerunElsewhere() {
+    return rerunnable
+        && (getRequiredWorkers().isEmpty()
+            || getRequiredWorkers().stream().anyMatch(WorkerState::isHealthy));
+  }
+
   /** Returns the input bytes that each worker holds. */
   protected abstract Map<WorkerState, Long> getLocalBytes();
 

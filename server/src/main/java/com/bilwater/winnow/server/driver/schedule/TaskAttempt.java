@@ -42,6 +42,12 @@ public final class TaskAttempt {
   long statusMillis;
   boolean cancelled;
 
+  /** Whether it was given an input that only a degraded worker holds. */
+  boolean readsFromDegradedWorker;
+
+  /** Whether a new attempt could read that input from a healthy worker. */
+  boolean inputsReplaced;
+
   /** The idle worker that gets the task if this attempt can be dequeued before it starts. */
   @Nullable WorkerState moveTarget;
 

@@ -57,7 +57,7 @@ public final class TaskScheduler {
     placement = storage.placement;
     selector = new WorkerSelector(context, workers, placement, loads);
     allocator = new QuotaAllocator(storage.quotas, placement);
-    attempts = new AttemptTable(context, storage, allocator, loads, selector);
+    attempts = new AttemptTable(context, workers, storage, allocator, loads, selector);
     speculation = new SpeculationPolicy(context, workers, loads, selector, attempts);
     dispatcher = new AttemptDispatcher(context, workers, storage, loads, this::applyStatus);
   }
@@ -141,6 +141,7 @@ public final class TaskScheduler {
     long now = context.getTimeMillis();
     attempts.expireAttempts(now);
     selector.startPass();
+    speculation.checkInputs(startedTasks);
     blockedRecords = Long.MAX_VALUE;
     for (Task task : List.copyOf(startedTasks)) {
       advanceTask(task, maxStageIndex, now);
@@ -162,7 +163,7 @@ public final class TaskScheduler {
   private void advanceTask(Task task, int maxStageIndex, long now) {
     if (!task.missingBlocks.isEmpty()
         && task.missingBlocks.stream()
-            .allMatch(task.stage.durable ? Block::isAvailable : Block::hasReliableHolder)) {
+            .allMatch(task.canRerunElsewhere() ? Block::hasReliableHolder : Block::isAvailable)) {
       withdrawTask(task);
       return;
     }
