@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param taskMemoryBytes the off-heap memory that tasks share, and so the largest reservation
  * @param shortLaneBytes off-heap memory that only short tasks may use
  * @param hugePagesEnabled whether the heap and the code cache use huge pages. They speed up message
- *     handlers, and take 4 MiB that the reserve with TLS lacks; see journal/worker-overhead.md
+ *     handlers, and take 4 MiB that the reserve of a budget under 512 MiB lacks; see
+ *     journal/worker-overhead.md
  */
 public record MemoryBudget(
     int coreCount,
@@ -42,7 +43,7 @@ public record MemoryBudget(
     long surplus = Math.max(0, total - BASE_MEBIBYTES);
     long heap = (tlsEnabled ? 36 : 32) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 32);
     long reserve =
-        (tlsEnabled ? 134 : 126) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
+        (tlsEnabled ? 138 : 128) + 4L * coreCount + Math.min(surplus / 8, 128 + surplus / 64);
     long shortLane = 6 + surplus / 128;
     long taskMemory = total - heap - reserve - extraReserveMebibytes - shortLane;
     if (coreCount < 1 || taskMemory < MIN_TASK_MEBIBYTES) {
@@ -50,10 +51,14 @@ public record MemoryBudget(
           ErrorCode.INVALID_PARAMETER,
           ("--memory %dm with --cores %d leaves less than %d MiB for tasks; use at least 1 core,"
                   + " and %dm plus 12m per core")
-              .formatted(total, coreCount, MIN_TASK_MEBIBYTES, 190 + extraReserveMebibytes));
+              .formatted(total, coreCount, MIN_TASK_MEBIBYTES, 194 + extraReserveMebibytes));
     }
     return new MemoryBudget(
-        coreCount, heap * MEBIBYTE, taskMemory * MEBIBYTE, shortLane * MEBIBYTE, !tlsEnabled);
+        coreCount,
+        heap * MEBIBYTE,
+        taskMemory * MEBIBYTE,
+        shortLane * MEBIBYTE,
+        surplus >= BASE_MEBIBYTES);
   }
 
   /** Returns how many of {@code availableCoreCount} cores {@code memoryBytes} can keep busy. */

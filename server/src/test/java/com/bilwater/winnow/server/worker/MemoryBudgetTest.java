@@ -9,9 +9,9 @@ class MemoryBudgetTest {
   @Test
   void acceptsTheBudgetThatItsRefusalNames() {
     assertThatThrownBy(() -> MemoryBudget.create(128L << 20, 1, true))
-        .hasMessageContaining("190m plus 12m per core");
+        .hasMessageContaining("194m plus 12m per core");
     for (int coreCount = 1; coreCount <= 256; coreCount++) {
-      long memoryBytes = (190L + 12L * coreCount) << 20;
+      long memoryBytes = (194L + 12L * coreCount) << 20;
       assertThat(MemoryBudget.create(memoryBytes, coreCount, true).taskMemoryBytes())
           .isGreaterThanOrEqualTo(16 << 20);
     }
