@@ -241,7 +241,7 @@ final class SimulatedFleet implements AutoCloseable {
               lease,
               index,
               manifest,
-              new RoundReport("round", 1, 1, 1, 1, 1, 1, 1, 1, 1),
+              new RoundReport("round", 1, 1, 1, 1, 1, 1, 1, 1, 1, List.of()),
               JobCounters.ZERO));
     }
     requests.add(new CatalogMessage.PublishResult(lease, createResult(random), JobCounters.ZERO));

@@ -14,10 +14,13 @@ public sealed interface TaskMessage extends Message {
    * cancelled attempt for some minutes and never starts one twice. It cancels attempts that no
    * request has named for a minute.
    *
+   * @param workerIncarnation another incarnation rejects the request, because it does not know what
+   *     the attempts have written
    * @param dequeuedIds the attempts to cancel only if they are still queued
    */
   record UpdateAttempts(
       JobLease lease,
+      long workerIncarnation,
       String driverAddress,
       List<Attempt> started,
       List<Long> cancelledIds,

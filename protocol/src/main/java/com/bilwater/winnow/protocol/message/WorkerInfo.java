@@ -1,5 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import java.util.Comparator;
 
@@ -43,6 +45,17 @@ public record WorkerInfo(
   public String getHostName() {
     return address.substring(
         0, address.contains(":") ? address.lastIndexOf(':') : address.length());
+  }
+
+  /**
+   * Throws {@code CANCELLED} unless a request for {@code expectedIncarnation} is meant for this
+   * process.
+   */
+  public void requireIncarnation(long expectedIncarnation) {
+    if (expectedIncarnation != incarnation) {
+      throw new WinnowException(
+          ErrorCode.CANCELLED, "The request was for an earlier process of " + id);
+    }
   }
 
   /** Returns this worker in another state. */

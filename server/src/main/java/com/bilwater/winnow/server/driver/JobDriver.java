@@ -110,7 +110,9 @@ public final class JobDriver {
             stage.name,
             stage.countFinishedTasks(),
             stage.tasks.size(),
-            context.getWaitSubject(),
+            context.getWaitSubject() == null && scheduler.isWaitingForCore()
+                ? "a free core"
+                : context.getWaitSubject(),
             !getUploads().stream().allMatch(Upload::isComplete),
             storage.replicator.countUnderReplicatedBlocks(),
             context.getCounters()));

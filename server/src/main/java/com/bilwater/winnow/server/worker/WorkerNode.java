@@ -237,17 +237,15 @@ public final class WorkerNode implements AutoCloseable {
       return switch (request) {
         case BlockMessage message -> storage.handleRequest(message, body);
         case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
-          if (incarnation != workerInfo.incarnation()) {
-            throw new WinnowException(
-                ErrorCode.CANCELLED,
-                workerInfo.id() + " has restarted since its quota was granted");
-          }
+          workerInfo.requireIncarnation(incarnation);
           yield storage.handleRequest(store, body);
         }
-        case TaskMessage.UpdateAttempts update ->
-            Reply.of(
-                new TaskMessage.AttemptStatuses(
-                    tasks.updateAttempts(update), storage.getFreeBytes()));
+        case TaskMessage.UpdateAttempts update -> {
+          workerInfo.requireIncarnation(update.workerIncarnation());
+          yield Reply.of(
+              new TaskMessage.AttemptStatuses(
+                  tasks.updateAttempts(update), storage.getFreeBytes()));
+        }
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.CollectPartLists group -> Reply.of(partLister.collectPartLists(group));
         case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));

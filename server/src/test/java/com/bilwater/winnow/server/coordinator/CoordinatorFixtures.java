@@ -116,7 +116,7 @@ public final class CoordinatorFixtures {
         lease,
         roundIndex,
         MANIFEST,
-        new RoundReport("round", 10, 5, 5, 1, 1, 0.5, 1, 1, 0.5),
+        new RoundReport("round", 10, 5, 5, 1, 1, 0.5, 1, 1, 0.5, List.of()),
         JobCounters.ZERO);
   }
 

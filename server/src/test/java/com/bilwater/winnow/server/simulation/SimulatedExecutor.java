@@ -33,6 +33,7 @@ final class SimulatedExecutor {
   }
 
   Message updateAttempts(TaskMessage.UpdateAttempts request) {
+    worker.info.requireIncarnation(request.workerIncarnation());
     worker.checkLease(request.lease());
     Map<Long, SimulatedAttempt> attempts =
         attemptsByLease.computeIfAbsent(request.lease(), _ -> new LinkedHashMap<>());

@@ -111,9 +111,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
     switch (request) {
       case BlockMessage message -> storage.handleRequest(message, onReply);
       case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
-        if (incarnation != info.incarnation()) {
-          throw new WinnowException(ErrorCode.CANCELLED, address + " has restarted");
-        }
+        info.requireIncarnation(incarnation);
         storage.handleRequest(store, onReply);
       }
       case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));

@@ -107,6 +107,8 @@ class SlowWorkerTest extends ScriptedScenario {
 
     assertThat(loop.getTimeMillis()).isLessThan(30_000);
     assertThat(getStartedAttempts(SyntheticTask::isReduceTask)).hasSize(2);
+    assertThat(getEntry().execution().rounds().getFirst().rerunWorkerIds())
+        .contains(holder.address);
     assertJobSucceeds();
   }
 
@@ -133,6 +135,28 @@ class SlowWorkerTest extends ScriptedScenario {
                 .orElseThrow()));
 
     assertThat(getStartedAttempts(task -> !task.isReduceTask())).hasSize(8);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void reportsAJobThatWaitsForTheCoresOfAnother() {
+    startCluster(4, 1, LARGE_DISK_BYTES);
+    delayTasks(task -> !task.isReduceTask(), 10_000);
+    submitJob(new JobShape(1, 4, 1, 1, false, 8), 4_000_000, 1);
+    waitForAcceptance();
+    submitJob(new JobShape(1, 1, 1, 1, false, 8), 1000, 1);
+
+    waitUntil(
+        "the second job reports its wait",
+        () ->
+            cluster.catalog.getLastJobId() == 2
+                && String.valueOf(
+                        cluster
+                            .coordinator
+                            .leader
+                            .getJobStatus(cluster.catalog.getJob(2))
+                            .progress())
+                    .contains("a free core"));
     assertJobSucceeds();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
@@ -70,6 +71,41 @@ class WorkerLossTest extends ScriptedScenario {
     assertThat(getStartedAttempts().getLast().bufferedRecords())
         .isEqualTo(RecordCap.create(0.8, 0, 8).bufferedRecords() / 2);
     faults.destroyWorker(cluster.getWorker(lost));
+    assertJobSucceeds();
+  }
+
+  /** The new process would report the cancelled attempt as one that never ran. */
+  @Test
+  void deletesTheUnreportedBlocksOfAnAttemptWhoseWorkerRestarts() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 20_000);
+    submitJob(new JobShape(1, 1, 1, 1, false, 8), 60_000_000, 1);
+    waitUntil(
+        "a block is copied",
+        () -> getMessages(BlockMessage.StoreOutcome.class).findAny().isPresent());
+    SentMessage copy =
+        sentMessages.stream()
+            .filter(
+                sent ->
+                    sent.message() instanceof TaskMessage.StoreOutput
+                        && !sent.source().equals(getDriverHost().address))
+            .findFirst()
+            .orElseThrow();
+    SimulatedWorker writer = cluster.getWorker(copy.source());
+    SimulatedBlock block =
+        job.blocks.get(((TaskMessage.StoreOutput) copy.message()).request().blockId());
+    assertThat(getMessages(DriverMessage.AttemptFinished.class))
+        .noneMatch(
+            finished ->
+                finished.status().output() != null
+                    && !finished.status().output().streams().isEmpty());
+    assertThat(getHolders(block)).contains(writer);
+
+    faults.injectFault(FaultInjector.Fault.CRASH, writer, 1500);
+    waitForAcceptance();
+    loop.advanceTime(5000);
+    assertThat(getEntry().isFinished()).isFalse();
+    assertThat(block.replicas).isEmpty();
     assertJobSucceeds();
   }
 

@@ -10,6 +10,9 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +27,7 @@ public final class DriverContext {
 
   private static final Logger LOG = LoggerFactory.getLogger(DriverContext.class);
   private static final long COORDINATOR_RETRY_MILLIS = 50;
+  private static final int MAX_RERUN_WORKER_IDS = 8;
 
   /** A driver that reaches no coordinator for this long stops; the next leader replaces it. */
   private static final long COORDINATOR_TIMEOUT_MILLIS = 120_000;
@@ -45,6 +49,7 @@ public final class DriverContext {
 
   private final Runnable advanceAction;
   private final long originMillis;
+  private final Set<String> rerunWorkerIds = new LinkedHashSet<>();
   private long peakHeldRecords;
   private long lastSequence;
   private boolean advanceScheduled;
@@ -125,6 +130,20 @@ public final class DriverContext {
   public void countRerun(boolean speculative) {
     rerunTaskCount++;
     speculativeTaskCount += speculative ? 1 : 0;
+  }
+
+  /** Records that {@code worker} has lost, failed or delayed work that is repeated. */
+  public void recordRerunCause(WorkerState worker) {
+    if (rerunWorkerIds.size() < MAX_RERUN_WORKER_IDS) {
+      rerunWorkerIds.add(worker.getInfo().id());
+    }
+  }
+
+  /** Returns the first causes of reruns since the last call. */
+  public List<String> takeRerunWorkerIds() {
+    List<String> ids = List.copyOf(rerunWorkerIds);
+    rerunWorkerIds.clear();
+    return ids;
   }
 
   public void setAdvanceDelayMillis(long delayMillis) {

@@ -178,7 +178,8 @@ final class RoundExecution implements CommitQueue.Commit {
             (endMillis - startMillis) / 1e3,
             mapStage.tasks.size() + reduceStage.tasks.size(),
             maxTaskMemoryBytes,
-            Math.max(mapStage.getMaxRunMillis(), reduceStage.getMaxRunMillis()) / 1e3);
+            Math.max(mapStage.getMaxRunMillis(), reduceStage.getMaxRunMillis()) / 1e3,
+            context.takeRerunWorkerIds());
     return new CatalogMessage.CommitRound(
         context.lease, roundIndex, manifest, report, context.getCounters());
   }

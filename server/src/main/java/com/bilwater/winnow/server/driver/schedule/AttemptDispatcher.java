@@ -63,6 +63,7 @@ final class AttemptDispatcher {
     int activeWorkerCount = 0;
     int updateCount = 0;
     for (WorkerState worker : workers.getRing()) {
+      endRestartedAttempts(worker);
       activeWorkerCount += isActive(worker) ? 1 : 0;
       if (worker.isUpdatePending() && worker.isHealthy()) {
         runCount += loads.getValue(worker).updateRunCount;
@@ -95,6 +96,17 @@ final class AttemptDispatcher {
       if (runCount < limits.getRunCount() && updateCount++ < limits.updateCount()) {
         runCount += sendUpdate(worker, now);
       }
+    }
+  }
+
+  /** Ends the attempts that an earlier process of {@code worker} was given. */
+  private void endRestartedAttempts(WorkerState worker) {
+    List<TaskAttempt> attempts = loads.getValue(worker).attempts;
+    while (!attempts.isEmpty()
+        && attempts.getFirst().workerIncarnation != worker.getInfo().incarnation()) {
+      statusConsumer.accept(
+          new AttemptStatus(
+              attempts.getFirst().id, AttemptStatus.State.UNKNOWN, -1, 0, null, null, List.of()));
     }
   }
 
@@ -151,6 +163,7 @@ final class AttemptDispatcher {
     Message request =
         new TaskMessage.UpdateAttempts(
             context.lease,
+            worker.getInfo().incarnation(),
             context.environment.getHost().address(),
             started,
             cancelledIds,

@@ -158,6 +158,7 @@ final class AttemptTable {
     for (int index = task.attempts.size() - 1; index >= 0; index--) {
       TaskAttempt attempt = task.attempts.get(index);
       if (attempt.worker.isLost()) {
+        context.recordRerunCause(attempt.worker);
         cancelAttempt(attempt);
       } else if (responsive == null && attempt.worker.isResponsive()) {
         responsive = attempt;

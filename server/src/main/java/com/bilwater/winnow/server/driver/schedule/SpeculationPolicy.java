@@ -115,6 +115,9 @@ final class SpeculationPolicy {
             task,
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {
       context.countRerun(true);
+      if (!task.critical && !attempt.inputsReplaced) {
+        context.recordRerunCause(attempt.worker);
+      }
       task.critical = false;
     }
   }

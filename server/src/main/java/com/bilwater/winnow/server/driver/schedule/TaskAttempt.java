@@ -17,6 +17,7 @@ public final class TaskAttempt {
   final WorkerState worker;
   final Task.Resources resources;
   final long launchMillis;
+  final long workerIncarnation;
 
   /** The cores of its worker that it uses. */
   final int slotCount;
@@ -56,6 +57,7 @@ public final class TaskAttempt {
     this.task = task;
     this.worker = worker;
     this.launchMillis = launchMillis;
+    workerIncarnation = worker.getInfo().incarnation();
     this.resources = resources;
     slotCount = Math.clamp(resources.maxThreadCount(), 1, worker.getInfo().slotCount());
     progressMillis = launchMillis;

@@ -22,10 +22,12 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** Runs tasks until each has one successful attempt, and retries those that fail. */
 public final class TaskScheduler {
+  private static final long REPORTED_QUEUE_MILLIS = 1000;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -108,6 +110,8 @@ public final class TaskScheduler {
     }
     if (activeTasks.add(task)) {
       startedTasks.add(task);
+      Optional.ofNullable(workers.findByIndex(task.localityGroup))
+          .ifPresent(context::recordRerunCause);
       context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
       context.requestAdvance();
     }
@@ -123,6 +127,20 @@ public final class TaskScheduler {
 
   public Set<Task> getActiveTasks() {
     return activeTasks;
+  }
+
+  /** Returns whether no attempt runs, and one has been queued behind other jobs for a second. */
+  public boolean isWaitingForCore() {
+    boolean queuedLong = false;
+    for (Task task : startedTasks) {
+      for (TaskAttempt attempt : task.attempts) {
+        if (attempt.state != AttemptStatus.State.QUEUED) {
+          return false;
+        }
+        queuedLong |= attempt.statusMillis - attempt.launchMillis >= REPORTED_QUEUE_MILLIS;
+      }
+    }
+    return queuedLong;
   }
 
   public Set<Task> getStartedTasks() {
@@ -314,6 +332,9 @@ public final class TaskScheduler {
         "%s failed on %s with %s"
             .formatted(task.getLabel(), attempt.worker.getInfo().id(), reason.code()));
     attempts.recordWriteFailures(attempt, reason.code(), replicaFailures);
+    if (reason.code() != ErrorCode.BLOCK_UNAVAILABLE) {
+      context.recordRerunCause(attempt.worker);
+    }
     RetryPolicy.recordFailure(
         task, attempt.worker, reason, now, context.settings.waitTimeoutMillis());
     if (task.failure != null) {

@@ -110,7 +110,7 @@ class TaskServiceTest {
     List<AttemptStatus> statuses =
         service.updateAttempts(
             new TaskMessage.UpdateAttempts(
-                LEASE, "", List.of(), List.of(), List.of(1L, 2L), List.of()));
+                LEASE, 1, "", List.of(), List.of(), List.of(1L, 2L), List.of()));
 
     assertThat(statuses)
         .extracting(AttemptStatus::state)
@@ -169,7 +169,7 @@ class TaskServiceTest {
     return service
         .updateAttempts(
             new TaskMessage.UpdateAttempts(
-                LEASE, address, started, cancelledIds, List.of(), queriedIds))
+                LEASE, 1, address, started, cancelledIds, List.of(), queriedIds))
         .getFirst();
   }
 
