@@ -7,7 +7,7 @@ import time
 import uuid
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from .download import download_table
 from .model import Job, WinnowError
@@ -83,8 +83,10 @@ class Client:
     def get_job(self, job_id: str) -> Job:
         return self._request_job("GET", _get_job_path(job_id))
 
-    def list_jobs(self) -> list[Job]:
-        return [Job.from_json(job) for job in self._transport.request_json("GET", "/v1/jobs")["jobs"]]
+    def list_jobs(self, request_id: str | None = None) -> list[Job]:
+        """Returns all retained jobs, or those of one request or batch."""
+        query = "" if request_id is None else "?" + urlencode({"request_id": request_id})
+        return [Job.from_json(job) for job in self._transport.request_json("GET", "/v1/jobs" + query)["jobs"]]
 
     def cancel_job(self, job_id: str) -> Job:
         return self._request_job("POST", f"{_get_job_path(job_id)}/cancel")

@@ -1,9 +1,45 @@
 // DOM builders and number formats. Strings become text nodes, so users' text is never parsed as HTML.
 
+/** Creates an element. The property `key` identifies it among its siblings across refreshes. */
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
   return element;
+}
+
+const getIdentity = (node) => `${node.nodeName} ${node.key ?? ""}`;
+
+/** Makes the children of `parent` equal to `nodes` by editing the existing ones, which keep their scroll offset, focus and selection. */
+export function updateChildren(parent, nodes) {
+  const unusedChildren = Map.groupBy(parent.childNodes, getIdentity);
+  const children = nodes.filter((node) => node !== "").map((node) => {
+    const child = unusedChildren.get(getIdentity(node))?.shift();
+    return child ? updateNode(child, node) : node;
+  });
+  [...unusedChildren.values()].flat().forEach((child) => child.remove());
+  let next = parent.firstChild;
+  for (const child of children) {
+    if (child === next) {
+      next = next.nextSibling;
+    } else {
+      parent.insertBefore(child, next);
+    }
+  }
+}
+
+function updateNode(node, source) {
+  if (node.isEqualNode(source)) {
+    return node;
+  }
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = source.data;
+    return node;
+  }
+  node.getAttributeNames().filter((name) => !source.hasAttribute(name)).forEach((name) => node.removeAttribute(name));
+  // The content security policy allows styles only through the style object.
+  source.getAttributeNames().forEach((name) => (name === "style" ? (node.style.cssText = source.style.cssText) : node.setAttribute(name, source.getAttribute(name))));
+  updateChildren(node, [...source.childNodes]);
+  return node;
 }
 
 /** Creates a table. Each column is [heading, row => cell content, CSS class]. */
@@ -11,10 +47,10 @@ export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) {
     return createNote(emptyText);
   }
-  const createRow = (tag, getContent) =>
-    createElement("tr", {}, ...columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getContent(column))));
+  const createRow = (tag, getContent, key) =>
+    createElement("tr", { key }, ...columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getContent(column))));
   const head = createElement("thead", {}, createRow("th", (column) => column[0]));
-  const body = createElement("tbody", {}, ...rows.map((row) => createRow("td", (column) => column[1](row))));
+  const body = createElement("tbody", {}, ...rows.map((row) => createRow("td", (column) => column[1](row), row.id)));
   return createElement("div", { className: "table" }, createElement("table", {}, head, body));
 }
 

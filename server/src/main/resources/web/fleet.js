@@ -20,6 +20,7 @@ const NODE_COLUMNS = [
 
 export async function renderFleet(api, matchesFilter) {
   const cluster = await api.fetchJson("/v1/cluster");
+  document.title = "Fleet - Winnow";
   const workers = cluster.nodes.filter((node) => node.role === "worker");
   const listedWorkers = workers
     .filter((node) => matchesFilter(node.id, node.machine_id, node.rack, node.state, node.address))
@@ -27,8 +28,8 @@ export async function renderFleet(api, matchesFilter) {
   return [
     createFigures({
       "Workers up": `${countByState(workers, "UP")} of ${formatCount(workers.length)}`,
-      "Degraded": countByState(workers, "DEGRADED"),
-      "Down": countByState(workers, "DOWN"),
+      "Degraded": countByState(cluster.nodes, "DEGRADED"),
+      "Down": countByState(cluster.nodes, "DOWN"),
       "Draining or drained": countByState(workers, "DRAINING", "DRAINED"),
       "Under-replicated blocks": formatCount(cluster.under_replicated_block_count),
       "Stored": formatBytes(workers.reduce((sum, node) => sum + node.stored_bytes, 0)),

@@ -1,57 +1,33 @@
 // One job: its rounds, result, centers and events.
 import { createBar, createElement, createFigures, createHeading, createNote, createStateLabel, createTable, formatBytes, formatCount, formatSeconds } from "./elements.js";
-import { describeProgress } from "./jobs.js";
-
-const PLOT_WIDTH = 1000;
-const PLOT_HEIGHT = 500;
-const PLOT_MARGIN = 16;
-const MAX_MARKER_RADIUS = 9;
+import { createLateLabel, describeProgress } from "./jobs.js";
+import { createCenterPlot } from "./plot.js";
 
 const plotsByJobId = new Map();
 
+/** Returns the records that the next round still reads, or the result's after the last round. */
+function countRecordsLeft(job, round) {
+  const recordCount = job.rounds[job.rounds.indexOf(round) + 1]?.input_records ?? job.result?.record_count;
+  // Rounds on string ids also read the rows of their dictionary.
+  return recordCount === undefined ? undefined : Math.min(recordCount, job.input.record_count);
+}
+
 function createRoundTable(job) {
-  const maxRecordCount = Math.max(...job.rounds.flatMap((round) => [round.input_records, round.output_records]));
   return createTable([
     ["Round", (round) => `${job.rounds.indexOf(round) + 1}. ${round.name}`],
     ["Records in", (round) => formatCount(round.input_records), "number"],
-    ["Records left", (round) => formatCount(round.output_records), "number"],
-    ["", (round) => createBar(maxRecordCount, ["value", round.output_records])],
+    ["Written", (round) => formatCount(round.output_records), "number"],
+    ["Records left", (round) => countRecordsLeft(job, round)?.toLocaleString("en-US") ?? "", "number"],
+    ["", (round) => createBar(job.input.record_count, ["value", countRecordsLeft(job, round) ?? 0])],
     ["Peak task memory", (round) => formatBytes(round.max_task_memory_bytes), "number"],
     [`of ${formatBytes(job.task_memory_bytes)}`, (round) => createBar(job.task_memory_bytes, ["value", round.max_task_memory_bytes])],
     ["Shuffled", (round) => formatBytes(round.shuffle_bytes), "number"],
     ["Tasks", (round) => formatCount(round.task_count), "number"],
+    ["Reruns from", (round) => (round.rerun_worker_ids ?? []).join(", "), "name"],
     ["Time", (round) => formatSeconds(round.seconds), "number"],
     ["Slowest task", (round) => formatSeconds(round.max_task_seconds), "number"],
     ["of the round", (round) => createBar(round.seconds, ["value", round.max_task_seconds])],
   ], job.rounds, "No round has committed.");
-}
-
-/** Plots a CSV table of center, two coordinates and point_count, with equal scales on both axes. */
-function createCenterPlot(csv) {
-  const [header, ...rows] = csv.trim().split("\n").map((line) => line.split(","));
-  if (header[3] !== "point_count") {
-    return [];
-  }
-  const axes = (/^lat/i.test(header[1]) ? [2, 1] : [1, 2]).map((index) => {
-    const values = rows.map((row) => Number(row[index]));
-    const min = values.reduce((left, right) => Math.min(left, right));
-    const max = values.reduce((left, right) => Math.max(left, right));
-    return { values, middle: (min + max) / 2, extent: max - min || 1, label: `${header[index]} from ${Number(min.toPrecision(4))} to ${Number(max.toPrecision(4))}` };
-  });
-  const [x, y] = axes;
-  const scale = Math.min((PLOT_WIDTH - 2 * PLOT_MARGIN) / x.extent, (PLOT_HEIGHT - 2 * PLOT_MARGIN) / y.extent);
-  const maxPointCount = rows.reduce((max, row) => Math.max(max, Number(row[3])), 1);
-  const description = `${formatCount(rows.length)} centers. Horizontal: ${x.label}. Vertical: ${y.label}. Larger markers have more points.`;
-  const canvas = createElement("canvas", { width: PLOT_WIDTH, height: PLOT_HEIGHT, role: "img", ariaLabel: description });
-  const context = canvas.getContext("2d");
-  context.fillStyle = "rgb(60 125 225 / 55%)";
-  rows.forEach((row, index) => {
-    context.beginPath();
-    context.arc(PLOT_WIDTH / 2 + (x.values[index] - x.middle) * scale, PLOT_HEIGHT / 2 - (y.values[index] - y.middle) * scale,
-      Math.max(1.5, MAX_MARKER_RADIUS * Math.sqrt(Number(row[3]) / maxPointCount)), 0, 2 * Math.PI);
-    context.fill();
-  });
-  return [createHeading("Centers"), canvas, createNote(description)];
 }
 
 async function getCenterPlot(api, job) {
@@ -60,7 +36,7 @@ async function getCenterPlot(api, job) {
   }
   try {
     if (!plotsByJobId.has(job.id)) {
-      plotsByJobId.set(job.id, createCenterPlot(await api.fetchText(`/v1/jobs/${job.id}/centers`)));
+      plotsByJobId.set(job.id, createCenterPlot(await api.fetchText(`/v1/jobs/${job.id}/centers`), job.input));
     }
     return plotsByJobId.get(job.id);
   } catch (error) {
@@ -85,13 +61,15 @@ function renderResult({ tables, digest, ...figures }) {
 export async function renderJob(api, jobId) {
   const [job, { events }] = await Promise.all([api.fetchJson(`/v1/jobs/${jobId}`), api.fetchJson(`/v1/jobs/${jobId}/events`)]);
   const notice = job.reason ? `${job.reason.code}: ${job.reason.message}` : job.progress && describeProgress(job.progress);
+  document.title = `${job.name} (job ${job.id}) - Winnow`;
   return [
-    createElement("h1", {}, `${job.name} (${job.type} job ${job.id}) `, createStateLabel(job.state)),
+    createElement("h1", {}, `${job.name} (${job.type} job ${job.id}) `, createStateLabel(job.state), " ", createLateLabel(job)),
     notice ? createElement("p", { className: "notice" }, notice) : "",
     createFigures({
       "Input records": job.input ? formatCount(job.input.record_count) : "unknown",
       "Loading": formatSeconds(job.load_seconds),
       "Computing": formatSeconds(job.compute_seconds),
+      ...(job.estimated_finish_millis === null ? {} : { "Estimated finish": new Date(job.estimated_finish_millis).toLocaleTimeString() }),
       "Rounds": `${job.committed_rounds} of ${job.planned_rounds}`,
       "Tasks": formatCount(job.task_count),
       "Reruns": formatCount(job.rerun_task_count),

@@ -1,24 +1,11 @@
 // The list of jobs with their timeline.
-import { countByState, createBar, createElement, createFigures, createHeading, createNote, createStateLabel, createTable, formatCount, formatSeconds } from "./elements.js";
+import { createBar, createElement, createFigures, createHeading, createNote, createStateLabel, createTable, formatCount, formatSeconds } from "./elements.js";
 
 const MAX_JOB_COUNT = 500;
-const BATCH_GAP_MILLIS = 10_000;
 
 const getEndMillis = (job) => job.submitted_at_millis + 1000 * (job.load_seconds + job.compute_seconds);
 
-/** Splits jobs wherever the cluster was idle, so that each night gets its own time axis. */
-function groupIntoBatches(jobs) {
-  const batches = [];
-  for (const job of jobs) {
-    if (batches.length === 0 || job.submitted_at_millis > batches.at(-1).endMillis + BATCH_GAP_MILLIS) {
-      batches.push({ startMillis: job.submitted_at_millis, endMillis: 0, jobs: [] });
-    }
-    const batch = batches.at(-1);
-    batch.endMillis = Math.max(batch.endMillis, getEndMillis(job));
-    batch.jobs.push(job);
-  }
-  return batches;
-}
+export const createLateLabel = (job) => (job.late ? createStateLabel("LATE") : "");
 
 export function describeProgress(progress) {
   if (progress.waiting_for) {
@@ -27,37 +14,57 @@ export function describeProgress(progress) {
   return progress.phase + (progress.task_count > 0 ? `, ${progress.finished_task_count} of ${progress.task_count} tasks` : "");
 }
 
-function renderBatch({ startMillis, endMillis, jobs }) {
-  const seconds = (endMillis - startMillis) / 1000;
-  const columns = [
+function createJobTable(jobs, startMillis, endMillis) {
+  return createTable([
     ["Id", (job) => job.id, "number"],
     ["Name", (job) => createElement("a", { href: `#jobs/${job.id}`, title: job.name }, job.name || `job ${job.id}`), "name"],
     ["Type", (job) => job.type, "name"],
-    ["State", (job) => createStateLabel(job.state)],
+    ["State", (job) => createElement("span", {}, createStateLabel(job.state), " ", createLateLabel(job))],
     ["Records", (job) => (job.input ? formatCount(job.input.record_count) : ""), "number"],
     ["Rounds", (job) => (job.input ? `${job.committed_rounds} of ${job.planned_rounds}` : ""), "number"],
     ["Time", (job) => formatSeconds(job.load_seconds + job.compute_seconds), "number"],
-    ["Timeline (gray: loading, blue: computing)", (job) => createBar(seconds,
+    ["Timeline (gray: loading, blue: computing)", (job) => createBar((endMillis - startMillis) / 1000,
       ["", (job.submitted_at_millis - startMillis) / 1000], ["loading", job.load_seconds], ["value", job.compute_seconds]), "wide"],
     ["Status", (job) => job.reason?.code ?? (job.progress ? describeProgress(job.progress) : ""), "text"],
-  ];
-  return [createHeading(`${new Date(startMillis).toLocaleString()}: ${formatSeconds(seconds)}`), createTable(columns, jobs)];
+  ], jobs);
+}
+
+function renderBatch(batch, jobs) {
+  const estimate = batch.estimated_finish_millis === null ? {} : {
+    "Progress": `${Math.floor(100 * batch.progress)}%`,
+    "Estimated finish": new Date(batch.estimated_finish_millis).toLocaleTimeString(),
+  };
+  return createElement("section", { key: `batch ${batch.id}` },
+    createHeading(`Batch ${batch.id}, ${new Date(batch.start_millis).toLocaleString()}`),
+    createFigures({
+      "Succeeded": `${formatCount(batch.succeeded_count)} of ${formatCount(batch.job_count)}`,
+      "Active": formatCount(batch.active_count),
+      "Without a result": formatCount(batch.failed_count),
+      "Late": formatCount(batch.late_count),
+      "Time": formatSeconds((batch.end_millis - batch.start_millis) / 1000),
+      ...estimate,
+    }),
+    createJobTable(jobs, batch.start_millis, batch.end_millis));
+}
+
+function renderSingleJobs(jobs) {
+  return createElement("section", { key: "single" }, createHeading("Single jobs"),
+    createJobTable(jobs.toReversed(), jobs[0].submitted_at_millis, Math.max(...jobs.map(getEndMillis))));
 }
 
 export async function renderJobs(api, matchesFilter) {
-  const { jobs } = await api.fetchJson(`/v1/jobs?limit=${MAX_JOB_COUNT}`);
-  const batches = groupIntoBatches(jobs)
-    .map((batch) => ({ ...batch, jobs: batch.jobs.filter((job) => matchesFilter(job.id, job.name, job.type, job.state)) }))
-    .filter((batch) => batch.jobs.length > 0);
+  const { jobs } = await api.fetchJson(`/v1/jobs?limit=${MAX_JOB_COUNT}&include_active=true`);
+  const { batches } = await api.fetchJson("/v1/batches");
+  document.title = "Jobs - Winnow";
+  const listedJobs = jobs.filter((job) => matchesFilter(job.id, job.name, job.type, job.state, job.request_id, job.late ? "late" : ""));
+  const jobsByBatch = Map.groupBy(listedJobs, (job) => job.batch_id);
+  const sections = batches.filter((batch) => jobsByBatch.has(batch.id)).map((batch) => [batch.start_millis, renderBatch(batch, jobsByBatch.get(batch.id))]);
+  if (jobsByBatch.has(null)) {
+    sections.push([jobsByBatch.get(null).at(-1).submitted_at_millis, renderSingleJobs(jobsByBatch.get(null))]);
+  }
   return [
-    createFigures({
-      "Loading": countByState(jobs, "LOADING"),
-      "Computing": countByState(jobs, "ACCEPTED", "RUNNING"),
-      "Succeeded": countByState(jobs, "SUCCEEDED"),
-      "Failed or refused": countByState(jobs, "FAILED", "REFUSED"),
-    }),
-    ...batches.reverse().flatMap(renderBatch),
-    batches.length === 0 ? createNote("No jobs to show.") : "",
-    jobs.length === MAX_JOB_COUNT ? createNote(`Only the latest ${MAX_JOB_COUNT} jobs are shown.`) : "",
+    ...sections.sort(([left], [right]) => right - left).map(([, section]) => section),
+    sections.length === 0 ? createNote("No jobs to show.") : "",
+    jobs.length >= MAX_JOB_COUNT ? createNote(`The tables list the active jobs and the latest ${MAX_JOB_COUNT}.`) : "",
   ];
 }

@@ -1,4 +1,5 @@
 // Sign-in, routing and periodic refresh. The page only sends GET requests.
+import { updateChildren } from "./elements.js";
 import { renderFleet } from "./fleet.js";
 import { renderJob } from "./job.js";
 import { renderJobs } from "./jobs.js";
@@ -6,21 +7,16 @@ import { renderJobs } from "./jobs.js";
 const REFRESH_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 15_000;
 
-const [main, login, tokenInput, filter, errorBanner, updated] =
-  ["main", "#login", "#token", "#filter", "#error", "#updated"].map((selector) => document.querySelector(selector));
+const [main, login, tokenInput, filter, errorBanner, updated, signOutButton] =
+  ["main", "#login", "#token", "#filter", "#error", "#updated", "#sign-out"].map((selector) => document.querySelector(selector));
 
 const api = {
   async fetchText(path) {
-    const response = await fetch(path, {
-      headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-      redirect: "manual",
+    // A follower relays these requests to the leader. The relative URL also works behind a reverse proxy.
+    const response = await fetch(`.${path}`, {
+      headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Winnow-Relay": "true" },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-    }).catch(() => Promise.reject(new Error("This coordinator is unreachable. Any other coordinator serves this page too.")));
-    if (response.type === "opaqueredirect") {
-      // Another coordinator leads now, and the request for the page is redirected to it.
-      location.reload();
-      throw new Error("Switching to the leading coordinator.");
-    }
+    }).catch(() => Promise.reject(new Error("This coordinator is unreachable, so the figures below are stale. Any other coordinator serves this page too.")));
     if (response.status === 401) {
       sessionStorage.removeItem("token");
       throw new Error("The token is not this cluster's client token.");
@@ -33,11 +29,12 @@ const api = {
   fetchJson: async (path) => JSON.parse(await api.fetchText(path)),
 };
 
+const findJobId = () => /^#jobs\/(\d+)$/.exec(location.hash)?.[1];
+
 function renderView() {
-  const jobId = /^#jobs\/(\d+)$/.exec(location.hash)?.[1];
+  const jobId = findJobId();
   const section = location.hash === "#fleet" ? "#fleet" : "#jobs";
   document.querySelectorAll("nav a").forEach((link) => (link.ariaCurrent = link.hash === section ? "page" : null));
-  filter.hidden = jobId !== undefined;
   const pattern = filter.value.trim().toLowerCase();
   const matchesFilter = (...texts) => texts.some((text) => text.toLowerCase().includes(pattern));
   return jobId ? renderJob(api, jobId) : (section === "#fleet" ? renderFleet : renderJobs)(api, matchesFilter);
@@ -57,18 +54,32 @@ async function refreshPage() {
     errorBanner.hidden = !error;
     errorBanner.textContent = error?.message;
     if (content) {
-      main.replaceChildren(...content);
+      updateChildren(main, content);
       updated.textContent = `Updated ${new Date().toLocaleTimeString()}`;
     }
   }
-  login.hidden = sessionStorage.getItem("token") !== null;
-  filter.hidden ||= !login.hidden;
+  const signedIn = sessionStorage.getItem("token") !== null;
+  login.hidden = signedIn;
+  signOutButton.hidden = !signedIn;
+  filter.hidden = !signedIn || findJobId() !== undefined;
+  if (!signedIn) {
+    main.replaceChildren();
+    updated.textContent = "";
+    document.title = "Sign in - Winnow";
+  }
   scheduleRefresh();
 }
 
-/** Skips a refresh while the tab is hidden or the user has selected text to copy. */
+/** Skips a refresh while the tab is hidden. */
 function scheduleRefresh() {
-  refreshTimer = setTimeout(() => (document.hidden || !getSelection().isCollapsed ? scheduleRefresh() : refreshPage()), REFRESH_INTERVAL_MILLIS);
+  refreshTimer = setTimeout(() => (document.hidden ? scheduleRefresh() : refreshPage()), REFRESH_INTERVAL_MILLIS);
+}
+
+/** Shows the view of the current history entry, which has its own filter. */
+function showView() {
+  filter.value = history.state?.filter ?? "";
+  main.replaceChildren();
+  refreshPage();
 }
 
 login.addEventListener("submit", (event) => {
@@ -77,10 +88,13 @@ login.addEventListener("submit", (event) => {
   login.reset();
   refreshPage();
 });
-filter.addEventListener("input", refreshPage);
-addEventListener("hashchange", () => {
-  filter.value = "";
-  main.replaceChildren();
+signOutButton.addEventListener("click", () => {
+  sessionStorage.removeItem("token");
   refreshPage();
 });
-refreshPage();
+filter.addEventListener("input", () => {
+  history.replaceState({ filter: filter.value }, "");
+  refreshPage();
+});
+addEventListener("hashchange", showView);
+showView();

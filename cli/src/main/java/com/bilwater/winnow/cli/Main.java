@@ -5,6 +5,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.job.BatchCommand;
+import com.bilwater.winnow.cli.job.CancelCommand;
 import com.bilwater.winnow.cli.job.InspectCommand;
 import com.bilwater.winnow.cli.job.JobCommands;
 import com.bilwater.winnow.cli.job.ListCommand;
@@ -43,7 +44,7 @@ public final class Main {
           JobCommands.Wait.class,
           JobCommands.Result.class,
           JobCommands.Events.class,
-          JobCommands.Cancel.class,
+          CancelCommand.class,
           JobCommands.Delete.class,
           ListCommand.class,
           PlanCommand.class,

@@ -9,6 +9,8 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.BatchList;
+import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobEventList;
@@ -28,7 +30,9 @@ import com.bilwater.winnow.protocol.security.ClientCredentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -143,6 +147,17 @@ public final class WinnowClient {
 
   public List<JobStatus> listJobs() throws InterruptedException {
     return coordinators.requestJson(new Request("GET", "/v1/jobs"), JobList.class).jobs();
+  }
+
+  /** Returns the job with this request id, or the jobs of the batch with this id. */
+  public List<JobStatus> listJobs(String requestId) throws InterruptedException {
+    String path = "/v1/jobs?request_id=" + URLEncoder.encode(requestId, StandardCharsets.UTF_8);
+    return coordinators.requestJson(new Request("GET", path), JobList.class).jobs();
+  }
+
+  /** Returns the progress and the estimated finish time of each batch that has retained jobs. */
+  public List<BatchStatus> listBatches() throws InterruptedException {
+    return coordinators.requestJson(new Request("GET", "/v1/batches"), BatchList.class).batches();
   }
 
   /** Cancels the job unless it has finished, and returns its status. */

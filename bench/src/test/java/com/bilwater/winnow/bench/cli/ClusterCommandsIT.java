@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.bilwater.winnow.bench.cli.CommandRunner.Execution;
 import com.bilwater.winnow.cli.cluster.LocalCluster;
+import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobEventList;
@@ -51,6 +52,33 @@ class ClusterCommandsIT {
 
   private static JobStatus runJobCommand(int expectedStatus, String arguments) throws Exception {
     return runOnCluster(expectedStatus, arguments).readJson(JobStatus.class);
+  }
+
+  @Test
+  void retriesOnlyTheFailedJobsOfABatch() throws Exception {
+    Files.writeString(
+        directory.resolve("retried.json"),
+        """
+        {"jobs": [{"name": "ready", "type": "msf", "input": "examples/links.csv"},
+                  {"name": "delayed", "type": "msf", "input": "delayed.csv"}]}
+        """);
+    String batch = "batch retried.json --output retried --request-id night/1";
+    runOnCluster(ExitStatus.REFUSED, batch);
+    List<JobStatus> firstJobs = listJobs("night/1");
+    Files.writeString(directory.resolve("delayed.csv"), "source,target\n1,2\n");
+    runOnCluster(ExitStatus.REFUSED, batch);
+
+    runOnCluster(0, batch + " --retry-failed");
+
+    List<JobStatus> jobs = listJobs("night/1");
+    assertThat(jobs).extracting(JobStatus::name).containsExactly("ready", "delayed");
+    assertThat(firstJobs).extracting(JobStatus::id).contains(jobs.getFirst().id());
+    assertThat(directory.resolve("retried/ready.csv")).exists();
+    assertThat(directory.resolve("retried/delayed.csv")).exists();
+  }
+
+  private static List<JobStatus> listJobs(String requestId) throws Exception {
+    return runOnCluster(0, "list --request-id " + requestId).readJson(JobList.class).jobs();
   }
 
   @Test

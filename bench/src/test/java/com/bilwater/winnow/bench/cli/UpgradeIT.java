@@ -64,6 +64,7 @@ class UpgradeIT {
     } else {
       assertThat(runner.runWinnow(0, "status --json " + selection).readJson(JobStatus.class))
           .usingRecursiveComparison()
+          .ignoringExpectedNullFields()
           .isEqualTo(stored);
     }
     if (stored.state() == JobState.REFUSED) {

@@ -4,12 +4,15 @@ import com.bilwater.winnow.cli.cluster.TemporaryClusterOptions;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
 import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -18,12 +21,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,6 +67,13 @@ public final class BatchCommand implements Callable<Integer> {
       description = "csv or parquet. Default: csv.")
   private ResultFormat outputFormat = ResultFormat.CSV;
 
+  @Option(
+      names = "--retry-failed",
+      description =
+          "With the same --request-id: keep the jobs that succeeded or are active, and replace the"
+              + " others.")
+  private boolean failedRetried;
+
   @Mixin private final SubmissionOptions submission = new SubmissionOptions();
   @Mixin private final TemporaryClusterOptions cluster = new TemporaryClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
@@ -69,12 +81,18 @@ public final class BatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<JobSpec> jobs = BatchManifest.readJobs(manifestFile);
+    if (failedRetried && !submission.hasRequestId()) {
+      throw new UsageException("--retry-failed requires the --request-id of the earlier batch");
+    }
     WinnowClient client = cluster.createClient();
     BatchDirectory directory = new BatchDirectory(outputDirectory, outputFormat);
     directory.validateFiles(jobs);
     long startNanos = System.nanoTime();
     client.checkConnection();
     directory.moveEarlierResults(jobs);
+    if (failedRetried) {
+      deleteFailedJobs(client, jobs);
+    }
     System.err.println(
         "Submitting " + jobs.size() + " jobs with --request-id " + submission.getRequestId());
 
@@ -103,6 +121,25 @@ public final class BatchCommand implements Callable<Integer> {
         .map(JobOutcome::getExitStatus)
         .min(Comparator.comparingInt(EXIT_STATUS_PRECEDENCE::indexOf))
         .orElse(ExitStatus.SUCCESS);
+  }
+
+  /** Frees the request ids of the manifest's jobs that have ended without a result. */
+  private void deleteFailedJobs(WinnowClient client, List<JobSpec> jobs)
+      throws InterruptedException {
+    Set<String> names = jobs.stream().map(JobSpec::name).collect(Collectors.toSet());
+    for (JobStatus job : client.listJobs(submission.getRequestId())) {
+      Reason reason = job.reason();
+      if (reason != null
+          && (job.state() != JobState.SUCCEEDED || job.isResultLost())
+          && job.batchId() != null
+          && names.contains(job.name())) {
+        System.err.println(
+            TextTable.escapeControlCharacters(
+                "Replacing job %s (%s), which ended with %s"
+                    .formatted(job.id(), job.name(), reason.code())));
+        client.deleteJob(job.id());
+      }
+    }
   }
 
   private JobOutcome runJob(

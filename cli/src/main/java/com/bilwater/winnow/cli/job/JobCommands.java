@@ -102,17 +102,6 @@ public final class JobCommands {
     }
   }
 
-  /** {@code winnow cancel}. */
-  @Command(name = "cancel", description = "Cancel a job unless it has ended.")
-  public static final class Cancel extends JobCommand {
-    @Override
-    public Integer call() throws IOException, InterruptedException {
-      JobStatus status = connection.createClient().cancelJob(jobId);
-      output.printResult(status, () -> JobText.formatJob(status));
-      return ExitStatus.SUCCESS;
-    }
-  }
-
   /** {@code winnow delete}. */
   @Command(name = "delete", description = "Delete a job that has ended, and its result.")
   public static final class Delete extends JobCommand {

@@ -4,6 +4,7 @@ import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RoundReport;
@@ -183,5 +184,18 @@ final class JobText {
 
   private static void appendLine(StringBuilder text, String line) {
     text.append(TextTable.escapeControlCharacters(line)).append('\n');
+  }
+
+  /** Returns the totals of a batch and, in the local time zone, its estimated finish time. */
+  static String formatBatch(BatchStatus batch) {
+    String totals =
+        "%d of %d jobs have ended"
+                .formatted(batch.jobCount() - batch.activeCount(), batch.jobCount())
+            + (batch.lateCount() > 0 ? ", " + batch.lateCount() + " late" : "");
+    Long finishMillis = batch.estimatedFinishMillis();
+    return finishMillis == null
+        ? totals
+        : "%s; %d%% done, estimated finish at %tT"
+            .formatted(totals, (int) (100 * batch.progress()), finishMillis);
   }
 }

@@ -2,7 +2,9 @@ package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ final class ProgressReporter implements Consumer<JobStatus> {
   private final int jobCount;
   private final long startNanos = System.nanoTime();
   private final Map<String, JobStatus> activeJobs = new LinkedHashMap<>();
+  private final Map<String, JobStatus> allJobs = new HashMap<>();
   private int finishedCount;
   private long lastReportNanos = startNanos;
   private String lastReport = "";
@@ -28,6 +31,7 @@ final class ProgressReporter implements Consumer<JobStatus> {
 
   @Override
   public synchronized void accept(JobStatus status) {
+    allJobs.put(status.id(), status);
     if (status.state().isTerminal()) {
       activeJobs.remove(status.id());
       finishedCount++;
@@ -48,7 +52,12 @@ final class ProgressReporter implements Consumer<JobStatus> {
                   : "");
       if (!report.equals(lastReport)) {
         lastReport = report;
-        printLine(report);
+        printLine(
+            jobCount > 1
+                ? JobText.formatBatch(BatchStatus.summarizeJobs("", allJobs.values()))
+                    + "; "
+                    + report
+                : report);
       }
     }
   }

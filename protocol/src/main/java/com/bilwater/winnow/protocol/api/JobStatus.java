@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.api;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import java.util.List;
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the decimal job id
  * @param progress null once the job has finished
+ * @param batchId B if the request id is {@code B/NAME} with the job's name, as in a batch
+ * @param estimatedFinishMillis null once the job has finished, and while nothing indicates its
+ *     speed
+ * @param late whether it takes or took much longer than its previous run
  */
 public record JobStatus(
     String id,
@@ -32,7 +37,21 @@ public record JobStatus(
     @Nullable Progress progress,
     List<RoundReport> rounds,
     @Nullable Result result,
-    long submittedAtMillis) {
+    long submittedAtMillis,
+    String requestId,
+    @Nullable String batchId,
+    @Nullable Long estimatedFinishMillis,
+    boolean late) {
+  /** Returns whether the job succeeded, but a block of its result has no replica left. */
+  public boolean isResultLost() {
+    return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;
+  }
+
+  /** Returns when the job finished, or the time of this status if it has not. */
+  public long getEndMillis() {
+    return submittedAtMillis + Math.round(1000 * (loadSeconds + computeSeconds));
+  }
+
   /** What the job's driver is doing. */
   public record Progress(
       String phase,

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -30,6 +32,7 @@ public final class ClusterCredentials {
   private final String clientToken;
   private @Nullable Mac mac;
   private @Nullable SSLContext sslContext;
+  private @Nullable Instant certificateExpiry;
 
   private ClusterCredentials(@Nullable Path directory, String nodeSecret, String clientToken) {
     this.directory = directory;
@@ -128,6 +131,7 @@ public final class ClusterCredentials {
 
     try {
       if (sslContext == null) {
+        certificateExpiry = readCertificateExpiry();
         sslContext = TlsSettings.createNodeContext(getCertificateDirectory());
       }
       return sslContext;
@@ -149,6 +153,20 @@ public final class ClusterCredentials {
           ("pre-shared-key " + HexFormat.of().formatHex(nodeKey)).getBytes(UTF_8));
     } catch (IOException | IllegalArgumentException e) {
       throw new IllegalStateException("Cannot enable TLS: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns when the node certificate expires, if this process uses one. */
+  public synchronized Optional<Instant> findCertificateExpiry() {
+    return Optional.ofNullable(certificateExpiry);
+  }
+
+  private Instant readCertificateExpiry() throws IOException {
+    Path path = CredentialFile.NODE_CERTIFICATE.resolvePath(getCertificateDirectory());
+    try {
+      return TlsSettings.readCertificate(path).getNotAfter().toInstant();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("Invalid certificate in " + path + ": " + e, e);
     }
   }
 

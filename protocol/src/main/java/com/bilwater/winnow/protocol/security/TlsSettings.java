@@ -78,8 +78,7 @@ public final class TlsSettings {
     return context;
   }
 
-  private static X509Certificate readCertificate(Path path)
-      throws IOException, GeneralSecurityException {
+  static X509Certificate readCertificate(Path path) throws IOException, GeneralSecurityException {
     byte[] pem = CredentialFile.readCredential(path).getBytes(US_ASCII);
     return (X509Certificate)
         CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(pem));

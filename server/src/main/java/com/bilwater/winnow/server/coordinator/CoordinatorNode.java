@@ -149,8 +149,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 this::describeNode,
                 this::checkCoordinatorCount));
 
-    new CoordinatorApi(endpoint, service, peers, log)
-        .addRoutes(workerClient, credentials, entryParser);
+    new CoordinatorApi(endpoint, service, peers, log, credentials)
+        .addRoutes(workerClient, entryParser);
     raftServer.start((request, _) -> Reply.of(handlePeerRequest(request)));
     nodeServer.start((request, _) -> Reply.of(handleWorkerRequest(request)));
     endpoint.start();

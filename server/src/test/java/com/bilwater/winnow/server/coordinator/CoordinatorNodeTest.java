@@ -145,6 +145,7 @@ class CoordinatorNodeTest {
               .firstValue("Location")
               .orElseThrow());
       cluster.callApi("GET", "/v1/jobs/1/parts", "", 200);
+      cluster.callApi("GET", "/v1/batches", "", 200);
       cluster.callApi("GET", "/v1/jobs/1/centers", "", 400);
       assertEquals(
           JobState.SUCCEEDED,

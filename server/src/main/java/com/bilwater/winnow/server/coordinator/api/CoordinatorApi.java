@@ -36,15 +36,30 @@ public final class CoordinatorApi {
           "application/json");
   private static final List<String> STATIC_FILES =
       List.of(
-          "openapi.json", "style.css", "page.js", "elements.js", "jobs.js", "job.js", "fleet.js");
+          "openapi.json",
+          "style.css",
+          "page.js",
+          "elements.js",
+          "jobs.js",
+          "job.js",
+          "plot.js",
+          "fleet.js");
 
   private final HttpEndpoint endpoint;
   private final CoordinatorService service;
   private final PeerDirectory peers;
   private final ReplicatedLog log;
+  private final ClusterCredentials credentials;
+  private final HttpRelay relay;
 
   public CoordinatorApi(
-      HttpEndpoint endpoint, CoordinatorService service, PeerDirectory peers, ReplicatedLog log) {
+      HttpEndpoint endpoint,
+      CoordinatorService service,
+      PeerDirectory peers,
+      ReplicatedLog log,
+      ClusterCredentials credentials) {
+    this.credentials = credentials;
+    relay = new HttpRelay(credentials);
     this.log = log;
     this.endpoint = endpoint;
     this.service = service;
@@ -52,10 +67,7 @@ public final class CoordinatorApi {
   }
 
   /** Adds every route to the endpoint. */
-  public void addRoutes(
-      RpcClient<Message> workerClient,
-      ClusterCredentials credentials,
-      ManifestEntryParser entryParser) {
+  public void addRoutes(RpcClient<Message> workerClient, ManifestEntryParser entryParser) {
     JobRoutes jobs = new JobRoutes(service, workerClient, entryParser);
     addLeaderRoute(
         "POST",
@@ -65,13 +77,14 @@ public final class CoordinatorApi {
           jobs.submitJob(call);
         });
     addLeaderRoute("GET", "/v1/jobs", jobs::listJobs);
+    addLeaderRoute("GET", "/v1/batches", jobs::listBatches);
     addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
     addLeaderRoute("DELETE", "/v1/jobs/{job}", jobs::deleteJob);
     addLeaderRoute("POST", "/v1/jobs/{job}/cancel", jobs::cancelJob);
     addLeaderRoute("GET", "/v1/jobs/{job}/events", jobs::listEvents);
     addLeaderRoute("GET", "/v1/jobs/{job}/uploads", jobs::listUploads);
 
-    ResultRoutes results = new ResultRoutes(service, credentials);
+    ResultRoutes results = new ResultRoutes(service, relay);
     addLeaderRoute("GET", "/v1/jobs/{job}/result", results::redirectDownload);
     addLeaderRoute("GET", "/v1/jobs/{job}/parts", results::listParts);
     addLeaderRoute("GET", "/v1/jobs/{job}/centers", results::relayCenters);
@@ -106,14 +119,14 @@ public final class CoordinatorApi {
         "/v1/workers/remove",
         call -> cluster.setWorkerMode(call, WorkerEntry.Mode.REMOVED));
 
-    MonitoringRoutes monitoring = new MonitoringRoutes(service, peers, log);
+    MonitoringRoutes monitoring = new MonitoringRoutes(service, peers, log, credentials);
     endpoint.addRoute("GET", "/metrics", monitoring::getMetrics);
     endpoint.addPublicRoute("GET", "/ready", monitoring::getReadiness);
     endpoint.addPublicRoute("GET", "/health", call -> call.sendText(200, "ok\n"));
 
     STATIC_FILES.forEach(
         name -> endpoint.addPublicRoute("GET", "/" + name, call -> sendStaticFile(call, name)));
-    endpoint.addPublicRoute("GET", "/", this::sendPage);
+    endpoint.addPublicRoute("GET", "/", call -> sendStaticFile(call, "index.html"));
   }
 
   private void addLeaderRoute(String method, String path, HttpEndpoint.Handler handler) {
@@ -123,28 +136,31 @@ public final class CoordinatorApi {
   private void callLeader(HttpCall call, HttpEndpoint.Handler handler) throws IOException {
     if (service.isLeading()) {
       handler.handleCall(call);
-    } else if (!redirectToLeader(call)) {
+    } else if (!forwardToLeader(call)) {
       throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, log.describeOutage());
     }
   }
 
-  /** A browser drops the token on a redirect to another origin, so the page runs on the leader. */
-  private void sendPage(HttpCall call) throws IOException {
-    if (!redirectToLeader(call)) {
-      sendStaticFile(call, "index.html");
-    }
-  }
-
-  private boolean redirectToLeader(HttpCall call) throws IOException {
+  /**
+   * Redirects a request to the leader. A browser would drop the token on the way, so the page's
+   * requests have the header {@code Winnow-Relay}, and get the leader's response.
+   */
+  private boolean forwardToLeader(HttpCall call) throws IOException {
     // A client that is still sending its body would see a reset connection instead of the answer.
     call.discardRequestBody();
     Optional<PeerMessage.NodeDescription> leader = peers.findRemoteLeader();
     if (leader.isPresent()) {
       URI uri = call.getExchange().getRequestURI();
-      call.sendRedirect(
+      String url =
           leader.get().httpUrl()
               + uri.getRawPath()
-              + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
+              + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
+      if (call.getExchange().getRequestHeaders().containsKey("Winnow-Relay")
+          && call.getExchange().getRequestMethod().equals("GET")) {
+        relay.relayResponse(call, url, ErrorCode.CLUSTER_UNAVAILABLE);
+      } else {
+        call.sendRedirect(url);
+      }
     }
     return leader.isPresent();
   }

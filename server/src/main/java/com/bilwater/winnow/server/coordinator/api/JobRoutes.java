@@ -5,6 +5,8 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.BatchList;
+import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -25,10 +27,10 @@ import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The requests that create, inspect and end jobs. Every answer is linearizable. */
 final class JobRoutes {
@@ -78,17 +80,37 @@ final class JobRoutes {
   void listJobs(HttpCall call) throws IOException {
     long limit = call.getLongQueryParameter("limit", Integer.MAX_VALUE);
     requireValid(limit >= 0, "limit", limit, "at least 0");
+    String requestId = call.getQueryParameter("request_id");
+    boolean activeIncluded = call.getBooleanQueryParameter("include_active");
     JsonBodies.sendValue(
         call,
         service.readLinearizable(
             leader -> {
-              Collection<JobEntry> jobs = leader.getCatalog().getJobs();
+              List<JobEntry> jobs =
+                  leader.getCatalog().getJobs().stream()
+                      .filter(job -> requestId == null || hasRequestId(job, requestId))
+                      .toList();
               return new JobList(
-                  jobs.stream()
-                      .skip(Math.max(0, jobs.size() - limit))
-                      .map(leader::getJobStatus)
+                  IntStream.range(0, jobs.size())
+                      .filter(
+                          index ->
+                              jobs.size() - index <= limit
+                                  || (activeIncluded && !jobs.get(index).isFinished()))
+                      .mapToObj(index -> leader.getJobStatus(jobs.get(index)))
                       .toList());
             }));
+  }
+
+  private static boolean hasRequestId(JobEntry job, String requestId) {
+    return requestId.equals(job.submission().requestId())
+        || requestId.equals(job.submission().findBatchId());
+  }
+
+  void listBatches(HttpCall call) throws IOException {
+    List<JobStatus> jobs =
+        service.readLinearizable(
+            leader -> leader.getCatalog().getJobs().stream().map(leader::getJobStatus).toList());
+    JsonBodies.sendValue(call, new BatchList(BatchStatus.groupJobs(jobs)));
   }
 
   void getStatus(HttpCall call) throws IOException {

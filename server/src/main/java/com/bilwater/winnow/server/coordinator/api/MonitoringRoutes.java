@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.memory.ProcessMemory;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
@@ -23,8 +24,14 @@ final class MonitoringRoutes {
   private final CoordinatorService service;
   private final PeerDirectory peers;
   private final ReplicatedLog log;
+  private final ClusterCredentials credentials;
 
-  MonitoringRoutes(CoordinatorService service, PeerDirectory peers, ReplicatedLog log) {
+  MonitoringRoutes(
+      CoordinatorService service,
+      PeerDirectory peers,
+      ReplicatedLog log,
+      ClusterCredentials credentials) {
+    this.credentials = credentials;
     this.log = log;
     this.service = service;
     this.peers = peers;
@@ -65,6 +72,14 @@ final class MonitoringRoutes {
         "winnow_coordinator_peak_resident_bytes",
         "Peak resident memory of this process.",
         (double) ProcessMemory.readPeakResidentBytes());
+    credentials
+        .findCertificateExpiry()
+        .ifPresent(
+            expiry ->
+                page.addGauge(
+                    "winnow_certificate_expiry_timestamp_seconds",
+                    "When the node certificate of this process expires.",
+                    (double) expiry.getEpochSecond()));
     page.sendTo(call);
   }
 
@@ -92,6 +107,7 @@ final class MonitoringRoutes {
         "winnow_rerun_tasks",
         "Rerun tasks of the retained jobs.",
         (double) jobs.stream().mapToLong(JobStatus::rerunTaskCount).sum());
+    JobMetrics.addMetrics(page, jobs);
     List<ClusterStatus.Node> workers = leader.getFleet().listWorkers();
     for (String state : List.of("UP", "DEGRADED", "DRAINING", "DRAINED", "DOWN")) {
       page.addGauge(

@@ -4,32 +4,26 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** The requests for a published result, which a worker serves. */
 final class ResultRoutes {
   private static final long MAX_CENTERS_BYTES = 4 << 20;
-  private static final int WORKER_TIMEOUT_MILLIS = 10_000;
 
   private final CoordinatorService service;
-  private final ClusterCredentials credentials;
+  private final HttpRelay relay;
 
-  ResultRoutes(CoordinatorService service, ClusterCredentials credentials) {
+  ResultRoutes(CoordinatorService service, HttpRelay relay) {
     this.service = service;
-    this.credentials = credentials;
+    this.relay = relay;
   }
 
   void redirectDownload(HttpCall call) throws IOException {
@@ -90,22 +84,7 @@ final class ResultRoutes {
           "The result of job %d is not a table of centers of at most %d bytes; download the result"
               .formatted(jobId, MAX_CENTERS_BYTES));
     }
-    var connection =
-        URI.create(selectDownloadUrl(jobId, result)).toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection httpsConnection) {
-      httpsConnection.setSSLSocketFactory(credentials.getSslContext().getSocketFactory());
-    }
-    connection.setConnectTimeout(WORKER_TIMEOUT_MILLIS);
-    connection.setReadTimeout(WORKER_TIMEOUT_MILLIS);
-    connection.setRequestProperty("Authorization", "Bearer " + credentials.getClientToken());
-    try (InputStream input = connection.getInputStream()) {
-      input.transferTo(call.startResponse(200, "text/csv; charset=utf-8", table.csvBytes()));
-    } catch (IOException exception) {
-      throw new WinnowException(
-          ErrorCode.BLOCK_UNAVAILABLE,
-          "Cannot read the centers of job " + jobId + ": " + exception.getMessage(),
-          exception);
-    }
+    relay.relayResponse(call, selectDownloadUrl(jobId, result), ErrorCode.BLOCK_UNAVAILABLE);
   }
 
   private String selectDownloadUrl(long jobId, StoredResult result) {

@@ -33,11 +33,15 @@ public record JobEntry(
 
   /** What is fixed at submission. */
   public record Submission(
-      String requestId,
-      JobSpec spec,
-      int algorithmVersion,
-      double maxInputFraction,
-      LogTime time) {}
+      String requestId, JobSpec spec, int algorithmVersion, double maxInputFraction, LogTime time) {
+    /** Returns B if the request id is {@code B/NAME} with the job's name. */
+    public @Nullable String findBatchId() {
+      String suffix = "/" + spec.name();
+      return requestId.endsWith(suffix)
+          ? requestId.substring(0, requestId.length() - suffix.length())
+          : null;
+    }
+  }
 
   /** What is fixed at acceptance. */
   public record Acceptance(

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class JobReporter {
   private final Catalog catalog;
   private final DriverSupervisor supervisor;
+  private final FinishEstimator estimator;
 
   JobReporter(Catalog catalog, DriverSupervisor supervisor) {
     this.catalog = catalog;
     this.supervisor = supervisor;
+    estimator = new FinishEstimator(catalog);
   }
 
   /** Returns the status of {@code job} at the wall-clock time {@code nowMillis}. */
@@ -33,13 +35,21 @@ final class JobReporter {
     long acceptedMillis = acceptance == null ? endMillis : acceptance.time().wallMillis();
     long recordCount = acceptance == null ? 0 : acceptance.input().recordCount();
     StoredResult result = job.getResult();
+    FinishEstimator.Timeline timeline = FinishEstimator.Timeline.create(job, nowMillis);
+    FinishEstimator.Timeline previousRun = estimator.findPreviousRun(job);
+    int plannedRounds = acceptance == null ? 0 : acceptance.plannedRounds();
+    Long totalMillis =
+        job.isFinished()
+            ? null
+            : FinishEstimator.estimateTotalMillis(
+                timeline, previousRun, getLoadedShare(progress), plannedRounds);
     return new JobStatus(
         Long.toString(job.id()),
         submission.spec().name(),
         submission.spec().type(),
         job.getState(),
         job.getReason(),
-        acceptance == null ? 0 : acceptance.plannedRounds(),
+        plannedRounds,
         job.execution().rounds().size(),
         counters.taskCount(),
         counters.rerunTaskCount(),
@@ -55,7 +65,21 @@ final class JobReporter {
         job.isFinished() ? null : createProgress(job, progress),
         job.execution().rounds(),
         result == null ? null : result.summary(),
-        submission.time().wallMillis());
+        submission.time().wallMillis(),
+        submission.requestId(),
+        submission.findBatchId(),
+        totalMillis == null ? null : submission.time().wallMillis() + totalMillis,
+        FinishEstimator.isLate(timeline, previousRun));
+  }
+
+  /** Rounds may start before the acceptance, and then the whole input is loaded. */
+  private static double getLoadedShare(@Nullable DriverProgress progress) {
+    if (progress == null) {
+      return 0;
+    }
+    return progress.phase().equals("loading")
+        ? (double) progress.finishedTaskCount() / Math.max(1, progress.stageTaskCount())
+        : progress.phase().startsWith("round") || progress.phase().equals("publishing") ? 1 : 0;
   }
 
   private JobStatus.Progress createProgress(JobEntry job, @Nullable DriverProgress progress) {

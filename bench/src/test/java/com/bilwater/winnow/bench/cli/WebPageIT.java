@@ -1,0 +1,246 @@
+package com.bilwater.winnow.bench.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.bilwater.winnow.cli.cluster.LocalCluster;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+
+/** The web page of a follower, in a real browser. The last tests kill nodes and add 500 jobs. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class WebPageIT {
+  @TempDir static Path directory;
+  private static CommandRunner runner;
+  private static LocalCluster cluster;
+  private static WinnowClient client;
+  private static Browser browser;
+  private static String pageUrl;
+  private static String token;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    assumeTrue(Browser.findProgram("chromedriver").isPresent(), "chromedriver is not installed");
+    runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0,
+        "cluster up cluster --workers 3 --worker-option warm-up=false --coordinator-option"
+            + " worker-timeout=3s");
+    cluster = LocalCluster.open(directory.resolve("cluster"));
+    client = cluster.createClient(null);
+    token = Files.readString(cluster.getCredentialsDirectory().resolve("client.token")).strip();
+    for (String id : List.of("first", "second")) {
+      runner.runWinnow(
+          0, "batch examples/night.json --output results --cluster cluster --request-id " + id);
+    }
+    pageUrl = cluster.getCoordinatorUrls().get(findLeader().id().endsWith("0") ? 1 : 0) + "/";
+    browser = Browser.startBrowser();
+    browser.driver().get(pageUrl);
+    browser.signIn(token);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    if (browser != null) {
+      browser.close();
+    }
+    if (runner != null) {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @BeforeEach
+  void openJobs() throws Exception {
+    browser.driver().get(pageUrl + "#fleet");
+    browser.driver().get(pageUrl + "#jobs");
+    browser.waitForText("main", "backbone");
+  }
+
+  private static ClusterStatus.Node findLeader() throws Exception {
+    return client.getClusterStatus().nodes().stream()
+        .filter(ClusterStatus.Node::leader)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void showsTheTotalsOfEachBatch() {
+    assertThat(browser.getText("main"))
+        .containsPattern(
+            "Batch second.*? Succeeded 3 of 3 Active 0 .*Batch first.*? Succeeded 3 of 3 ");
+  }
+
+  @Test
+  void keepsScrollOffsetFocusAndSelectionWhileUpdatesContinue() throws Exception {
+    browser.driver().manage().window().setSize(new Dimension(390, 800));
+    browser
+        .driver()
+        .executeScript(
+            """
+            window.link = document.querySelector("main a");
+            link.focus();
+            getSelection().selectAllChildren(link);
+            link.closest(".table").scrollLeft = 120;
+            """);
+    String name = browser.getText("main a");
+    runner.runWinnow(
+        0, "batch examples/night.json --output results --cluster cluster --request-id third");
+    browser.waitForText("main", "Batch third");
+    browser.waitForRefresh();
+
+    assertThat(
+            browser.evaluateScript(
+                "[document.activeElement === link, String(getSelection()),"
+                    + " link.closest('.table').scrollLeft].join()"))
+        .isEqualTo("true," + name + ",120");
+    browser.driver().manage().window().setSize(new Dimension(1300, 900));
+  }
+
+  @Test
+  void restoresTheFilterOnBackAndNamesEachPage() throws Exception {
+    assertThat(browser.driver().getTitle()).isEqualTo("Jobs - Winnow");
+    browser.driver().findElement(By.id("filter")).sendKeys("backbone");
+    CommandRunner.waitUntil(() -> !browser.getText("main").contains("caches"));
+    browser.driver().findElement(By.linkText("backbone")).click();
+    browser.waitForText("main", "Records left");
+    assertThat(browser.driver().getTitle()).startsWith("backbone (job ");
+
+    browser.driver().navigate().back();
+    browser.waitForText("main", "Batch first");
+    assertThat(browser.getText("main")).doesNotContain("caches");
+  }
+
+  @Test
+  void showsWhatEachRoundLeaves() throws Exception {
+    openJob("msf", "source,target,weight\na,b,1\nb,c,2\na,c,3\n");
+
+    assertThat(
+            browser.evaluateScript(
+                "[...document.querySelector('tbody').rows].map(row =>"
+                    + " row.cells[3].innerText).join()"))
+        .matches("([23],)*2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "latency_ms,loss | Horizontal: latency_ms. Vertical: loss.",
+        "lat,lon | Horizontal: lon. Vertical: lat.",
+        "\"rtt, mean\",\"rtt \"\"max\"\"\" | Horizontal: rtt, mean. Vertical: rtt \"max\"."
+      })
+  void orientsThePlotByTheMetric(String header, String expectedAxes) throws Exception {
+    openJob("kmeans --k 2", header + "\n1.5,10.5\n2.5,11.5\n40.5,60.5\n");
+
+    browser.waitForText("main", expectedAxes);
+    assertThat(browser.evaluateScript("document.querySelectorAll('svg circle').length"))
+        .isEqualTo("2");
+    assertThat(
+            browser.evaluateScript(
+                "[...document.querySelectorAll('svg text')].map(text => text.textContent)"))
+        .contains("20");
+  }
+
+  private static void openJob(String command, String input) throws Exception {
+    Files.writeString(directory.resolve("input.csv"), input);
+    String id =
+        runner
+            .runWinnow(
+                0,
+                "run "
+                    + command
+                    + " --input input.csv --output output.csv --cluster cluster --json")
+            .readJson(JobStatus.class)
+            .id();
+    browser.driver().get(pageUrl + "#jobs/" + id);
+    browser.waitForText("main", "SHA-256");
+  }
+
+  @Test
+  void signsOutAndKeepsTheFormAfterAWrongToken() throws Exception {
+    browser.driver().findElement(By.id("sign-out")).click();
+    assertThat(browser.getText("main")).isEmpty();
+    browser.evaluateScript("document.querySelector('#token').value = 'x'.repeat(500000)");
+    browser.driver().findElement(By.cssSelector("#login button")).click();
+    assertThat(browser.driver().findElement(By.id("login")).isDisplayed()).isTrue();
+    browser.signIn("wrong");
+    browser.waitForText("#error", "not this cluster's client token");
+
+    browser.signIn(token);
+    browser.waitForText("main", "Batch first");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void continuesOnAFollowerAndCountsEveryDeadNode() throws Exception {
+    browser.driver().get(pageUrl + "#fleet");
+    browser.waitForText("main", "Down 0");
+    ProcessHandle.of(findLeader().pid()).orElseThrow().destroyForcibly();
+    cluster.listNodes().getLast().findProcess().orElseThrow().destroyForcibly();
+
+    browser.waitForText("main", "Down 2");
+    browser.driver().navigate().refresh();
+    browser.waitForText("main", "Workers up 2 of 3");
+    assertThat(browser.driver().getCurrentUrl()).isEqualTo(pageUrl + "#fleet");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void showsAndCancelsAnOldActiveJob() throws Exception {
+    Files.writeString(directory.resolve("upload.csv"), "1,2\n");
+    JobSpec spec =
+        JobSpec.createWithDefaults(
+            "stalled", "msf", directory.resolve("upload.csv").toString(), 0, Map.of());
+    // The client stops before its upload, so the job stays active.
+    assertThatThrownBy(
+            () ->
+                client.submitJob(
+                    "old/stalled",
+                    spec,
+                    true,
+                    _ -> {
+                      throw new CancellationException();
+                    }))
+        .isInstanceOf(CancellationException.class);
+    JobSpec invalidSpec = JobSpec.createWithDefaults("invalid", "kmeans", "/missing", 0, Map.of());
+    try (ExecutorService executor = Executors.newFixedThreadPool(16)) {
+      IntStream.range(0, 500)
+          .forEach(
+              index ->
+                  executor.submit(
+                      () -> client.submitJob("filler-" + index, invalidSpec, false, _ -> {})));
+    }
+    browser.waitForText("main", "the active jobs and the latest 500");
+    browser.waitForRefresh();
+    assertThat(browser.getText("main")).contains("Batch old").doesNotContain("Batch first");
+
+    runner.runWinnow(0, "cancel --request-id old --cluster cluster");
+    assertThat(client.listJobs("old"))
+        .extracting(JobStatus::state)
+        .containsExactly(JobState.CANCELLED);
+  }
+}

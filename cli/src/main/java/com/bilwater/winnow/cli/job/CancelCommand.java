@@ -1,0 +1,71 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.cluster.ConnectionOptions;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.JobList;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code winnow cancel}. */
+@Command(
+    name = "cancel",
+    description = "Cancel a job, or the jobs of a batch, unless they have ended.")
+public final class CancelCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JOB", arity = "0..1", description = "The job id.")
+  private @Nullable String jobId;
+
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "Cancel every active job of this batch or request.")
+  private @Nullable String requestId;
+
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (jobId != null && requestId == null) {
+      JobStatus status = connection.createClient().cancelJob(jobId);
+      output.printResult(status, () -> JobText.formatJob(status));
+    } else if (jobId == null && requestId != null) {
+      List<JobStatus> jobs = cancelJobs(connection.createClient(), requestId);
+      output.printResult(new JobList(jobs), () -> JobText.formatJobTable(jobs));
+    } else {
+      throw new UsageException("cancel takes either a job id or --request-id");
+    }
+    return ExitStatus.SUCCESS;
+  }
+
+  /** Repeats until none is active, because a running batch submits a job whenever one ends. */
+  private static List<JobStatus> cancelJobs(WinnowClient client, String requestId)
+      throws InterruptedException {
+    while (true) {
+      List<JobStatus> jobs = client.listJobs(requestId);
+      if (jobs.isEmpty()) {
+        throw new WinnowException(
+            ErrorCode.JOB_NOT_FOUND,
+            "No retained job or batch has the request id '%s'".formatted(requestId));
+      }
+      List<JobStatus> activeJobs = jobs.stream().filter(job -> !job.state().isTerminal()).toList();
+      if (activeJobs.isEmpty()) {
+        return jobs;
+      }
+      for (JobStatus job : activeJobs) {
+        client.cancelJob(job.id());
+      }
+    }
+  }
+}

@@ -1,0 +1,42 @@
+# Prometheus alert rules. Scrape /metrics of every coordinator, with the client token as the bearer token.
+groups:
+  - name: winnow
+    rules:
+      - alert: WinnowJobLate
+        expr: winnow_jobs_late > 0
+        for: 5m
+        annotations:
+          summary: "{{ $value }} jobs take much longer than their previous run"
+      # Change 6 to the UTC hour by which the night must have finished.
+      - alert: WinnowNightMissesDeadline
+        expr: hour(winnow_estimated_finish_timestamp_seconds) >= 6 and on () hour() < 6
+        for: 2m
+        annotations:
+          summary: The night is expected to finish after its deadline
+      - alert: WinnowNightMissing
+        expr: time() - max(winnow_job_last_success_timestamp_seconds) > 26 * 3600
+        annotations:
+          summary: No job has succeeded for 26 hours
+      - alert: WinnowNodeDegraded
+        expr: winnow_degraded_worker == 1 or winnow_coordinator_degraded == 1
+        for: 5m
+        annotations:
+          summary: "{{ or $labels.worker $labels.instance }} is degraded; 'winnow cluster status' has the reason"
+      - alert: WinnowReplicasMissing
+        expr: winnow_under_replicated_blocks > 0
+        for: 30m
+        annotations:
+          summary: "{{ $value }} blocks have had too few replicas for 30 minutes"
+      - alert: WinnowResultLost
+        expr: winnow_results_lost > 0
+        annotations:
+          summary: "{{ $value }} retained results have lost every replica of a block"
+      - alert: WinnowNoLeader
+        expr: absent(winnow_coordinator_leader == 1)
+        for: 2m
+        annotations:
+          summary: No coordinator leads
+      - alert: WinnowCertificateExpiring
+        expr: winnow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
