@@ -100,7 +100,7 @@ public final class MatchingChecker implements Checker {
       if (entirelyGreedy || lightEdgeCount < greedyRowLimit / 5) {
         throw new InvalidResultException(
             ("The matching is not in weight order: it skips input edge %s for later ones. If the"
-                    + " job used --edge-order random, give that option here too")
+                 + " job used --edge-order random or --maximize-pairs, give that option here too")
                 .formatted(matching.describeEdge(skippedEdge)));
       }
     }

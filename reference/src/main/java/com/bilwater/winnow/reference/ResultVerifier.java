@@ -42,7 +42,9 @@ public final class ResultVerifier {
           new MatchingChecker(
               readGraph(store, resultLocation, schema),
               WeightRange.fromJob(job, schema),
-              schema.weighted() && !"random".equalsIgnoreCase(parameters.get("edge_order")));
+              schema.weighted()
+                  && !"random".equalsIgnoreCase(parameters.get("edge_order"))
+                  && !Boolean.parseBoolean(parameters.get("maximize_pairs")));
       case "kmeans" -> {
         CenterTable table =
             CenterTable.readTable(

@@ -1,8 +1,5 @@
 package com.bilwater.winnow.algorithms.matching;
 
-import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.RecordReader;
-import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -25,12 +22,6 @@ record GreedyTask(
     ScanBuffer scanBuffer,
     int resultPageRows)
     implements MatchingTask {
-  /** Returns the memory of a task whose merger needs {@code mergeBytes}. */
-  static long getRequiredBytes(
-      MatchingGraph graph, long setCapacity, ScanBuffer scanBuffer, long mergeBytes) {
-    return graph.getVertexSetBytes(setCapacity) + Math.max(scanBuffer.byteCount(), mergeBytes);
-  }
-
   private long getSetCapacity(boolean listsUnmatched) {
     return Math.max(0, graph.domain().maxVertexCount() - (listsUnmatched ? 0 : matchedCount));
   }
@@ -38,11 +29,8 @@ record GreedyTask(
   TaskPlan createPlan(List<Run> inputs) {
     return createPlan(
         inputs,
-        getRequiredBytes(
-            graph,
-            getSetCapacity(inputs.size() > merge.getRunCount()),
-            scanBuffer,
-            merge.getRequiredBytes()),
+        graph.getVertexSetBytes(getSetCapacity(inputs.size() > merge.getRunCount()))
+            + Math.max(scanBuffer.byteCount(), merge.getRequiredBytes()),
         merge.getBufferedRecords() + resultPageRows,
         merge.threadCount());
   }
@@ -59,30 +47,11 @@ record GreedyTask(
     merge.mergeRuns(
         context, window instanceof EdgeWindow.RankRange, new GreedyMatcher(matched, writer));
     BigInteger weightSum = writer.finishRun();
-    RecordWriter state = context.startRun(OutputKind.ROUND_STATE, 0);
     if (last) {
-      writeUnmatchedIds(context, matched, state);
+      UnmatchedIds.copyAbsentIds(context, scanBuffer, merge.getRunCount(), matched);
     } else {
-      matched.writeState(0, 1, state);
+      matched.writeState(0, 1, context.startRun(OutputKind.ROUND_STATE, 0));
     }
     return weightSum.toByteArray();
-  }
-
-  private void writeUnmatchedIds(TaskContext context, VertexSet matched, RecordWriter run) {
-    RecordBatch page = new RecordBatch(VertexSet.ID_TYPES);
-    RecordBatch candidates = new RecordBatch(VertexSet.ID_TYPES);
-    byte[] unmatchedFlags = new byte[candidates.getCapacity()];
-    try (RecordReader reader = scanBuffer.openInputs(context, merge.getRunCount())) {
-      while (reader.readBatch(candidates)) {
-        matched.flagAbsentIds(candidates.getLongs(0), candidates.getRowCount(), unmatchedFlags);
-        for (int row = 0; row < candidates.getRowCount(); row++) {
-          if ((unmatchedFlags[row] & 1) != 0) {
-            page.getLongs(0)[page.getRowCount()] = candidates.getLongs(0)[row];
-            VertexSet.finishRow(page, run);
-          }
-        }
-      }
-    }
-    run.writeBatch(page);
   }
 }

@@ -20,7 +20,8 @@ import java.util.List;
  * <p>The result equals the sequential greedy matching in one edge order, which the input and the
  * seed define: optionally the O(n) lightest edges by (weight, lower id, higher id), then all edges
  * in {@link RankOrder}. Each round sends the live edges of the next part of that order to one task.
- * It has at least half as many pairs as a maximum matching.
+ * It has at least half as many pairs as a maximum matching. On request, an {@link
+ * AugmentingProgram} enlarges it.
  *
  * <p>For m edges on n vertices: O(log(m / n)) rounds of O(m) work. Task memory is a worst-case
  * bound. A task reads at most max(L, 4n) distinct edges, except with probability below 1e-9.
@@ -71,7 +72,12 @@ public final class MatchingAlgorithm implements Algorithm {
     MatchingPlan plan = new MatchingPlan(spec, statistics, limits);
     MatchingProgram program =
         new MatchingProgram(plan, statistics.schema().declaredVertexCount(), input);
-    return plan.mergesInTwoLevels() ? new TwoLevelMergeProgram(program, plan.getSizes()) : program;
+    JobProgram greedy =
+        plan.mergesInTwoLevels() ? new TwoLevelMergeProgram(program, plan.getSizes()) : program;
+    TaskSizes augmentingSizes = plan.getAugmentingSizes();
+    return augmentingSizes == null
+        ? greedy
+        : new AugmentingProgram(greedy, plan, augmentingSizes, input);
   }
 
   @Override

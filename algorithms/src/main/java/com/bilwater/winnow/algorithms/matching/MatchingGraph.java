@@ -20,6 +20,11 @@ record MatchingGraph(long seed, VertexDomain domain, boolean weighted, WeightRan
     return new RankOrder(Hashing.deriveKey(seed, 1), weighted);
   }
 
+  /** Returns this graph with ranks that are independent of the greedy matching. */
+  MatchingGraph deriveAugmentingGraph() {
+    return new MatchingGraph(Hashing.deriveKey(seed, 3), domain, weighted, weightRange);
+  }
+
   /** Returns the value range of an edge buffer's id columns; see {@link RankOrder#assignRanks}. */
   VertexDomain getBufferDomain() {
     return weighted ? ALL_VALUES : domain;

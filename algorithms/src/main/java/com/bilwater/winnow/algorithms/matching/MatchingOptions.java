@@ -12,13 +12,23 @@ import java.util.TreeSet;
  *
  * @param prefersLightEdges whether the lightest edges are matched first, in weight order
  */
-record MatchingOptions(boolean prefersLightEdges, WeightRange weightRange, boolean listsUnmatched) {
+record MatchingOptions(
+    boolean prefersLightEdges,
+    WeightRange weightRange,
+    boolean listsUnmatched,
+    boolean maximizesPairs) {
   private static final String EDGE_ORDER = "edge_order";
   private static final String LIST_UNMATCHED = "list_unmatched";
+  private static final String MAXIMIZE_PAIRS = "maximize_pairs";
   private static final String WEIGHT_ORDER = "weight";
   private static final String RANDOM_ORDER = "random";
   private static final List<String> NAMES =
-      List.of(EDGE_ORDER, WeightRange.MIN_WEIGHT, WeightRange.MAX_WEIGHT, LIST_UNMATCHED);
+      List.of(
+          EDGE_ORDER,
+          WeightRange.MIN_WEIGHT,
+          WeightRange.MAX_WEIGHT,
+          LIST_UNMATCHED,
+          MAXIMIZE_PAIRS);
 
   /** Parses {@code parameters} for an input that is {@code weighted} or not, or refuses them. */
   static MatchingOptions parseParameters(Map<String, String> parameters, boolean weighted) {
@@ -40,7 +50,8 @@ record MatchingOptions(boolean prefersLightEdges, WeightRange weightRange, boole
     return new MatchingOptions(
         prefersLightEdges,
         WeightRange.parseParameters(parameters),
-        parseChoice(parameters, LIST_UNMATCHED, false, "true", "false"));
+        parseChoice(parameters, LIST_UNMATCHED, false, "true", "false"),
+        parseChoice(parameters, MAXIMIZE_PAIRS, false, "true", "false"));
   }
 
   private static boolean parseChoice(

@@ -15,6 +15,7 @@ import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan of a matching job: an optional weight phase, then windows of random ranks.
@@ -27,9 +28,12 @@ final class MatchingPlan {
   static final String LIGHT_ROUND = "match by weight";
   static final String RANK_ROUND = "match by rank";
   static final String LIST_ROUND = "list unmatched";
+  static final String AUGMENT_ROUND = "augment pairs";
 
   private static final int LOAD_EDGES_PER_VERTEX = 4;
   private static final long MIN_LIGHT_EDGE_LIMIT = 65_536;
+  private static final double SAMPLE_EDGES_PER_VERTEX = 2.25;
+  private static final long MIN_SAMPLE_EDGES = 4096;
   private static final int MAX_WINDOW_COUNT = 64;
   private static final int MAX_ONE_LEVEL_FETCHES = 4000;
 
@@ -54,6 +58,7 @@ final class MatchingPlan {
   private final long orderVertexCount;
   private final long distinctEdgeCount;
   private final TaskSizes sizes;
+  private final @Nullable TaskSizes augmentingSizes;
   private final WindowCostModel costModel;
   private final RankSchedule schedule;
   private final boolean twoLevelMerge;
@@ -84,7 +89,13 @@ final class MatchingPlan {
     distinctEdgeCount = boundDistinctEdges(vertexCount);
     TaskSizes oneLevelSizes =
         TaskSizes.chooseSizes(
-            graph, recordCount, limits, options.prefersLightEdges() && !samplesWeights());
+            graph,
+            graph.getVertexSetBytes(vertexCount),
+            recordCount,
+            limits,
+            options.prefersLightEdges() && !samplesWeights());
+    augmentingSizes = options.maximizesPairs() ? chooseAugmentingSizes() : null;
+    int addedRoundCount = options.maximizesPairs() ? 1 : 0;
 
     long loadLimit =
         Math.max(
@@ -98,7 +109,7 @@ final class MatchingPlan {
               .formatted(lightEdgeCount, loadLimit, limits.taskMemoryBytes()));
     }
     RankSchedule widest = new RankSchedule(vertexCount, distinctEdgeCount, loadLimit, List.of());
-    int minRoundCount = listRoundNames(widest).size();
+    int minRoundCount = listRoundNames(widest).size() + addedRoundCount;
     if (minRoundCount > Math.min(spec.maxRounds(), MAX_WINDOW_COUNT)) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED,
@@ -111,15 +122,41 @@ final class MatchingPlan {
     schedule =
         costModel.chooseSchedule(
             candidate ->
-                listRoundNames(candidate).size() <= Math.min(spec.maxRounds(), MAX_WINDOW_COUNT));
+                listRoundNames(candidate).size() + addedRoundCount
+                    <= Math.min(spec.maxRounds(), MAX_WINDOW_COUNT));
     twoLevelMerge =
         listRoundNames(schedule).equals(List.of(LIGHT_ROUND))
-            && spec.maxRounds() > 1
+            && spec.maxRounds() > 1 + addedRoundCount
             && oneLevelSizes.hasSmallPages()
             && oneLevelSizes.estimateFetchCount((double) recordCount) > MAX_ONE_LEVEL_FETCHES
             && TWO_LEVEL_INPUT_COPIES * recordCount
                 <= limits.getRecordCap(recordCount).clusterStoredRecords();
     sizes = twoLevelMerge ? oneLevelSizes.fitTwoLevelPages(recordCount) : oneLevelSizes;
+  }
+
+  private TaskSizes chooseAugmentingSizes() {
+    if (VertexNumbering.countNumbers(graph.domain()) > LinkCodec.MAX_NUMBER_COUNT) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "maximize_pairs supports up to 250,000,000 vertices, but the input has up to %d; remove it"
+              .formatted(vertexCount));
+    }
+    return TaskSizes.chooseSizes(
+        graph.deriveAugmentingGraph(),
+        AugmentTask.getStateBytes(graph.domain()),
+        recordCount,
+        limits,
+        recordCount <= 2 * getAugmentingSampleSize());
+  }
+
+  /** Returns the sizes of the round that enlarges the matching, if the job has one. */
+  @Nullable TaskSizes getAugmentingSizes() {
+    return augmentingSizes;
+  }
+
+  /** Returns the expected edges of that round. A third more are still within the load limit. */
+  long getAugmentingSampleSize() {
+    return Math.max(MIN_SAMPLE_EDGES, (long) (SAMPLE_EDGES_PER_VERTEX * vertexCount));
   }
 
   private long boundDistinctEdges(long maxVertexCount) {
@@ -248,14 +285,46 @@ final class MatchingPlan {
       storedRecords = TWO_LEVEL_INPUT_COPIES * recordCount;
       maxEdgeRecords = storedRecords - 2 * recordCount;
     }
+    int pageRows = sizes.pageRows();
+    if (augmentingSizes != null) {
+      long bufferCount =
+          augmentingSizes.getSplitCount() + recordCount / augmentingSizes.runCapacity();
+      long edgeRecords =
+          (long) Math.min((double) recordCount, 4.0 / 3 * bufferCount * getAugmentingSampleSize());
+      appendRound(
+          rounds,
+          new RoundBound(
+              AUGMENT_ROUND,
+              augmentingSizes.getMaxTaskBytes(),
+              edgeRecords,
+              edgeRecords,
+              pairCount + stateRecords));
+      storedRecords = Math.max(storedRecords, 2 * recordCount + 4 * pairCount + edgeRecords);
+      maxEdgeRecords = Math.max(maxEdgeRecords, edgeRecords);
+      runCount = Math.max(runCount, bufferCount);
+      pageRows = Math.min(pageRows, augmentingSizes.pageRows());
+    }
     long diskBytes =
         storedRecords * getMaxRecordBytes()
-            + (storedRecords / sizes.resultPageRows()
-                    + maxEdgeRecords / sizes.pageRows()
-                    + runCount)
+            + (storedRecords / sizes.resultPageRows() + maxEdgeRecords / pageRows + runCount)
                 * PAGE_HEADER_BYTES
             + (4 * stateRecords + getVertexShuffleRecords()) * 2 * Long.BYTES;
     return new JobPlan(rounds, storedRecords, diskBytes);
+  }
+
+  /** Appends {@code last}, which runs in any round but the first if the earlier ones end early. */
+  private static void appendRound(List<RoundBound> rounds, RoundBound last) {
+    rounds
+        .subList(1, rounds.size())
+        .replaceAll(
+            round ->
+                new RoundBound(
+                    round.name(),
+                    Math.max(round.taskMemoryBytes(), last.taskMemoryBytes()),
+                    Math.max(round.taskRecords(), last.taskRecords()),
+                    Math.max(round.shuffleRecords(), last.shuffleRecords()),
+                    round.outputRecords()));
+    rounds.add(last);
   }
 
   private int getMaxRecordBytes() {

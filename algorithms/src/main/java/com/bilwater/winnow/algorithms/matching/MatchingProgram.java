@@ -34,6 +34,10 @@ import java.util.stream.Stream;
  * confirm that, and otherwise matches only the scheduled window.
  */
 final class MatchingProgram implements JobProgram {
+  static final String UNMATCHED_COUNT = "unmatched_vertex_count";
+  static final String UNLISTED_COUNT = "unlisted_vertex_count";
+  static final String TOTAL_WEIGHT = "total_weight";
+
   private static final String UNMATCHED_TABLE = "unmatched";
   private static final String NO_PAIRS_NOTE =
       "Every row is a self-loop or outside the weight range; if the two columns number different"
@@ -275,12 +279,10 @@ final class MatchingProgram implements JobProgram {
     long totalVertexCount = Math.max(vertexCount, declaredVertexCount);
     Map<String, Long> counts = new TreeMap<>();
     counts.put("vertex_count", totalVertexCount);
-    counts.put("unmatched_vertex_count", totalVertexCount - countMatchedVertices());
+    counts.put(UNMATCHED_COUNT, totalVertexCount - countMatchedVertices());
     if (totalVertexCount > vertexCount) {
-      counts.put("unlisted_vertex_count", totalVertexCount - vertexCount);
+      counts.put(UNLISTED_COUNT, totalVertexCount - vertexCount);
     }
-    double totalWeight =
-        graph.weighted() ? WeightSum.roundSum(weightSum) : (double) Runs.countRecords(pairs);
     Map<String, String> labels =
         new TreeMap<>(
             Map.of("edge_order", plan.getOptions().prefersLightEdges() ? "weight" : "random"));
@@ -289,6 +291,13 @@ final class MatchingProgram implements JobProgram {
       labels.put("note", NO_PAIRS_NOTE);
     }
     return new Step.Finish(
-        tables, new ResultMetrics(counts, Map.of("total_weight", totalWeight), labels));
+        tables, new ResultMetrics(counts, describeWeight(graph, pairs, weightSum), labels));
+  }
+
+  static Map<String, Double> describeWeight(
+      MatchingGraph graph, List<Run> pairs, BigInteger weightSum) {
+    return Map.of(
+        TOTAL_WEIGHT,
+        graph.weighted() ? WeightSum.roundSum(weightSum) : (double) Runs.countRecords(pairs));
   }
 }

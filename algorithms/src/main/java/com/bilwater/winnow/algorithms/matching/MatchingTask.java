@@ -8,7 +8,13 @@ import java.util.List;
 
 /** The arguments and the code of one task of a matching job. */
 sealed interface MatchingTask
-    permits WeightSampleTask, FilterTask, MergeTask, GreedyTask, VertexUnionTask {
+    permits WeightSampleTask,
+        FilterTask,
+        MergeTask,
+        GreedyTask,
+        VertexUnionTask,
+        EdgeCountTask,
+        AugmentTask {
   /** Runs the task and returns its summary. */
   byte[] runTask(TaskContext context);
 

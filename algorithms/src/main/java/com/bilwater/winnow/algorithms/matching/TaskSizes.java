@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  * The task count and buffer sizes of a matching job. They fit even if every input record reaches
  * the shuffle, so memory and buffered records are worst-case bounds for any seed and skew.
  *
+ * @param stateBytes the vertex state of the task that merges
  * @param threadCount the splits of a map task, and the most threads of a merge
  * @param runCapacity the edges that one split adds to a sorted run
  * @param pageRows the edges of one page of a sorted run
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
  */
 record TaskSizes(
     MatchingGraph graph,
+    long stateBytes,
     int mapTaskCount,
     int threadCount,
     ScanBuffer scanBuffer,
@@ -60,7 +62,11 @@ record TaskSizes(
    * @param shufflesAllEdges whether one round is expected to shuffle the whole input
    */
   static TaskSizes chooseSizes(
-      MatchingGraph graph, long recordCount, ClusterLimits limits, boolean shufflesAllEdges) {
+      MatchingGraph graph,
+      long stateBytes,
+      long recordCount,
+      ClusterLimits limits,
+      boolean shufflesAllEdges) {
     long bufferedRecords = limits.getRecordCap(recordCount).bufferedRecords();
     long memoryBytes = limits.taskMemoryBytes();
     int minTaskCount = countMapTasks(graph, recordCount, limits.workerCount(), bufferedRecords);
@@ -74,7 +80,8 @@ record TaskSizes(
         limits.slotMemoryBytes() < memoryBytes / maxThreadCount
             ? maxThreadCount * limits.slotMemoryBytes()
             : memoryBytes;
-    return fitSizes(graph, recordCount, taskCount, maxThreadCount, shareBytes, bufferedRecords)
+    return fitSizes(
+            graph, stateBytes, recordCount, taskCount, maxThreadCount, shareBytes, bufferedRecords)
         .or(
             () ->
                 IntStream.iterate(maxThreadCount, count -> count > 0, count -> count / 2)
@@ -82,6 +89,7 @@ record TaskSizes(
                         count ->
                             fitSizes(
                                 graph,
+                                stateBytes,
                                 recordCount,
                                 minTaskCount,
                                 count,
@@ -89,14 +97,20 @@ record TaskSizes(
                                 bufferedRecords))
                     .flatMap(Optional::stream)
                     .findFirst())
-        .orElseThrow(() -> createRefusal(graph, recordCount, minTaskCount, limits));
+        .orElseThrow(() -> createRefusal(graph, stateBytes, recordCount, minTaskCount, limits));
   }
 
   private static WinnowException createRefusal(
-      MatchingGraph graph, long recordCount, int taskCount, ClusterLimits limits) {
+      MatchingGraph graph, long stateBytes, long recordCount, int taskCount, ClusterLimits limits) {
     long memoryBytes = limits.taskMemoryBytes();
     if (fitSizes(
-            graph, recordCount, taskCount, 1, memoryBytes, RecordCap.UNLIMITED.bufferedRecords())
+            graph,
+            stateBytes,
+            recordCount,
+            taskCount,
+            1,
+            memoryBytes,
+            RecordCap.UNLIMITED.bufferedRecords())
         .isPresent()) {
       return new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
@@ -112,7 +126,7 @@ record TaskSizes(
             .formatted(
                 memoryBytes,
                 graph.domain().maxVertexCount(),
-                FilterTask.getMaxFixedBytes(graph, new ScanBuffer(0, 0), 1),
+                Math.max(stateBytes, FilterTask.getMaxFixedBytes(graph, new ScanBuffer(0, 0), 1)),
                 recordCount));
   }
 
@@ -135,12 +149,12 @@ record TaskSizes(
 
   private static Optional<TaskSizes> fitSizes(
       MatchingGraph graph,
+      long stateBytes,
       long recordCount,
       int maxTaskCount,
       int threadCount,
       long memoryBytes,
       long bufferedRecords) {
-    long vertexCount = graph.domain().maxVertexCount();
     int runLimit = Math.clamp(memoryBytes / TASK_BYTES_PER_RUN, MIN_RUN_LIMIT, MAX_RUN_LIMIT);
     int mapTaskCount = Math.min(maxTaskCount, runLimit / 2);
     long splitEdges = Math.max(1, Math.ceilDiv(recordCount, (long) mapTaskCount * threadCount));
@@ -166,16 +180,18 @@ record TaskSizes(
         Math.min(
             Math.min(splitEdges, fittingEdges),
             Math.max(PREFERRED_RUN_CAPACITY, recordCount / PREFERRED_RUN_COUNT / threadCount));
-    if (runCapacity < (threadCount == 1 ? 1 : MIN_THREAD_EDGES)
+    if (stateBytes + scanBytes > memoryBytes
+        || runCapacity < (threadCount == 1 ? 1 : MIN_THREAD_EDGES)
         || Math.ceilDiv(splitEdges, runCapacity) > runLimit / mapTaskCount) {
       return Optional.empty();
     }
     int runCount = mapTaskCount * (int) Math.ceilDiv(splitEdges, runCapacity);
-    long mergeBytes = memoryBytes - graph.getVertexSetBytes(vertexCount);
+    long mergeBytes = memoryBytes - stateBytes;
     long mergeRecords = bufferedRecords - resultPageRows;
     TaskSizes sizes =
         new TaskSizes(
                 graph,
+                stateBytes,
                 mapTaskCount,
                 threadCount,
                 scanBuffer,
@@ -200,6 +216,7 @@ record TaskSizes(
             .getRequiredBytes();
     return new TaskSizes(
         graph,
+        stateBytes,
         mapTaskCount,
         threadCount,
         scanBuffer,
@@ -320,7 +337,6 @@ record TaskSizes(
     return Math.max(
         FilterTask.getMaxFixedBytes(graph, scanBuffer, threadCount)
             + threadCount * runCapacity * EdgeBuffer.getEdgeBytes(graph.getBufferDomain()),
-        GreedyTask.getRequiredBytes(
-            graph, graph.domain().maxVertexCount(), scanBuffer, mergeBytes));
+        stateBytes + Math.max(scanBuffer.byteCount(), mergeBytes));
   }
 }

@@ -51,7 +51,7 @@ class MatchingAlgorithmTest {
   private static final Algorithm ALGORITHM = new MatchingAlgorithm();
   private static final ClusterLimits EVERYDAY = createLimits(16, WORKER_TASK_BYTES, 0.75);
 
-  private record Pair(long lowerId, long higherId) {
+  record Pair(long lowerId, long higherId) {
     static Pair readRow(RecordTable table, int row) {
       long source = table.getLong(row, 0);
       long target = table.getLong(row, 1);
@@ -69,7 +69,7 @@ class MatchingAlgorithmTest {
     }
   }
 
-  private static JobOutcome runJob(
+  static JobOutcome runJob(
       JobInput input, long seed, Map<String, String> parameters, ClusterLimits limits) {
     return InProcessEngine.runJob(
         ALGORITHM, createSpec("matching", seed, parameters), input, limits, limits.hashCode());
@@ -89,7 +89,7 @@ class MatchingAlgorithmTest {
     return edges;
   }
 
-  private static Map<Pair, Double> readEdges(RecordTable table) {
+  static Map<Pair, Double> readEdges(RecordTable table) {
     return readEdges(table, -Double.MAX_VALUE, Double.MAX_VALUE);
   }
 
@@ -128,8 +128,7 @@ class MatchingAlgorithmTest {
         .toList();
   }
 
-  private static void checkMaximalMatching(
-      JobInput input, Map<Pair, Double> edges, JobOutcome outcome) {
+  static void checkMaximalMatching(JobInput input, Map<Pair, Double> edges, JobOutcome outcome) {
     Set<Long> unmatched = new HashSet<>();
     IntStream.range(0, 2)
         .forEach(column -> Arrays.stream(input.records().getLongs(column)).forEach(unmatched::add));
@@ -326,7 +325,7 @@ class MatchingAlgorithmTest {
   @Test
   void acceptedJobsKeepTheirBounds() {
     int acceptedCount = 0;
-    for (long seed = 0; seed < 150; seed++) {
+    for (long seed = 0; seed < 220; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       JobInput input =
           GraphShape.values()[random.nextInt(9)].createInput(
@@ -339,6 +338,7 @@ class MatchingAlgorithmTest {
       if (random.nextBoolean()) {
         parameters.put("edge_order", "random");
       }
+      parameters.put("maximize_pairs", String.valueOf(seed >= 150));
       JobSpec spec = createSpec("matching", seed, parameters).withMaxRounds(random.nextInt(1, 7));
       int workerCount = 1 << random.nextInt(10);
       ClusterLimits limits =
@@ -358,7 +358,7 @@ class MatchingAlgorithmTest {
         throw new AssertionError("seed " + seed, failure);
       }
     }
-    assertTrue(acceptedCount > 100, "accepted jobs: " + acceptedCount);
+    assertTrue(acceptedCount > 140, "accepted jobs: " + acceptedCount);
   }
 
   @ParameterizedTest
@@ -431,6 +431,7 @@ class MatchingAlgorithmTest {
     "min_weight,1",
     "max_weight,NaN",
     "list_unmatched,maybe",
+    "maximize_pairs,1",
     "k,5"
   })
   void invalidParameterOfUnweightedInputIsNamed(String name, String value) {

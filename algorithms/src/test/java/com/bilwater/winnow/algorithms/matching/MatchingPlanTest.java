@@ -89,6 +89,17 @@ class MatchingPlanTest {
   }
 
   @Test
+  void maximizingPairsOfTheDesignJobsFitsSmallWorkers() {
+    JobSpec spec =
+        JobFixtures.createSpec(
+            "matching", 0, Map.of("maximize_pairs", "true", "list_unmatched", "true"));
+    for (long edgeCount : List.of(8_000_000L, 32_000_000L, 1_000_000_000L)) {
+      InputStatistics statistics = createStatistics(edgeCount, 4_000_000, false, true);
+      assertTrue(countRounds(spec, statistics, createLimits(16, TLS_WORKER_TASK_BYTES, 0.75)) <= 6);
+    }
+  }
+
+  @Test
   void tinyAndSparseGraphsAreAcceptedAtSmallFractions() {
     for (long edgeCount = 1; edgeCount < 3_000_000; edgeCount += 1 + edgeCount / 4) {
       checkAccepted(edgeCount, 2 * edgeCount, createLimits(64, WORKER_TASK_BYTES, 0.1));

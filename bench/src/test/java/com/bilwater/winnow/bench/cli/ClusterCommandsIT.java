@@ -131,7 +131,8 @@ class ClusterCommandsIT {
         {"jobs": [{"name": "malformed", "type": "msf", "input": "malformed.csv"},
           {"name": "missing", "type": "msf", "input": "missing.csv"},
           {"name": "zero", "type": "kmeans", "input": "examples/viewers", "k": 0},
-          {"name": "pairs", "type": "matching", "input": "examples/links.csv", "list_unmatched": true}]}
+          {"name": "pairs", "type": "matching", "input": "examples/links.csv", "list_unmatched": true,
+           "maximize_pairs": true}]}
         """);
     Path results = Files.createDirectory(directory.resolve("mixed"));
     Files.writeString(results.resolve("malformed.csv"), "an earlier result");

@@ -87,6 +87,11 @@ final class JobOptions {
       description = "Matching: also list the unmatched vertices, in NAME.unmatched.csv.")
   private boolean unmatched;
 
+  @Option(
+      names = "--maximize-pairs",
+      description = "Matching: use one more round to leave fewer vertices unmatched.")
+  private boolean maximizePairs;
+
   @Option(names = "--min-weight", paramLabel = "W", description = "Graphs: ignore lighter edges.")
   private @Nullable Double minWeight;
 
@@ -130,6 +135,7 @@ final class JobOptions {
     putParameter(parameters, "distances", distances ? "true" : null);
     putParameter(parameters, "edge_order", edgeOrder);
     putParameter(parameters, "list_unmatched", unmatched ? "true" : null);
+    putParameter(parameters, "maximize_pairs", maximizePairs ? "true" : null);
     putParameter(parameters, "min_weight", minWeight);
     putParameter(parameters, "max_weight", maxWeight);
     return parameters;

@@ -1,0 +1,153 @@
+package com.bilwater.winnow.algorithms.matching;
+
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultMetrics;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds a round that enlarges the result of a greedy program. Every matched vertex stays matched, so
+ * the matching stays maximal.
+ *
+ * <p>That round shuffles the edges of the smallest ranks in an independent order. If the input has
+ * more rows than the sample should have edges, the first round also counts the distinct edges,
+ * which gives the fraction of the ranks.
+ */
+final class AugmentingProgram implements JobProgram {
+  private final JobProgram greedy;
+  private final MatchingPlan plan;
+  private final TaskSizes sizes;
+  private final List<Run> input;
+  private int countTaskCount;
+  private double edgeCount;
+  private Step.@Nullable Finish greedyResult;
+
+  /** Wraps {@code greedy}; {@code sizes} are those of the added round. */
+  AugmentingProgram(JobProgram greedy, MatchingPlan plan, TaskSizes sizes, List<Run> input) {
+    this.greedy = greedy;
+    this.plan = plan;
+    this.sizes = sizes;
+    this.input = input;
+    edgeCount = (double) Runs.countRecords(input);
+  }
+
+  @Override
+  public Step planFirstStep() {
+    Step.Round round = (Step.Round) greedy.planFirstStep();
+    if (edgeCount <= plan.getAugmentingSampleSize()) {
+      return round;
+    }
+    TaskSizes scanSizes = plan.getSizes();
+    List<TaskPlan> countTasks =
+        scanSizes.planMapTasks(
+            input,
+            (splits, runs) ->
+                new EdgeCountTask(sizes.graph(), scanSizes.scanBuffer(), splits).createPlan(runs));
+    countTaskCount = countTasks.size();
+    return new Step.Round(
+        round.name(),
+        Stream.concat(round.mapTasks().stream(), countTasks.stream()).toList(),
+        round.broadcast(),
+        round.retained());
+  }
+
+  private StageOutput removeCountTasks(StageOutput mapOutput) {
+    List<byte[]> summaries = mapOutput.summaries();
+    return new StageOutput(
+        mapOutput.runs(), summaries.subList(0, summaries.size() - countTaskCount));
+  }
+
+  @Override
+  public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    if (greedyResult == null) {
+      return greedy.planReduceTasks(removeCountTasks(mapOutput));
+    }
+    List<Run> inputs = new ArrayList<>(mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS));
+    List<Run> pairs = greedyResult.tables().getFirst().runs();
+    double meanWeight =
+        greedyResult.metrics().values().getOrDefault(MatchingProgram.TOTAL_WEIGHT, 0.0)
+            / Runs.countRecords(pairs);
+    AugmentTask task =
+        new AugmentTask(
+            sizes.createMerge(inputs),
+            pairs.size(),
+            meanWeight > 0 && Double.isFinite(meanWeight) ? meanWeight : 1,
+            countUnmatchedVertices(greedyResult),
+            sizes.scanBuffer(),
+            sizes.resultPageRows());
+    greedyResult.tables().forEach(table -> inputs.addAll(table.runs()));
+    return List.of(task.createPlan(inputs));
+  }
+
+  @Override
+  public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    if (greedyResult != null) {
+      return finishJob(greedyResult, reduceOutput);
+    }
+    Step step = greedy.planNextStep(removeCountTasks(mapOutput), reduceOutput);
+    if (countTaskCount > 0) {
+      edgeCount =
+          EdgeCountTask.estimateEdgeCount(
+              mapOutput.summaries().reversed().subList(0, countTaskCount));
+      countTaskCount = 0;
+    }
+    if (!(step instanceof Step.Finish finish) || isMaximum(finish)) {
+      return step;
+    }
+    greedyResult = finish;
+    long maxRank = RankOrder.getMaxRank(Math.min(1, plan.getAugmentingSampleSize() / edgeCount));
+    return new Step.Round(
+        MatchingPlan.AUGMENT_ROUND,
+        sizes.planFilterTasks(input, new EdgeWindow.RankRange(Long.MIN_VALUE, maxRank, 0), 0, 0),
+        List.of(),
+        List.of());
+  }
+
+  private static boolean isMaximum(Step.Finish result) {
+    return result.tables().getFirst().runs().isEmpty() || countUnmatchedVertices(result) < 2;
+  }
+
+  private static long countUnmatchedVertices(Step.Finish result) {
+    Map<String, Long> counts = result.metrics().counts();
+    return counts.getOrDefault(MatchingProgram.UNMATCHED_COUNT, 0L)
+        - counts.getOrDefault(MatchingProgram.UNLISTED_COUNT, 0L);
+  }
+
+  private Step finishJob(Step.Finish previous, StageOutput output) {
+    List<Run> pairs = output.getRuns(OutputKind.ROUND_RECORDS);
+    long addedPairCount =
+        Runs.countRecords(pairs) - Runs.countRecords(previous.tables().getFirst().runs());
+    Map<String, Long> counts = new TreeMap<>(previous.metrics().counts());
+    counts.merge(MatchingProgram.UNMATCHED_COUNT, -2 * addedPairCount, Long::sum);
+    List<ResultTable> tables =
+        previous.tables().stream()
+            .map(
+                table ->
+                    new ResultTable(
+                        table.name(),
+                        table.columns(),
+                        table.name().equals(ResultTable.PRIMARY_NAME)
+                            ? pairs
+                            : output.getRuns(OutputKind.ROUND_STATE)))
+            .toList();
+    BigInteger weightSum = new BigInteger(output.summaries().getFirst());
+    return new Step.Finish(
+        tables,
+        new ResultMetrics(
+            counts,
+            MatchingProgram.describeWeight(sizes.graph(), pairs, weightSum),
+            previous.metrics().labels()));
+  }
+}
