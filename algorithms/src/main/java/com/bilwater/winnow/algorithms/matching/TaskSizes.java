@@ -50,7 +50,7 @@ record TaskSizes(
   private static final int MIN_RUN_LIMIT = 1024;
 
   /** Each open run takes heap, and a worker's heap grows with its task memory. */
-  private static final long TASK_BYTES_PER_RUN = 48 * 1024;
+  private static final long TASK_BYTES_PER_RUN = 42 * 1024;
 
   private static final int MAX_RUN_LIMIT = 16_384;
   private static final int MAX_PREFETCH_EDGES = 32_768;

@@ -99,6 +99,11 @@ final class WorkerWarmUp {
     // These take two rounds, and have enough pairs for C2 to compile the greedy task's kernels.
     addJob("matching", createGraph(700_000, 160_000, Weights.NONE, Ids.DENSE), Map.of(), 4L << 20);
     addJob("matching", createGraph(560_000, 120_000, Weights.NONE, Ids.SPARSE), Map.of(), 4L << 20);
+    addJob(
+        "matching",
+        createGraph(200_000, 60_000, Weights.LATENCY, Ids.DENSE),
+        Map.of("maximize_pairs", "true"),
+        null);
     addPoints(200_000, 2, true, 200);
     addPoints(20_000, 32, false, 30);
     long jobId = 0;
