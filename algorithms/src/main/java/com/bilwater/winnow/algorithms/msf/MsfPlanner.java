@@ -28,6 +28,8 @@ final class MsfPlanner {
   /** Each edge per vertex of a prefix is expected to divide the component count by this. */
   private static final double EXPECTED_CONTRACTION = 5;
 
+  private static final double SKETCH_MARGIN = 1.06;
+
   private final JobSpec spec;
   private final ClusterLimits limits;
   private final long recordCount;
@@ -128,13 +130,18 @@ final class MsfPlanner {
     if (plan.prefix() == null || !(plan.prefix().scope() instanceof Scope.Prefix prefix)) {
       return plan.wholeGraph().cost();
     }
-    long vertexCount = domain.maxVertexCount();
+    // The margin of a sketched vertex bound takes labels too, which may not fit the task memory.
+    long vertexCount =
+        domain.maxVertexCount() == domain.getIdCount()
+            ? domain.maxVertexCount()
+            : (long) Math.ceil(domain.maxVertexCount() / SKETCH_MARGIN);
     int componentCount =
         (int)
             Math.ceil(
                 vertexCount
                     / StrictMath.pow(
-                        EXPECTED_CONTRACTION, (double) prefix.edgeCount() / vertexCount));
+                        EXPECTED_CONTRACTION,
+                        (double) prefix.edgeCount() / domain.maxVertexCount()));
     Scope.Contraction expected =
         new Scope.Contraction(
             domain, vertexCount, componentCount, vertexCount - 2L * componentCount, false);

@@ -119,6 +119,17 @@ class MsfPlannerTest {
   }
 
   @Test
+  void plansNoPrefixIfSparseIdsLeaveNoRoomForItsLabels() {
+    MsfPlanner planner =
+        new MsfPlanner(
+            createSpec("msf", 0, Map.of()),
+            createStatistics(1e9, 4e6, false),
+            createLimits(1000, 68 << 20, 0.02));
+
+    assertThat(planner.choosePlan().prefix()).isNull();
+  }
+
+  @Test
   void scansOnEveryCoreOfLargeWorkers() {
     InputStatistics statistics = createStatistics(2.2e9, 8.8e6, true);
     MsfPlanner planner =
