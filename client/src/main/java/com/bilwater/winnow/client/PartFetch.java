@@ -1,7 +1,6 @@
 package com.bilwater.winnow.client;
 
 import com.bilwater.winnow.protocol.api.ResultPartList.Part;
-import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,7 +28,7 @@ final class PartFetch implements AutoCloseable {
         throws IOException;
 
     /** Returns the CSV text of a page stream. */
-    ByteArrayOutputStream formatPages(Part part, byte[] pages) throws IOException;
+    PartBuffer formatPages(Part part, PartBuffer pages) throws IOException;
 
     /** Asks the leader for the current workers of {@code part}. */
     List<String> listWorkerUrls(Part part) throws InterruptedException;
@@ -40,12 +39,18 @@ final class PartFetch implements AutoCloseable {
     Duration getRetryTimeout();
 
     /** Returns an empty buffer for a response. */
-    ByteArrayOutputStream acquireBuffer();
+    PartBuffer acquireBuffer();
   }
 
   /** A range as CSV text and, if the worker sent one, as a page stream. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Rows(ByteArrayOutputStream text, byte @Nullable [] pages) {}
+  record Rows(PartBuffer text, @Nullable PartBuffer pages) {
+    void releaseBuffers() {
+      text.releaseBuffer();
+      if (pages != null) {
+        pages.releaseBuffer();
+      }
+    }
+  }
 
   /** Has either the rows or a failure. */
   private record Outcome(String workerUrl, @Nullable Rows rows, @Nullable Throwable failure) {}
@@ -123,13 +128,13 @@ final class PartFetch implements AutoCloseable {
 
   private Outcome runRequest(String workerUrl, int timeoutMillis) {
     try {
-      ByteArrayOutputStream body = source.acquireBuffer();
+      PartBuffer body = source.acquireBuffer();
       boolean pageStream =
           source.readPart(part, workerUrl, timeoutMillis, createCancellableStream(body));
       received = true;
-      byte[] pages = pageStream ? body.toByteArray() : null;
-      return new Outcome(
-          workerUrl, new Rows(pages == null ? body : source.formatPages(part, pages), pages), null);
+      Rows rows =
+          pageStream ? new Rows(source.formatPages(part, body), body) : new Rows(body, null);
+      return new Outcome(workerUrl, rows, null);
     } catch (IOException e) {
       ranking.recordFailure(workerUrl);
       return new Outcome(workerUrl, null, e);

@@ -7,8 +7,6 @@ import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.api.ResultPartList.Part;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -28,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * Downloads the row ranges of a table from several workers at once, and passes them on in order.
  */
 final class RangeDownload implements PartFetch.Source {
-  /** Receives a range, whose text is valid only during the call. */
+  /** Receives a range, whose buffers are valid only during the call. */
   @FunctionalInterface
   interface RowsConsumer {
     void acceptRows(PartFetch.Rows rows) throws IOException;
@@ -64,7 +61,8 @@ final class RangeDownload implements PartFetch.Source {
   private final String tableQuery;
   private final long tableBytes;
   private final boolean usesPageStreams;
-  private final Queue<ByteArrayOutputStream> freeBuffers = new ConcurrentLinkedQueue<>();
+  private final Queue<PartBuffer> textBuffers = new ConcurrentLinkedQueue<>();
+  private final Queue<PartBuffer> responseBuffers = new ConcurrentLinkedQueue<>();
 
   /** Guarded by this object. */
   private final Deque<Long> recentRequestNanos = new ArrayDeque<>();
@@ -108,8 +106,7 @@ final class RangeDownload implements PartFetch.Source {
         fetches.getFirst().close();
         rows.text().writeTo(digest);
         consumer.acceptRows(rows);
-        rows.text().reset();
-        freeBuffers.add(rows.text());
+        rows.releaseBuffers();
         fetches.removeFirst();
         TEXT_PERMITS.release(partKib);
       }
@@ -151,11 +148,11 @@ final class RangeDownload implements PartFetch.Source {
   }
 
   @Override
-  public ByteArrayOutputStream formatPages(Part part, byte[] pages) throws IOException {
+  public PartBuffer formatPages(Part part, PartBuffer pages) throws IOException {
     FORMAT_PERMITS.acquireUninterruptibly();
     try {
-      ByteArrayOutputStream text = acquireTextBuffer();
-      PageStream.convertToCsv(new ByteArrayInputStream(pages), text, part.firstRow() == 0);
+      PartBuffer text = PartBuffer.acquireBuffer(textBuffers, partBytes);
+      PageStream.convertToCsv(pages.openStream(), text, part.firstRow() == 0);
       return text;
     } finally {
       FORMAT_PERMITS.release();
@@ -185,12 +182,7 @@ final class RangeDownload implements PartFetch.Source {
   }
 
   @Override
-  public ByteArrayOutputStream acquireBuffer() {
-    return usesPageStreams ? new ByteArrayOutputStream(partBytes / 3) : acquireTextBuffer();
-  }
-
-  private ByteArrayOutputStream acquireTextBuffer() {
-    return Objects.requireNonNullElseGet(
-        freeBuffers.poll(), () -> new ByteArrayOutputStream(partBytes));
+  public PartBuffer acquireBuffer() {
+    return PartBuffer.acquireBuffer(responseBuffers, usesPageStreams ? partBytes / 3 : partBytes);
   }
 }

@@ -6,7 +6,6 @@ import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.core.result.ResultWriter;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobStatus;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -76,7 +75,7 @@ final class TableDownloader {
     String digest =
         download.readTable(
             rows -> {
-              byte[] pages = rows.pages();
+              PartBuffer pages = rows.pages();
               if (pages == null) {
                 throw new WinnowException(
                     ErrorCode.INCOMPATIBLE_VERSION,
@@ -84,7 +83,7 @@ final class TableDownloader {
                         + " cluster's release");
               }
               PageStream.copyRows(
-                  new ByteArrayInputStream(pages),
+                  pages.openStream(),
                   columns -> {
                     if (writer.get() == null) {
                       writer.set(ResultFormat.PARQUET.openWriter(columns, output));

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,13 +100,22 @@ public final class BatchCommand implements Callable<Integer> {
     ProgressReporter progress = new ProgressReporter(jobs.size());
     List<JobOutcome> outcomes = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_JOBS)) {
-      List<Future<JobOutcome>> futures =
-          jobs.stream()
-              .map(
-                  job ->
-                      executor.submit(
-                          () -> runJob(client, job, directory.getResultFile(job), progress)))
-              .toList();
+      SubmissionOrder order = new SubmissionOrder(jobs.size());
+      List<Future<JobOutcome>> futures = new ArrayList<>();
+      for (JobSpec job : jobs) {
+        int jobIndex = futures.size();
+        Consumer<JobStatus> listener = progress.andThen(_ -> order.finishSubmission(jobIndex));
+        futures.add(
+            executor.submit(
+                () -> {
+                  try {
+                    order.awaitPredecessor(jobIndex);
+                    return runJob(client, job, directory.getResultFile(job), listener);
+                  } finally {
+                    order.finishSubmission(jobIndex);
+                  }
+                }));
+      }
       for (Future<JobOutcome> future : futures) {
         outcomes.add(future.get());
       }
@@ -143,7 +153,7 @@ public final class BatchCommand implements Callable<Integer> {
   }
 
   private JobOutcome runJob(
-      WinnowClient client, JobSpec spec, Path resultFile, ProgressReporter progress)
+      WinnowClient client, JobSpec spec, Path resultFile, Consumer<JobStatus> listener)
       throws InterruptedException {
     AtomicReference<@Nullable JobStatus> lastStatus = new AtomicReference<>();
     try {
@@ -156,7 +166,7 @@ public final class BatchCommand implements Callable<Integer> {
               spec,
               submission.isUploadForced(),
               resultFile,
-              progress.andThen(lastStatus::set)),
+              listener.andThen(lastStatus::set)),
           null);
     } catch (IOException | UncheckedIOException | WinnowException e) {
       return new JobOutcome(spec, lastStatus.get(), Failures.getReason(e));
