@@ -69,7 +69,14 @@ final class EdgeList {
     if (weights[index] != other.weights[otherIndex]) {
       return weights[index] < other.weights[otherIndex] ? -1 : 1;
     }
-    return getEdge(index).compareTo(other.getEdge(otherIndex));
+    long otherSource = other.sources[otherIndex];
+    long otherTarget = other.targets[otherIndex];
+    int order =
+        Long.compare(Math.min(sources[index], targets[index]), Math.min(otherSource, otherTarget));
+    return order != 0
+        ? order
+        : Long.compare(
+            Math.max(sources[index], targets[index]), Math.max(otherSource, otherTarget));
   }
 
   double sumWeights() {

@@ -26,14 +26,21 @@ public final class ForestChecker implements Checker {
   /** A tree has about one vertex per edge, and a forest at most two. */
   private static final double SLOTS_PER_EDGE = 2.25;
 
-  /** Keeps {@link #bucketEdges} in the CPU cache. */
+  /** Keeps {@link #bucketEdges} and the first of {@link #boundTables} in the CPU cache. */
   private static final int BUCKET_BITS = 13;
+
+  private static final int BLOCK_SHIFT = 5;
 
   private final GraphResult forest;
   private final WeightRange range;
   private final VertexIndex vertices;
   private final ForestLayout layout;
   private final RangeMaximum links;
+
+  /**
+   * The tables for upper bounds: one that fits the CPU cache, unless {@link #links} does, and that.
+   */
+  private final List<RangeMaximum> boundTables;
 
   /** The greatest of each 2^{@link #bucketShift} forest edges, and then one of infinite weight. */
   private final EdgeList bucketEdges = new EdgeList();
@@ -53,7 +60,13 @@ public final class ForestChecker implements Checker {
     forest.requireSortedRows();
     vertices = new VertexIndex(edges, SLOTS_PER_EDGE);
     layout = ForestLayout.create(forest, vertices);
-    links = new RangeMaximum(layout.links());
+    links = new RangeMaximum(layout.links(), BLOCK_SHIFT);
+    int coarseShift =
+        Integer.SIZE - Integer.numberOfLeadingZeros(layout.links().length >> BUCKET_BITS);
+    boundTables =
+        coarseShift > BLOCK_SHIFT + 2
+            ? List.of(new RangeMaximum(layout.links(), coarseShift), links)
+            : List.of(links);
     bucketShift = Integer.SIZE - Integer.numberOfLeadingZeros(edges.size >> BUCKET_BITS);
     for (long start = 0; start < edges.size; start += 1L << bucketShift) {
       int last = (int) Math.min(edges.size, start + (1L << bucketShift)) - 1;
@@ -106,7 +119,16 @@ public final class ForestChecker implements Checker {
         undecidedIndexes = new int[sourceStates.length];
         pathMaxima.setCapacity(sourceStates.length);
       }
-      int undecidedCount = selectUndecidedEdges();
+      for (int index = 0; index < edges.size; index++) {
+        int first = Math.min(sourceStates[index], targetStates[index]);
+        targetStates[index] ^= sourceStates[index] ^ first;
+        sourceStates[index] = first;
+        undecidedIndexes[index] = index;
+      }
+      int undecidedCount = edges.size;
+      for (RangeMaximum table : boundTables) {
+        undecidedCount = keepUndecidedEdges(table, undecidedCount);
+      }
       findPathMaxima(undecidedCount);
       for (int undecided = 0; undecided < undecidedCount; undecided++) {
         checkEdge(undecidedIndexes[undecided], undecided);
@@ -114,17 +136,15 @@ public final class ForestChecker implements Checker {
     }
 
     /** Most edges are greater than an upper bound of their path, which takes two table reads. */
-    private int selectUndecidedEdges() {
-      for (int index = 0; index < edges.size; index++) {
-        int first = Math.min(sourceStates[index], targetStates[index]);
-        int last = Math.max(sourceStates[index], targetStates[index]);
-        sourceStates[index] = first;
-        targetStates[index] = last;
-        linkIndexes[index] = links.getUpperBound(first, last);
+    private int keepUndecidedEdges(RangeMaximum table, int count) {
+      for (int undecided = 0; undecided < count; undecided++) {
+        int index = undecidedIndexes[undecided];
+        linkIndexes[undecided] = table.getUpperBound(sourceStates[index], targetStates[index]);
       }
       int undecidedCount = 0;
-      for (int index = 0; index < edges.size; index++) {
-        int bucket = Math.min(linkIndexes[index] >> bucketShift, bucketEdges.size - 1);
+      for (int undecided = 0; undecided < count; undecided++) {
+        int index = undecidedIndexes[undecided];
+        int bucket = Math.min(linkIndexes[undecided] >> bucketShift, bucketEdges.size - 1);
         boolean greater = edges.weights[index] > bucketEdges.weights[bucket];
         if (edges.weights[index] == bucketEdges.weights[bucket] && forest.hasOrderedIds()) {
           greater = edges.compareEdges(index, bucketEdges, bucket) > 0;

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The vertices of a sorted forest in a line, in which the greatest edge on the path between two
@@ -18,7 +19,10 @@ import java.util.Arrays;
 record ForestLayout(int[] positions, int[] links, int treeCount) {
   static final int NO_LINK = Integer.MAX_VALUE;
 
-  private static final int PREFETCH_EDGE_COUNT = 64;
+  private static final int PREFETCH_EDGE_COUNT = 128;
+
+  /** All cores find the current roots of this many edges, before one thread joins them. */
+  private static final int WINDOW_EDGE_COUNT = 1 << 17;
 
   /** Throws {@link InvalidResultException} if the edges have a cycle. */
   static ForestLayout create(GraphResult forest, VertexIndex vertices) {
@@ -33,7 +37,18 @@ record ForestLayout(int[] positions, int[] links, int treeCount) {
     Arrays.fill(parents, -1);
     for (int start = 0; start < edges.size; start += PREFETCH_EDGE_COUNT) {
       int end = Math.min(edges.size, start + PREFETCH_EDGE_COUNT);
-      advanceToAncestors(parents, firsts, seconds, start, end);
+      if (start % WINDOW_EDGE_COUNT == 0) {
+        int windowStart = start;
+        int windowSize = Math.min(WINDOW_EDGE_COUNT, edges.size - start);
+        IntStream.range(0, windowSize / PREFETCH_EDGE_COUNT)
+            .parallel()
+            .map(group -> windowStart + group * PREFETCH_EDGE_COUNT)
+            .forEach(
+                first ->
+                    advanceToAncestors(
+                        parents, firsts, seconds, first, first + PREFETCH_EDGE_COUNT, 3));
+      }
+      advanceToAncestors(parents, firsts, seconds, start, end, 1);
       for (int index = start; index < end; index++) {
         int first = findRoot(parents, firsts[index]);
         int second = findRoot(parents, seconds[index]);
@@ -53,8 +68,8 @@ record ForestLayout(int[] positions, int[] links, int treeCount) {
 
   /** Moves endpoints up their trees in loops without branches, so that the cache misses overlap. */
   private static void advanceToAncestors(
-      int[] parents, int[] firsts, int[] seconds, int start, int end) {
-    for (int step = 0; step < 3; step++) {
+      int[] parents, int[] firsts, int[] seconds, int start, int end, int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
       for (int index = start; index < end; index++) {
         firsts[index] = getParentOrRoot(parents, firsts[index]);
         seconds[index] = getParentOrRoot(parents, seconds[index]);

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,12 +144,15 @@ final class GraphResult {
 
   /** Throws unless the rows ascend in the order of {@link #compareWithResult}. */
   void requireSortedRows() {
-    for (int index = 1; index < edges.size; index++) {
-      if (compareWithResult(edges, index - 1, index) > 0) {
-        throw new InvalidResultException(
-            "The rows are not in (weight, lower id, higher id) order: %s precedes %s"
-                .formatted(describeEdge(index - 1), describeEdge(index)));
-      }
+    OptionalInt index =
+        IntStream.range(1, edges.size)
+            .parallel()
+            .filter(row -> compareWithResult(edges, row - 1, row) > 0)
+            .findFirst();
+    if (index.isPresent()) {
+      throw new InvalidResultException(
+          "The rows are not in (weight, lower id, higher id) order: %s precedes %s"
+              .formatted(describeEdge(index.getAsInt() - 1), describeEdge(index.getAsInt())));
     }
   }
 

@@ -7,23 +7,23 @@ import java.util.Arrays;
  * and the ends of a range are scanned.
  */
 final class RangeMaximum {
-  private static final int BLOCK_SHIFT = 5;
-
+  private final int blockShift;
   private final int[] values;
 
   /** Element [level][block] is the maximum of 2^level blocks. */
   private final int[][] blockMaxima;
 
-  /** No element of {@code values} may be negative. */
-  RangeMaximum(int[] values) {
+  /** A block has 2^{@code blockShift} elements. No element of {@code values} may be negative. */
+  RangeMaximum(int[] values, int blockShift) {
+    this.blockShift = blockShift;
     this.values = values;
-    int blockCount = (values.length >> BLOCK_SHIFT) + 1;
+    int blockCount = (values.length >> blockShift) + 1;
     blockMaxima = new int[Integer.SIZE - Integer.numberOfLeadingZeros(blockCount)][];
     blockMaxima[0] = new int[blockCount];
     Arrays.parallelSetAll(
         blockMaxima[0],
         block ->
-            scanRange(block << BLOCK_SHIFT, Math.min(values.length, (block + 1) << BLOCK_SHIFT)));
+            scanRange(block << blockShift, Math.min(values.length, (block + 1) << blockShift)));
     for (int level = 1; level < blockMaxima.length; level++) {
       int[] halves = blockMaxima[level - 1];
       int halfLength = 1 << (level - 1);
@@ -36,20 +36,20 @@ final class RangeMaximum {
 
   /** Returns the maximum of the blocks from that of {@code first} to that of {@code last}. */
   int getUpperBound(int first, int last) {
-    return getBlockMaximum(first >> BLOCK_SHIFT, last >> BLOCK_SHIFT);
+    return getBlockMaximum(first >> blockShift, last >> blockShift);
   }
 
   /** Returns the maximum from {@code start} to {@code end}, exclusive. */
   int getMaximum(int start, int end) {
-    int firstBlock = (start >> BLOCK_SHIFT) + 1;
-    int endBlock = end >> BLOCK_SHIFT;
+    int firstBlock = (start >> blockShift) + 1;
+    int endBlock = end >> blockShift;
     if (firstBlock >= endBlock) {
       return scanRange(start, end);
     }
     return Math.max(
         getBlockMaximum(firstBlock, endBlock - 1),
         Math.max(
-            scanRange(start, firstBlock << BLOCK_SHIFT), scanRange(endBlock << BLOCK_SHIFT, end)));
+            scanRange(start, firstBlock << blockShift), scanRange(endBlock << blockShift, end)));
   }
 
   private int getBlockMaximum(int firstBlock, int lastBlock) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.bilwater.winnow.core.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jgrapht.Graph;
 import org.jgrapht.alg.matching.GreedyMaximumCardinalityMatching;
@@ -154,6 +156,30 @@ class GraphCheckerTest {
             .as("%s against %s", edge, maximum)
             .isEqualTo(maximum == null || edge.compareTo(maximum) < 0);
       }
+    }
+  }
+
+  /** The forest has several windows of edges, and a second table of upper bounds. */
+  @Test
+  void checksLargeForest() {
+    int vertexCount = 1_100_000;
+    List<Edge> forest =
+        IntStream.range(1, vertexCount)
+            .mapToObj(id -> new Edge((Hashing.mixBits(id) >>> 1) % id, id, id))
+            .toList();
+    Checker checker =
+        new ForestChecker(new GraphResult(ListInput.ofEdges(forest)), WeightRange.ALL);
+    assertThat(checker.finishCheck(checker.scanInput(ListInput.ofEdges(forest))))
+        .hasFieldOrPropertyWithValue("treeCount", 1L);
+    // The greatest edge on a path is the one that added its higher endpoint.
+    for (int id = 1000; id < vertexCount; id += 9973) {
+      assertThat(
+              checker
+                  .scanInput(ListInput.ofEdges(List.of(new Edge(id / 2, id, id + 0.5))))
+                  .recordCount())
+          .isOne();
+      BatchInput lighterEdge = ListInput.ofEdges(List.of(new Edge(id / 2, id, id - 0.5)));
+      assertThatThrownBy(() -> checker.scanInput(lighterEdge)).hasMessageContaining("not minimum");
     }
   }
 
