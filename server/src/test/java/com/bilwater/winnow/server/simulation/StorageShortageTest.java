@@ -197,11 +197,12 @@ class StorageShortageTest extends ScriptedScenario {
   void recomputedResultGetsThirdReplicasOnlyOnceItIsComplete() {
     startCluster(8, 1, LARGE_DISK_BYTES);
     delayTasks(_ -> true, 500);
-    submitJob(new JobShape(1, 4, 2, 50, false, 8), 1_000_000, 1);
+    submitJob(new JobShape(2, 4, 2, 20, true, 8), 1_000_000, 1);
     waitForAcceptance();
     cluster.network.delayRule =
         (_, _, message) ->
             message instanceof BlockMessage.StoreBlock store && store.durable() ? 500 : 0;
+
     waitUntil(
         "the result is hashed",
         () -> getStartedAttempts().getLast().work() instanceof TaskWork.DigestTable);
@@ -212,20 +213,23 @@ class StorageShortageTest extends ScriptedScenario {
             getMessages(DriverMessage.AttemptFinished.class)
                 .anyMatch(finished -> finished.status().attemptId() == digestId));
 
-    delayTasks(task -> task.isReduceTask() && task.taskIndex() == 1, 30_000);
-    for (SimulatedBlock block : getWrittenBlocks(getStartedAttempts(SyntheticTask::isReduceTask))) {
+    assertThat(getEntry().execution().rounds()).hasSize(1);
+    Predicate<SyntheticTask> firstReduce = task -> task.isReduceTask() && task.roundIndex() == 0;
+    delayTasks(firstReduce.and(task -> task.taskIndex() == 1), 30_000);
+    for (SimulatedBlock block : getWrittenBlocks(getStartedAttempts(firstReduce))) {
       getHolders(block).forEach(holder -> block.corruptReplica(holder.disk));
     }
     Supplier<List<SimulatedBlock>> recomputedBlocks =
         () ->
             getWrittenBlocks(
-                getStartedAttempts(task -> task.isReduceTask() && task.taskIndex() == 0).stream()
+                getStartedAttempts(firstReduce.and(task -> task.taskIndex() == 0)).stream()
                     .skip(1)
                     .toList());
     waitUntil("the first half is recomputed", () -> !recomputedBlocks.get().isEmpty());
     loop.advanceTime(10_000);
 
     assertThat(getEntry().isFinished()).isFalse();
+    assertThat(getEntry().execution().rounds()).hasSize(2);
     assertThat(recomputedBlocks.get()).allMatch(block -> getHolders(block).size() == 2);
     assertJobSucceeds();
   }

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -101,11 +102,22 @@ class WorkerLossTest extends ScriptedScenario {
                     && !finished.status().output().streams().isEmpty());
     assertThat(getHolders(block)).contains(writer);
 
+    long lastAttemptId =
+        getStartedAttempts().stream().mapToLong(Attempt::attemptId).max().orElseThrow();
+    sentMessages.clear();
     faults.injectFault(FaultInjector.Fault.CRASH, writer, 1500);
     waitForAcceptance();
     loop.advanceTime(5000);
     assertThat(getEntry().isFinished()).isFalse();
     assertThat(block.replicas).isEmpty();
+    assertThat(sentMessages)
+        .filteredOn(sent -> sent.source().equals(writer.address))
+        .isNotEmpty()
+        .noneMatch(
+            sent ->
+                sent.message() instanceof TaskMessage.AttemptStatuses reply
+                    && reply.statuses().stream()
+                        .anyMatch(status -> status.attemptId() <= lastAttemptId));
     assertJobSucceeds();
   }
 
