@@ -122,6 +122,8 @@ class DeploymentIT {
         .expectExit(0);
     runner.runWinnow(0, "verify-batch examples/night.json --results results/2030-01-01");
 
+    assertThat(runner.startProgram(winnow, "cluster check", environment).expectExit(0).readStdout())
+        .contains("0 absent or corrupt", "Every result has its full replication");
     assertThat(
             runner.startProgram(winnow, "cluster drain w3", environment).expectExit(0).readStdout())
         .contains("DRAINED");

@@ -38,6 +38,7 @@ final class DiskProber implements AutoCloseable {
   private static final int PROBES_PER_FULL_READ = 4;
   private static final int MAX_REPEATED_PROBES = 3;
   private static final int REPEAT_DELAY_MILLIS = 50;
+  private static final int CLOSE_TIMEOUT_MILLIS = 1_000;
   private static final int PAUSE_PER_PROBE_TIME = 3;
 
   private static final long FILE_SCAN_INTERVAL_MILLIS = 10_000;
@@ -112,9 +113,15 @@ final class DiskProber implements AutoCloseable {
         : last;
   }
 
+  /** Waits briefly for a probe in progress, which could otherwise create the file again. */
   @Override
   public void close() {
     thread.interrupt();
+    try {
+      thread.join(CLOSE_TIMEOUT_MILLIS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void probeUntilClosed() {
