@@ -38,6 +38,12 @@ public sealed interface TaskMessage extends Message {
   record StoreOutput(long workerIncarnation, BlockMessage.StoreBlock request)
       implements TaskMessage {}
 
+  /** A writer's query before it sends copies that can wait. */
+  record GetSaturation() implements TaskMessage {}
+
+  /** Whether tasks keep the worker's cores busy. */
+  record Saturation(boolean saturated) implements TaskMessage {}
+
   /** Asks for the {@link PartList} of a path on the worker's own disk. */
   record ListParts(String path) implements TaskMessage {}
 

@@ -53,6 +53,11 @@ final class RpcReplicationEnvironment implements ReplicationEnvironment, AutoClo
   }
 
   @Override
+  public boolean isSaturated() {
+    return environment.isSaturated();
+  }
+
+  @Override
   public void close() {
     eventLoop.shutdownNow();
   }

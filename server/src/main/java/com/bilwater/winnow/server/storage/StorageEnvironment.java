@@ -17,4 +17,9 @@ public interface StorageEnvironment {
   default boolean isDegraded(String address) {
     return false;
   }
+
+  /** Returns whether tasks keep this worker's cores busy. */
+  default boolean isSaturated() {
+    return false;
+  }
 }

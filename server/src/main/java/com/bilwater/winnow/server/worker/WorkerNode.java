@@ -40,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,7 +102,8 @@ public final class WorkerNode implements AutoCloseable {
                 directory.resolve(BLOCK_DIRECTORY_NAME),
                 configuration.maxDiskBytes(),
                 coreCount,
-                new WorkerStorageEnvironment(address, fences, membership, health),
+                new WorkerStorageEnvironment(
+                    address, fences, membership, health, this::isSaturated),
                 client));
     workerInfo =
         new WorkerInfo(
@@ -224,6 +226,10 @@ public final class WorkerNode implements AutoCloseable {
         reporter);
   }
 
+  private boolean isSaturated() {
+    return tasks.isSaturated();
+  }
+
   private void sendReadiness(HttpCall call) throws IOException {
     if (isReady()) {
       call.sendText(200, "ready\n");
@@ -246,6 +252,7 @@ public final class WorkerNode implements AutoCloseable {
               new TaskMessage.AttemptStatuses(
                   tasks.updateAttempts(update), storage.getFreeBytes()));
         }
+        case TaskMessage.GetSaturation _ -> Reply.of(new TaskMessage.Saturation(isSaturated()));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.CollectPartLists group -> Reply.of(partLister.collectPartLists(group));
         case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));
@@ -263,7 +270,11 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private record WorkerStorageEnvironment(
-      String address, EpochFences fences, MembershipAgent membership, HealthAgent health)
+      String address,
+      EpochFences fences,
+      MembershipAgent membership,
+      HealthAgent health,
+      BooleanSupplier saturation)
       implements StorageEnvironment {
     @Override
     public String getAddress() {
@@ -283,6 +294,11 @@ public final class WorkerNode implements AutoCloseable {
     @Override
     public boolean isDegraded(String peerAddress) {
       return health.isDegraded(peerAddress);
+    }
+
+    @Override
+    public boolean isSaturated() {
+      return saturation.getAsBoolean();
     }
   }
 }

@@ -102,6 +102,11 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
     return suspectAddresses.contains(peerAddress) || health.isAvoided(peerAddress);
   }
 
+  @Override
+  public boolean isSaturated() {
+    return !executor.hasFreeSlot();
+  }
+
   void callCoordinator(Message request, Consumer<Message> onReply) {
     callNode(SimulatedLeader.ADDRESS, request, COORDINATOR_TIMEOUT_MILLIS, onReply);
   }
@@ -114,6 +119,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
         info.requireIncarnation(incarnation);
         storage.handleRequest(store, onReply);
       }
+      case TaskMessage.GetSaturation _ -> onReply.accept(new TaskMessage.Saturation(isSaturated()));
       case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
       case DriverMessage.StartDriver start -> onReply.accept(startDriver(start));
       case DriverMessage.Request message -> {

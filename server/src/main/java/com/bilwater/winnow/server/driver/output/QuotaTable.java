@@ -125,6 +125,7 @@ public final class QuotaTable {
     if (quota.roundBlocks.isEmpty()) {
       endCopies(quota, _ -> true);
     } else if (!quota.successors.isEmpty()) {
+      quota.successors.forEach(successor -> successor.limitCharge(quota.roundBlocks));
       quota.output.copyingQuotas.add(quota);
     }
   }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.util.List;
 
 /** The records and disk space that one quota may still take on one worker. */
 final class Reservation {
@@ -42,6 +43,12 @@ final class Reservation {
   /** Removes the charge for {@code block}, whose replica is charged by itself from now on. */
   void transferCharge(Block block) {
     addCharge(-1, -block.getCappedRecords());
+  }
+
+  /** Reduces the charge to {@code blocks}, once no other block can be stored under it. */
+  void limitCharge(List<Block> blocks) {
+    long recordCount = blocks.stream().mapToLong(Block::getCappedRecords).sum();
+    addCharge(blocks.size() - chargedBlockCount, recordCount - chargedRecords);
   }
 
   void releaseCharge() {

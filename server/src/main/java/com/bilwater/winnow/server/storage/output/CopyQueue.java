@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks of one job that a worker is bringing to two machines.
@@ -23,11 +24,16 @@ import java.util.TreeSet;
  * slower than the others, including the fsync of the first replica, is also sent to another
  * successor. A block for which no successor remains is reported as it is, and the driver replicates
  * it.
+ *
+ * <p>While {@link CopyDeferral} allows it, an input block is copied only when tasks saturate
+ * neither this worker nor the successor. So the machine that is last with its tasks spends no time
+ * on copies.
  */
 final class CopyQueue {
   private static final int REPLICA_COUNT = 2;
   private static final int MAX_REQUESTS_PER_PEER = 4;
   private static final long CHECK_INTERVAL_MILLIS = 100;
+  private static final long MAX_SATURATION_AGE_MILLIS = 300;
 
   /** A block whose requests are all slow is left to the driver after this many hedge timeouts. */
   private static final int MAX_HEDGE_TIMEOUTS = 3;
@@ -39,6 +45,9 @@ final class CopyQueue {
     final List<Request> requests = new ArrayList<>();
     long slowUntilMillis = Long.MIN_VALUE;
     boolean slow;
+    boolean saturated = true;
+    boolean queryPending;
+    long nextQueryMillis = Long.MIN_VALUE;
   }
 
   private record Request(Peer peer, String address, long sentMillis, long byteCount) {}
@@ -62,9 +71,12 @@ final class CopyQueue {
     final List<BlockQuota.Holder> untriedSuccessors;
     final List<String> confirmedAddresses = new ArrayList<>();
     final List<Request> requests = new ArrayList<>();
+    final CopyDeferral.@Nullable Ticket ticket;
     boolean syncRequired;
 
-    PendingBlock(QuotaState owner, DriverMessage.WrittenBlock block) {
+    PendingBlock(
+        QuotaState owner, DriverMessage.WrittenBlock block, CopyDeferral.@Nullable Ticket ticket) {
+      this.ticket = ticket;
       this.owner = owner;
       this.block = block;
       untriedSuccessors = new ArrayList<>(owner.quota.successors());
@@ -82,9 +94,11 @@ final class CopyQueue {
   private final ReplicationEnvironment environment;
   private final Runnable onIdle;
   private final StoreLatency latency = new StoreLatency();
+  private final CopyDeferral deferral = new CopyDeferral();
   private final Map<Long, QuotaState> quotasById = new HashMap<>();
   private final Map<String, Peer> peersByAddress = new HashMap<>();
   private final List<PendingBlock> pendingBlocks = new ArrayList<>();
+  private boolean saturated;
 
   /** Creates a queue that calls {@code onIdle} once it has no quota or request left. */
   CopyQueue(
@@ -99,7 +113,9 @@ final class CopyQueue {
   void addBlock(BlockQuota quota, DriverMessage.WrittenBlock block) {
     QuotaState owner = quotasById.computeIfAbsent(quota.firstBlockId(), _ -> new QuotaState(quota));
     owner.pendingBlockCount++;
-    pendingBlocks.add(new PendingBlock(owner, block));
+    pendingBlocks.add(
+        new PendingBlock(
+            owner, block, quota.durable() ? deferral.addBlock(environment.getTimeMillis()) : null));
     advanceBlocks();
   }
 
@@ -127,6 +143,7 @@ final class CopyQueue {
   }
 
   private void advanceBlocks() {
+    saturated = pendingBlocks.stream().anyMatch(this::isDeferrable) && environment.isSaturated();
     peersByAddress.forEach(this::updatePeer);
     pendingBlocks.removeIf(pending -> !advanceBlock(pending));
   }
@@ -165,15 +182,11 @@ final class CopyQueue {
       expectedCount++;
     }
     for (; expectedCount < REPLICA_COUNT; expectedCount++) {
-      BlockQuota.Holder successor =
-          pending.untriedSuccessors.stream()
-              .filter(holder -> !getPeer(holder).slow)
-              .min(Comparator.comparingInt(holder -> getPeer(holder).requests.size()))
-              .orElse(null);
-      if (successor == null) {
+      if (pending.untriedSuccessors.stream().allMatch(holder -> getPeer(holder).slow)) {
         break;
       }
-      if (trySendRequest(pending, successor)) {
+      BlockQuota.Holder successor = chooseSuccessor(pending);
+      if (successor != null && trySendRequest(pending, successor)) {
         pending.untriedSuccessors.remove(successor);
       }
     }
@@ -189,6 +202,43 @@ final class CopyQueue {
       finishBlock(pending);
     }
     return !finished;
+  }
+
+  private boolean isDeferrable(PendingBlock pending) {
+    return pending.ticket != null
+        && deferral.isDeferrable(pending.ticket, environment.getTimeMillis());
+  }
+
+  /** Returns null if the copy waits for idle cores. */
+  private BlockQuota.@Nullable Holder chooseSuccessor(PendingBlock pending) {
+    boolean deferrable = isDeferrable(pending);
+    if (deferrable && saturated) {
+      return null;
+    }
+    return pending.untriedSuccessors.stream()
+        .filter(holder -> !getPeer(holder).slow && !(deferrable && pollSaturation(holder)))
+        .min(Comparator.comparingInt(holder -> getPeer(holder).requests.size()))
+        .orElse(null);
+  }
+
+  /** Returns true unless {@code holder} has recently reported idle cores, and asks it again. */
+  private boolean pollSaturation(BlockQuota.Holder holder) {
+    Peer peer = getPeer(holder);
+    long now = environment.getTimeMillis();
+    if (!peer.queryPending && now >= peer.nextQueryMillis) {
+      peer.queryPending = true;
+      environment.callNode(
+          holder.address(),
+          new TaskMessage.GetSaturation(),
+          REPORT_TIMEOUT_MILLIS,
+          reply -> {
+            peer.queryPending = false;
+            peer.nextQueryMillis = environment.getTimeMillis() + CHECK_INTERVAL_MILLIS;
+            peer.saturated = !reply.equals(new TaskMessage.Saturation(false));
+            advanceBlocks();
+          });
+    }
+    return peer.saturated || now > peer.nextQueryMillis + MAX_SATURATION_AGE_MILLIS;
   }
 
   /** Returns false if {@code holder} has too many unanswered requests. */

@@ -19,4 +19,7 @@ public interface ReplicationEnvironment {
 
   /** Returns whether the worker at {@code address} is suspect, degraded or down. */
   boolean isSuspect(String address);
+
+  /** Returns whether tasks keep this worker's cores busy. */
+  boolean isSaturated();
 }

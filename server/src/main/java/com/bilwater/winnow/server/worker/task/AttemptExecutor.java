@@ -11,4 +11,9 @@ public interface AttemptExecutor {
 
   /** Runs the attempt. When it returns or throws, no thread uses {@code memory} any more. */
   TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory);
+
+  /** Returns the number of further threads that work for the running attempts. */
+  default int countHelperThreads() {
+    return 0;
+  }
 }

@@ -43,6 +43,11 @@ final class TaskScheduler implements AutoCloseable {
     RunningTask(boolean expectedShort) {
       this.expectedShort = expectedShort;
     }
+
+    boolean isBlocked() {
+      ThreadStateProbe currentProbe = probe;
+      return currentProbe != null && !currentProbe.isRunnable();
+    }
   }
 
   private final int coreCount;
@@ -96,6 +101,11 @@ final class TaskScheduler implements AutoCloseable {
 
   synchronized TaskLoad getLoad() {
     return new TaskLoad(runningTasks.size(), queue.getSize(), pool.getReservedBytes());
+  }
+
+  /** Returns the number of running tasks that are not blocked at this moment. */
+  synchronized int countRunnableTasks() {
+    return (int) runningTasks.stream().filter(task -> !task.isBlocked()).count();
   }
 
   /** Interrupts the running tasks and waits for them. */
@@ -170,8 +180,7 @@ final class TaskScheduler implements AutoCloseable {
     }
     long delayNanos = SAMPLE_INTERVAL_NANOS;
     for (RunningTask task : runningTasks) {
-      ThreadStateProbe probe = task.probe;
-      boolean blocked = probe != null && !probe.isRunnable();
+      boolean blocked = task.isBlocked();
       task.blockedSampleCount = blocked ? task.blockedSampleCount + 1 : 0;
       if (blocked && task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
         delayNanos = CONFIRMATION_INTERVAL_NANOS;

@@ -53,6 +53,7 @@ public final class TaskService implements AutoCloseable {
   private final int coreCount;
   private final MemoryPool pool;
   private final TaskScheduler scheduler;
+  private final SaturationMeter saturation;
   private final Map<JobLease, Map<Long, TrackedAttempt>> attemptsByLease = new HashMap<>();
   private final Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
   private final Thread expiryThread;
@@ -69,6 +70,9 @@ public final class TaskService implements AutoCloseable {
     coreCount = budget.coreCount();
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
+    saturation =
+        new SaturationMeter(
+            coreCount, () -> scheduler.countRunnableTasks() + executor.countHelperThreads());
     expiryThread = Thread.ofPlatform().daemon().name("task-expiry").start(this::runExpiryLoop);
   }
 
@@ -118,6 +122,11 @@ public final class TaskService implements AutoCloseable {
 
   public TaskLoad getLoad() {
     return scheduler.getLoad();
+  }
+
+  /** Returns whether tasks have recently kept the cores busy. */
+  public boolean isSaturated() {
+    return saturation.isSaturated(System.nanoTime() / 1_000_000);
   }
 
   /** Returns the number of finished attempts by "SUCCEEDED" or reason code. */

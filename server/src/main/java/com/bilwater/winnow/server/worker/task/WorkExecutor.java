@@ -41,6 +41,11 @@ public final class WorkExecutor implements AttemptExecutor {
   }
 
   @Override
+  public int countHelperThreads() {
+    return loops.countActiveHelpers();
+  }
+
+  @Override
   public long getMemoryBytes(Attempt attempt) {
     return switch (attempt.work()) {
       case TaskWork.Compute _ -> attempt.memoryBytes();

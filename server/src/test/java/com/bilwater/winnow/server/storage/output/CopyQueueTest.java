@@ -1,0 +1,187 @@
+package com.bilwater.winnow.server.storage.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CopyQueueTest implements ReplicationEnvironment {
+  private static final String WRITER = "writer";
+  private static final List<String> SUCCESSORS = List.of("a", "b", "c");
+  private static final long BLOCK_INTERVAL_MILLIS = 100;
+  private static final int EAGER_BLOCK_COUNT =
+      (int) (CopyDeferral.MIN_LOAD_MILLIS / BLOCK_INTERVAL_MILLIS);
+
+  private final TreeMap<Long, Deque<Runnable>> actionsByTime = new TreeMap<>();
+  private final Set<String> saturatedAddresses = new HashSet<>();
+  private final Set<String> silentAddresses = new HashSet<>();
+  private final List<String> copyAddresses = new ArrayList<>();
+  private final List<DriverMessage.ReplicatedBlock> reportedBlocks = new ArrayList<>();
+  private long timeMillis;
+  private int syncCount;
+  private final CopyQueue queue = new CopyQueue(new JobLease(1, 1), "driver", this, () -> {});
+
+  @Test
+  void saturatedWriterSyncsAtOnceAndCopiesWhenIdle() {
+    saturatedAddresses.add(WRITER);
+    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
+    assertThat(syncCount).isEqualTo(100);
+    assertThat(copyAddresses).hasSize(EAGER_BLOCK_COUNT);
+    assertThat(reportedBlocks).isEmpty();
+
+    saturatedAddresses.clear();
+    advanceTime(500);
+    assertReplicated(100);
+  }
+
+  @Test
+  void saturatedSuccessorsGetNoDeferrableCopies() {
+    saturatedAddresses.addAll(List.of("a", "c"));
+    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
+    assertThat(copyAddresses.subList(EAGER_BLOCK_COUNT, 100)).containsOnly("b");
+    assertReplicated(100);
+  }
+
+  @Test
+  void deferralEndsAfterTheDurationOfTheLoad() {
+    saturatedAddresses.add(WRITER);
+    saturatedAddresses.addAll(SUCCESSORS);
+    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
+    advanceTime(9000);
+    assertThat(copyAddresses).hasSize(EAGER_BLOCK_COUNT);
+    advanceTime(1500);
+    assertReplicated(100);
+  }
+
+  @Test
+  void backlogIsLimitedInSize() {
+    saturatedAddresses.add(WRITER);
+    writeBlocks(500, true, BLOCK_INTERVAL_MILLIS);
+    assertThat(copyAddresses).hasSize(500 - CopyDeferral.MAX_DEFERRED_BLOCKS);
+  }
+
+  @Test
+  void backlogIsLimitedInAge() {
+    saturatedAddresses.add(WRITER);
+    writeBlocks(100, true, 1000);
+    assertThat(copyAddresses).hasSizeBetween(60, 61);
+  }
+
+  @Test
+  void roundOutputIsNeverDeferred() {
+    saturatedAddresses.add(WRITER);
+    saturatedAddresses.addAll(SUCCESSORS);
+    writeBlocks(100, false, BLOCK_INTERVAL_MILLIS);
+    assertReplicated(100);
+  }
+
+  @Test
+  void copiesAvoidAnIdleSuccessorThatStopsAnswering() {
+    saturatedAddresses.addAll(List.of(WRITER, "b", "c"));
+    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
+    silentAddresses.add("a");
+    saturatedAddresses.removeAll(List.of(WRITER, "b"));
+    advanceTime(500);
+    assertReplicated(100);
+  }
+
+  private void assertReplicated(int blockCount) {
+    assertThat(reportedBlocks)
+        .hasSize(blockCount)
+        .allSatisfy(block -> assertThat(block.addresses()).hasSize(2).contains(WRITER));
+    assertThat(copyAddresses).hasSize(blockCount);
+  }
+
+  private void writeBlocks(int blockCount, boolean durable, long intervalMillis) {
+    List<BlockQuota.Holder> holders =
+        Stream.concat(Stream.of(WRITER), SUCCESSORS.stream())
+            .map(address -> new BlockQuota.Holder(address, 1))
+            .toList();
+    BlockQuota quota =
+        new BlockQuota(
+            0,
+            blockCount,
+            holders.getFirst(),
+            blockCount,
+            1,
+            1,
+            holders.subList(1, holders.size()),
+            durable);
+    for (int blockId = 0; blockId < blockCount; blockId++) {
+      BlockInfo info = new BlockInfo(blockId, 1, BlockQuota.BLOCK_BYTES, true);
+      queue.addBlock(quota, new DriverMessage.WrittenBlock(OutputKind.ROUND_RECORDS, info));
+      advanceTime(intervalMillis);
+    }
+    queue.closeQuota(quota);
+  }
+
+  private void advanceTime(long durationMillis) {
+    long endMillis = timeMillis + durationMillis;
+    while (!actionsByTime.isEmpty() && actionsByTime.firstKey() <= endMillis) {
+      timeMillis = actionsByTime.firstKey();
+      actionsByTime.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+    timeMillis = endMillis;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  @Override
+  public void scheduleAction(long delayMillis, Runnable action) {
+    actionsByTime.computeIfAbsent(timeMillis + delayMillis, _ -> new ArrayDeque<>()).add(action);
+  }
+
+  @Override
+  public void callNode(
+      String address, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    Message reply =
+        switch (request) {
+          case TaskMessage.GetSaturation _ ->
+              new TaskMessage.Saturation(saturatedAddresses.contains(address));
+          case DriverMessage.QuotaReplicated report -> {
+            reportedBlocks.addAll(report.blocks());
+            yield new Message.Ack();
+          }
+          default -> {
+            if (address.equals(WRITER)) {
+              syncCount++;
+            } else {
+              copyAddresses.add(address);
+            }
+            yield new BlockMessage.StoreOutcome(true, List.of());
+          }
+        };
+    if (!silentAddresses.contains(address)) {
+      scheduleAction(10, () -> onReply.accept(reply));
+    }
+  }
+
+  @Override
+  public boolean isSuspect(String address) {
+    return false;
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return saturatedAddresses.contains(WRITER);
+  }
+}
