@@ -2,23 +2,25 @@ package com.bilwater.winnow.protocol.transport;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import javax.crypto.Cipher;
 import org.bouncycastle.tls.AlertDescription;
 import org.bouncycastle.tls.EncryptionAlgorithm;
 import org.bouncycastle.tls.TlsFatalAlert;
 import org.bouncycastle.tls.crypto.TlsCipher;
 import org.bouncycastle.tls.crypto.TlsCryptoParameters;
+import org.bouncycastle.tls.crypto.impl.TlsAEADCipher;
 import org.bouncycastle.tls.crypto.impl.TlsImplUtils;
 import org.bouncycastle.tls.crypto.impl.bc.BcTlsCrypto;
 
-/** Bouncy Castle's TLS primitives with a {@link RecordCipher}, for one connection. */
+/** Bouncy Castle's TLS primitives with a {@link JdkGcmCipher}. */
 final class NodeTlsCrypto extends BcTlsCrypto {
-  private static final SecureRandom RANDOM = new SecureRandom();
+  static final NodeTlsCrypto INSTANCE = new NodeTlsCrypto();
 
-  private final RecordCipher.Output output;
+  private static final int KEY_BYTES = 16;
+  private static final int TAG_BYTES = 16;
 
-  NodeTlsCrypto(RecordCipher.Output output) {
-    super(RANDOM);
-    this.output = output;
+  private NodeTlsCrypto() {
+    super(new SecureRandom());
   }
 
   @Override
@@ -30,6 +32,13 @@ final class NodeTlsCrypto extends BcTlsCrypto {
       throw new TlsFatalAlert(
           AlertDescription.internal_error, "Only TLS 1.3 with AES-128-GCM is supported");
     }
-    return new RecordCipher(parameters, output);
+    return new TlsAEADCipher(
+        parameters,
+        new JdkGcmCipher(Cipher.ENCRYPT_MODE),
+        new JdkGcmCipher(Cipher.DECRYPT_MODE),
+        KEY_BYTES,
+        TAG_BYTES,
+        TlsAEADCipher.AEAD_GCM,
+        null);
   }
 }

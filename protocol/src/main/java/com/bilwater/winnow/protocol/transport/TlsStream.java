@@ -52,7 +52,7 @@ final class TlsStream implements ByteStream {
     stream.bufferOutput(preamble, 0, preamble.length);
     ClientProtocol protocol = stream.new ClientProtocol();
     try {
-      protocol.connect(peers.createClient(new NodeTlsCrypto(stream::reserveOutput)));
+      protocol.connect(peers.createClient(NodeTlsCrypto.INSTANCE));
     } catch (TlsException e) {
       throw stream.reportHandshakeFailure(e);
     }
@@ -64,7 +64,7 @@ final class TlsStream implements ByteStream {
     TlsStream stream = new TlsStream(socket);
     ServerProtocol protocol = stream.new ServerProtocol();
     try {
-      protocol.accept(peers.createServer(new NodeTlsCrypto(stream::reserveOutput)));
+      protocol.accept(peers.createServer(NodeTlsCrypto.INSTANCE));
     } catch (TlsException e) {
       throw stream.reportHandshakeFailure(e);
     }
@@ -193,10 +193,6 @@ final class TlsStream implements ByteStream {
     return input;
   }
 
-  private ByteBuffer reserveOutput(int byteCount) throws IOException {
-    return reserveOutput(byteCount, TlsBuffers.SMALL);
-  }
-
   /** Returns the output buffer, which it replaces from {@code pool} if it has too little room. */
   private ByteBuffer reserveOutput(int byteCount, TlsBuffers pool) throws IOException {
     if (encryptedOutput != null && encryptedOutput.remaining() < byteCount) {
@@ -209,15 +205,8 @@ final class TlsStream implements ByteStream {
     return encryptedOutput;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void bufferOutput(byte[] bytes, int offset, int length) throws IOException {
-    ByteBuffer output = reserveOutput(length);
-    if (bytes == output.array() && offset == output.position()) {
-      // RecordCipher has written the record there.
-      output.position(offset + length);
-    } else {
-      output.put(bytes, offset, length);
-    }
+    reserveOutput(length, TlsBuffers.SMALL).put(bytes, offset, length);
   }
 
   /** The record layer of an established connection. */
