@@ -134,18 +134,11 @@ public final class InputReader {
           batch -> {
             count.add(batch.getRowCount());
             if (count.sum() >= maxCount) {
-              throw new CountReachedException();
+              throw new ReadStoppedException();
             }
           });
-    } catch (CountReachedException _) {
+    } catch (ReadStoppedException _) {
       return maxCount;
-    }
-  }
-
-  /** Ends a read early. */
-  private static final class CountReachedException extends RuntimeException {
-    CountReachedException() {
-      super(null, null, false, false);
     }
   }
 

@@ -84,6 +84,12 @@ public sealed interface TaskWork {
   /** The summary of {@link CountRecords}. */
   record RecordCount(long recordCount) {}
 
+  /** Parses the start of {@code source} without storing it. The summary is a {@link FileSample}. */
+  record SampleFile(Inspection inspection, SourceFile source) implements TaskWork {}
+
+  /** The estimated size of a file's records without compression, per byte of the file. */
+  record FileSample(double recordBytesPerSourceByte) {}
+
   /**
    * Parses {@code splits} in order into one run of {@code kind}. The summary is the state of an
    * {@code InputStatisticsCollector} with {@code sketch}. The output needs no digest.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +131,24 @@ class SourceScenarioTest {
 
     assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
     assertThat(input.blindAddresses).hasSize(1);
+  }
+
+  @Test
+  void reservesDiskSpaceFromASampleOfALargeInput() {
+    long rowCount = 1 << 28;
+    List<Long> reservedBytes = new ArrayList<>();
+    cluster.network.interceptor =
+        (_, _, message) -> {
+          if (message instanceof CatalogMessage.ReserveDisk request) {
+            reservedBytes.add(request.diskBytes());
+          }
+          return message;
+        };
+    submitJob(new SimulatedInput(cluster, SimulatedInput.Location.SHARED, rowCount, 8, 16));
+
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(reservedBytes.getFirst())
+        .isEqualTo(rowCount * SimulatedAttempt.STORED_RECORD_BYTES * 9 / 4);
   }
 
   /** Returns two parts, on workers 0 and 1 and on workers 2 and 3. */

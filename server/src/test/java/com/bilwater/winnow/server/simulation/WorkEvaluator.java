@@ -58,6 +58,17 @@ final class WorkEvaluator {
               TaskWork.RecordCount.class,
               new TaskWork.RecordCount(
                   Math.min(count.maxRecords(), readSplits(count.splits()).recordCount())));
+      case TaskWork.SampleFile sample -> {
+        long sourceBytes = sample.source().file().sizeBytes();
+        RecordRange rows =
+            readSplits(List.of(new TaskWork.SourceSplit(sample.source(), 0, sourceBytes)));
+        yield TaskResult.createSummary(
+            TaskWork.FileSample.class,
+            new TaskWork.FileSample(
+                (double) rows.recordCount()
+                    * SimulatedAttempt.STORED_RECORD_BYTES
+                    / (double) sourceBytes));
+      }
       case TaskWork.LoadInput load -> {
         RecordRange rows = readSplits(load.splits());
         byte[] statistics = EMPTY_STATISTICS.clone();

@@ -15,12 +15,10 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +46,15 @@ public final class SourceLoader {
   private static final int MAX_COUNT_TASKS = 128;
   private static final double MIN_COUNTED_SHARE = 0.8;
 
+  /** A smaller input is not worth the latency of a sample. */
+  private static final long MIN_SAMPLED_INPUT_BYTES = 64 << 20;
+
+  /** Two replicas without compression, as plans count them, and a margin for the rounds. */
+  private static final double DISK_BYTES_PER_RECORD_BYTE = 2.25;
+
+  /** For an input without a sample. An upload is one of these copies. */
+  private static final int DISK_BYTES_PER_SOURCE_BYTE = 3;
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
@@ -59,6 +66,7 @@ public final class SourceLoader {
   private @Nullable SourceSet sources;
   private TaskWork.@Nullable Inspection inspection;
   private List<List<SourceSet.FileRange>> groups = List.of();
+  private @Nullable SourceTask sampleTask;
   private long countedRecords;
   private int maxSlotCount;
 
@@ -87,10 +95,6 @@ public final class SourceLoader {
 
   public Stage getStage() {
     return stage;
-  }
-
-  public boolean hasSources() {
-    return sources != null;
   }
 
   public SourceSet getSources() {
@@ -123,6 +127,27 @@ public final class SourceLoader {
     return countedRecords;
   }
 
+  /** Returns the disk space that the job is expected to need, once that is known. */
+  public OptionalLong estimateDiskBytes() {
+    if (sources != null && !requiresSample()) {
+      return OptionalLong.of(DISK_BYTES_PER_SOURCE_BYTE * sources.countBytes());
+    }
+    if (sampleTask == null || !sampleTask.isFinished()) {
+      return OptionalLong.empty();
+    }
+    double recordBytes =
+        sampleTask.decodeSummary(TaskWork.FileSample.class).recordBytesPerSourceByte()
+            * (double) getSources().countBytes();
+    return OptionalLong.of((long) (DISK_BYTES_PER_RECORD_BYTE * recordBytes));
+  }
+
+  /** An upload needs its reservation before any of its bytes can be read. */
+  private boolean requiresSample() {
+    return mainLoader == null
+        && getUpload() == null
+        && getSources().countBytes() >= MIN_SAMPLED_INPUT_BYTES;
+  }
+
   /** Advances, and returns whether the load tasks can be created. */
   public boolean prepareLoad() {
     if (sources == null) {
@@ -137,13 +162,14 @@ public final class SourceLoader {
     }
     // A partial count is a lower bound too, and loading finds the errors that it skips.
     if (!stage.checkFinished()
-        && stage.countFinishedTasks() < MIN_COUNTED_SHARE * stage.tasks.size()) {
+        && (stage.countFinishedTasks() < MIN_COUNTED_SHARE * stage.tasks.size()
+            || estimateDiskBytes().isEmpty())) {
       return false;
     }
     stage.tasks.forEach(scheduler::withdrawTask);
     countedRecords =
         stage.tasks.stream()
-            .filter(Task::isFinished)
+            .filter(task -> task.isFinished() && !task.equals(sampleTask))
             .mapToLong(task -> task.decodeSummary(TaskWork.RecordCount.class).recordCount())
             .sum();
     return true;
@@ -167,8 +193,7 @@ public final class SourceLoader {
           .scheduleCheck();
     }
     // Parts without rows say nothing about the column types, so the largest part is included.
-    SourcePart largest =
-        Collections.max(found.parts(), Comparator.comparingLong(part -> part.file().sizeBytes()));
+    SourcePart largest = found.getLargestPart();
     List<SourcePart> parts =
         Stream.concat(
                 found.parts().stream()
@@ -217,6 +242,18 @@ public final class SourceLoader {
                 Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
     stage = new Stage("counting records", Stage.Output.NONE);
+    if (requiresSample()) {
+      SourcePart part = getSources().getLargestPart();
+      sampleTask =
+          new SourceTask(
+              stage,
+              describeSource(
+                  List.of(new SourceSet.FileRange(part, 0, part.file().sizeBytes())),
+                  COUNTED_BYTES),
+              worker -> new TaskWork.SampleFile(found, SourceSet.locateFile(part, worker, null)),
+              null);
+      stage.tasks.add(sampleTask);
+    }
     double fraction = context.assignment.maxInputFraction();
     if (mainLoader == null && fraction < 1) {
       int taskCount =

@@ -4,6 +4,8 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
 
   List<InputFile> getFiles() {
     return parts.stream().map(SourcePart::file).toList();
+  }
+
+  SourcePart getLargestPart() {
+    return Collections.max(parts, Comparator.comparingLong(part -> part.file().sizeBytes()));
   }
 
   public long countBytes() {

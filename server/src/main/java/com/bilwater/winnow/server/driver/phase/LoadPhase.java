@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the input, plans the job, and commits its acceptance. */
 public final class LoadPhase implements Phase {
-  /** The disk space that a job reserves until it has a plan, per byte of its source files. */
-  private static final int ESTIMATED_DISK_FACTOR = 3;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -230,8 +228,8 @@ public final class LoadPhase implements Phase {
 
   /** Returns whether disk space is reserved for loading, and asks for it once the size is known. */
   private boolean admitLoad() {
-    if (reservation == null && mainLoader.hasSources()) {
-      long estimatedBytes = ESTIMATED_DISK_FACTOR * mainLoader.getSources().countBytes();
+    if (reservation == null && mainLoader.estimateDiskBytes().isPresent()) {
+      long estimatedBytes = mainLoader.estimateDiskBytes().orElseThrow();
       reservation =
           new DiskReservation(
               context,

@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.names.LoadWriter;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.InputSampler;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -22,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Inspects, counts or loads source files, which are at their location or were uploaded. */
+/**
+ * Inspects, samples, counts or loads source files, which are at their location or were uploaded.
+ */
 final class InputTask {
   private final AttemptContext context;
   private final InputStore store;
@@ -106,6 +109,16 @@ final class InputTask {
       }
     }
     return RecordCodec.encode(TaskWork.RecordCount.class, new TaskWork.RecordCount(recordCount));
+  }
+
+  byte[] sampleFile(TaskWork.SampleFile work) {
+    InputFile file = registerFile(work.source());
+    long recordBytes =
+        InputSampler.estimateRecordBytes(
+            this::openFile, memory, decodeLayout(work.inspection()), file);
+    return RecordCodec.encode(
+        TaskWork.FileSample.class,
+        new TaskWork.FileSample((double) recordBytes / (double) file.sizeBytes()));
   }
 
   byte[] loadInput(TaskWork.LoadInput work, TaskOutputWriter output) {

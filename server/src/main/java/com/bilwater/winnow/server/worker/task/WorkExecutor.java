@@ -53,6 +53,9 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.ChecksumSplits _ -> ChecksumTask.BUFFER_BYTES;
       case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work.files());
       case TaskWork.CountRecords work -> getReadMemoryBytes(work.inspection(), work.splits());
+      case TaskWork.SampleFile work ->
+          getReadMemoryBytes(
+              work.inspection(), List.of(new TaskWork.SourceSplit(work.source(), 0, 0)));
       case TaskWork.LoadInput work -> getReadMemoryBytes(work.inspection(), work.splits());
       case TaskWork.DigestTable work ->
           TableDigester.getMemoryBytes(work, attempt.bufferedRecords(), budget);
@@ -117,6 +120,8 @@ public final class WorkExecutor implements AttemptExecutor {
           new InputTask(context, inputStore, session, memory).inspectInput(work);
       case TaskWork.CountRecords work ->
           new InputTask(context, inputStore, session, memory).countRecords(work);
+      case TaskWork.SampleFile work ->
+          new InputTask(context, inputStore, session, memory).sampleFile(work);
       case TaskWork.LoadInput work ->
           new InputTask(context, inputStore, session, memory).loadInput(work, output);
       case TaskWork.DigestTable work ->
