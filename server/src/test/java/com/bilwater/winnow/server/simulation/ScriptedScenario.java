@@ -36,9 +36,11 @@ abstract class ScriptedScenario {
   SimulatedJob job;
 
   void startCluster(int machineCount, int workersPerMachine, long diskBytes) {
-    cluster =
-        new SimulatedCluster(
-            loop, new SimulatedCluster.Topology(machineCount, workersPerMachine, 0, 1, diskBytes));
+    startCluster(new SimulatedCluster.Topology(machineCount, workersPerMachine, 0, 1, diskBytes));
+  }
+
+  void startCluster(SimulatedCluster.Topology topology) {
+    cluster = new SimulatedCluster(loop, topology);
     faults = new FaultInjector(cluster);
     cluster.network.interceptor =
         (source, target, message) -> {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockQuota;
@@ -11,6 +12,7 @@ import com.bilwater.winnow.server.driver.output.Placement;
 import com.bilwater.winnow.server.driver.output.QuotaSize;
 import com.bilwater.winnow.server.driver.output.QuotaTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,10 +87,14 @@ final class QuotaAllocator {
         Math.clamp(Math.min(expectedBlockCount, countSpareBlocks(writer)), 0, MAX_QUOTA_BLOCKS);
     long shareRecords =
         placement.getFreeRecords(writer) / FREE_RECORDS_DIVISOR / writer.getInfo().slotCount();
+    // An open block reserves maxBlockRecords until it is complete.
+    long usefulRecords =
+        Math.min(
+            blockCount * maxBlockRecords,
+            Math.min(expectedRecords, Long.MAX_VALUE / 2) + maxBlockRecords);
     long recordCount =
         Math.max(
-            Math.min(expectedRecords, maxBlockRecords),
-            Math.clamp(shareRecords, 0, blockCount * maxBlockRecords));
+            Math.min(expectedRecords, maxBlockRecords), Math.clamp(shareRecords, 0, usefulRecords));
     QuotaSize size = QuotaSize.create(cap, blockCount, recordCount);
     if (cap.storedRecords() <= shortStoredRecords + shortStoredRecords / 2
         || blockCount < MIN_QUOTA_BLOCKS
@@ -96,13 +102,18 @@ final class QuotaAllocator {
         || !hasSpareCapacity(writer, size, 1)) {
       return null;
     }
+    List<WorkerState> candidates =
+        new ArrayList<>(replicated ? placement.listSuccessors(writer) : List.of());
+    // One pair of machines carries only a part of a link's rate, so quotas with a single successor
+    // take turns.
+    Collections.rotate(candidates, (int) Hashing.mixBits(attempt.id));
     List<WorkerState> successors = new ArrayList<>();
-    for (WorkerState successor :
-        replicated ? placement.listSuccessors(writer) : List.<WorkerState>of()) {
+    for (WorkerState successor : candidates) {
       // Further successors only spread the load, so they take no capacity that a first one may
-      // need.
+      // need. During loading no round competes for it.
+      int freeThirds = successors.isEmpty() || attempt.task.stage.durable ? 1 : 2;
       if (placement.canStore(successor, recordCount)
-          && hasSpareCapacity(successor, size, successors.isEmpty() ? 1 : 2)) {
+          && hasSpareCapacity(successor, size, freeThirds)) {
         successors.add(successor);
       }
     }

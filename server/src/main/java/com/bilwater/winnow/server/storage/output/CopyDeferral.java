@@ -27,6 +27,11 @@ final class CopyDeferral {
     return new Ticket(++blockCount, nowMillis);
   }
 
+  /** Returns whether a further block would belong to the same load. */
+  boolean isLoading(long nowMillis) {
+    return blockCount > 0 && nowMillis - lastBlockMillis < MIN_LOAD_MILLIS;
+  }
+
   /** A block may wait until the worker's load has been over for as long as it took. */
   boolean isDeferrable(Ticket ticket, long nowMillis) {
     return ticket.writtenMillis() - firstBlockMillis >= MIN_LOAD_MILLIS

@@ -135,6 +135,7 @@ final class CopyQueue {
   private void checkTimeouts() {
     advanceBlocks();
     if (quotasById.isEmpty()
+        && !deferral.isLoading(environment.getTimeMillis())
         && peersByAddress.values().stream().allMatch(peer -> peer.requests.isEmpty())) {
       onIdle.run();
     } else {
