@@ -12,8 +12,8 @@ public interface AttemptExecutor {
   /** Runs the attempt. When it returns or throws, no thread uses {@code memory} any more. */
   TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory);
 
-  /** Returns the number of further threads that work for the running attempts. */
-  default int countHelperThreads() {
-    return 0;
+  /** Returns whether an attempt of a round or of a publication is running. */
+  default boolean isRunningRoundTask() {
+    return false;
   }
 }

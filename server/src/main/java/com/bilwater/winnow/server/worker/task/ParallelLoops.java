@@ -32,10 +32,6 @@ final class ParallelLoops {
     helpers.allowCoreThreadTimeOut(true);
   }
 
-  int countActiveHelpers() {
-    return helpers.getActiveCount();
-  }
-
   int getThreadCount(int maxThreadCount) {
     return Math.clamp(maxThreadCount, 1, coreCount);
   }

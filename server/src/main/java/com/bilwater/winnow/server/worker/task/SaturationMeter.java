@@ -9,13 +9,13 @@ final class SaturationMeter {
   private static final double SATURATED_SHARE = 0.6;
 
   private final int coreCount;
-  private final IntSupplier runnableThreadCount;
+  private final IntSupplier busyCoreCount;
   private long sampleMillis = Long.MIN_VALUE / 2;
   private double busyShare;
 
-  SaturationMeter(int coreCount, IntSupplier runnableThreadCount) {
+  SaturationMeter(int coreCount, IntSupplier busyCoreCount) {
     this.coreCount = coreCount;
-    this.runnableThreadCount = runnableThreadCount;
+    this.busyCoreCount = busyCoreCount;
   }
 
   /** Takes a sample, whose weight grows with the time since the previous one. */
@@ -23,7 +23,7 @@ final class SaturationMeter {
     long elapsedMillis = nowMillis - sampleMillis;
     if (elapsedMillis >= MIN_SAMPLE_INTERVAL_MILLIS) {
       sampleMillis = nowMillis;
-      double share = Math.min(1, (double) runnableThreadCount.getAsInt() / coreCount);
+      double share = Math.min(1, (double) busyCoreCount.getAsInt() / coreCount);
       busyShare = share + (busyShare - share) * Math.exp(-elapsedMillis / AVERAGING_MILLIS);
     }
     return busyShare > SATURATED_SHARE;

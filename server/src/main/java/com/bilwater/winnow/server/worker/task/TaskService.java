@@ -70,9 +70,7 @@ public final class TaskService implements AutoCloseable {
     coreCount = budget.coreCount();
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
-    saturation =
-        new SaturationMeter(
-            coreCount, () -> scheduler.countRunnableTasks() + executor.countHelperThreads());
+    saturation = new SaturationMeter(coreCount, this::countClaimedCores);
     expiryThread = Thread.ofPlatform().daemon().name("task-expiry").start(this::runExpiryLoop);
   }
 
@@ -122,6 +120,14 @@ public final class TaskService implements AutoCloseable {
 
   public TaskLoad getLoad() {
     return scheduler.getLoad();
+  }
+
+  /**
+   * A round's task claims all cores. It may use several threads, and when it is blocked, it usually
+   * needs the network.
+   */
+  private int countClaimedCores() {
+    return executor.isRunningRoundTask() ? coreCount : scheduler.countRunnableTasks();
   }
 
   /** Returns whether tasks have recently kept the cores busy. */

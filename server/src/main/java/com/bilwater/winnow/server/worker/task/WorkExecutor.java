@@ -19,6 +19,7 @@ import com.bilwater.winnow.server.worker.MemoryBudget;
 import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Executes each kind of {@link TaskWork} against the worker's storage and input stores. */
 public final class WorkExecutor implements AttemptExecutor {
@@ -27,6 +28,7 @@ public final class WorkExecutor implements AttemptExecutor {
   private final InputStore inputStore;
   private final ParallelLoops loops;
   private final MemoryBudget budget;
+  private final AtomicInteger roundTaskCount = new AtomicInteger();
 
   public WorkExecutor(
       AlgorithmRegistry algorithms,
@@ -41,8 +43,8 @@ public final class WorkExecutor implements AttemptExecutor {
   }
 
   @Override
-  public int countHelperThreads() {
-    return loops.countActiveHelpers();
+  public boolean isRunningRoundTask() {
+    return roundTaskCount.get() > 0;
   }
 
   @Override
@@ -75,10 +77,16 @@ public final class WorkExecutor implements AttemptExecutor {
             attempt.attemptId(),
             attempt.quota(),
             cancellationCheck);
+    int addedCount =
+        attempt.work() instanceof TaskWork.Compute || attempt.work() instanceof TaskWork.DigestTable
+            ? 1
+            : 0;
+    roundTaskCount.addAndGet(addedCount);
     try (session;
         output) {
       return output.finishOutput(executeWork(context, memory, session, output));
     } finally {
+      roundTaskCount.addAndGet(-addedCount);
       List<ReplicaFailure> failures = new ArrayList<>(session.getReplicaFailures());
       failures.addAll(output.getReplicaFailures());
       context.setReplicaFailures(failures);
