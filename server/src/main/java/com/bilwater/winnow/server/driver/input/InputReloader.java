@@ -97,7 +97,8 @@ public final class InputReloader implements InputRecovery {
 
   @Override
   public Task selectProducer(Task task) {
-    Task reload = reloadsByTask.isEmpty() ? null : reloadsByTask.get(task); return reload != null && isUsable(reload, task) && !task.isOutputAvailable() ? reload : task;
+    Task reload = reloadsByTask.isEmpty() ? null : reloadsByTask.get(task);
+    return reload != null && isUsable(reload, task) && !task.isOutputAvailable() ? reload : task;
   }
 
   /**
