@@ -57,8 +57,9 @@ final class ResultRoutes {
   /** Returns the job's result, or null after responding with the reason why it has none. */
   private @Nullable StoredResult readResult(HttpCall call) throws IOException {
     long jobId = JobRoutes.getJobId(call);
+    StoredResult result;
     try {
-      return service.readLinearizable(leader -> leader.getCatalog().getResult(jobId));
+      result = service.readLinearizable(leader -> leader.getCatalog().getResult(jobId));
     } catch (WinnowException failure) {
       if (failure.getCode() == ErrorCode.JOB_NOT_FOUND
           || failure.getCode() == ErrorCode.CLUSTER_UNAVAILABLE) {
@@ -67,6 +68,12 @@ final class ResultRoutes {
       call.sendError(409, failure.getReason());
       return null;
     }
+    String tableName = call.getQueryParameter("table");
+    return service.callLeader(
+        leader -> {
+          leader.getCatalog().requireTableAvailable(jobId, tableName);
+          return result;
+        });
   }
 
   /**

@@ -7,8 +7,10 @@ import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
+import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.ResultManifest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -300,6 +303,27 @@ public final class Catalog {
           : new WinnowException(reason.code(), prefix + ": " + reason.message());
     }
     return result;
+  }
+
+  /** Throws the job's {@code RESULT_LOST} if a block of the table has no holder that is live. */
+  public void requireTableAvailable(long jobId, @Nullable String tableName) {
+    Reason loss = getJob(jobId).getReason();
+    if (loss == null) {
+      return;
+    }
+    ResultManifest manifest = getResult(jobId).decodeManifest();
+    Set<Long> blockIds =
+        manifest.getTable(tableName).slices().stream()
+            .map(BlockSlice::blockId)
+            .collect(Collectors.toSet());
+    for (ResultManifest.Replicas replicas : manifest.blocks()) {
+      if (blockIds.contains(replicas.block().blockId())
+          && replicas.workerIds().stream()
+              .map(workers::findWorker)
+              .allMatch(worker -> worker == null || worker.down())) {
+        throw new WinnowException(loss);
+      }
+    }
   }
 
   public @Nullable JobEntry findJobByRequestId(String requestId) {

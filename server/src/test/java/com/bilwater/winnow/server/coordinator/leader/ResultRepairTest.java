@@ -1,12 +1,18 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -75,6 +81,38 @@ class ResultRepairTest {
     assertEquals(JobState.SUCCEEDED, cluster.getStatus(jobId).state());
     assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
     assertEquals(1, countUnderReplicatedBlocks());
+  }
+
+  @Test
+  void refusesTheDownloadOfALostTableOnly() {
+    JobLease lease = cluster.getLease(cluster.submitJob(""));
+    CatalogMessage.PublishResult template =
+        CoordinatorFixtures.createPublication(lease, "a", "b", "c");
+    ResultManifest manifest = template.manifest();
+    var table =
+        new ResultManifest.Table(
+            "lost", List.of(), List.of(new BlockSlice(9, 0, 5, List.of())), 5, "", 0);
+    cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
+    cluster.sendAcknowledged(
+        new CatalogMessage.PublishResult(
+            lease,
+            new ResultManifest(
+                List.of(manifest.tables().getFirst(), table),
+                manifest.blocks(),
+                manifest.metrics(),
+                100),
+            template.counters()));
+    List.of("a", "b", "c").forEach(workerId -> getStore(workerId).blocksByJobId.clear());
+    cluster.startWorker("a");
+    cluster.advanceTime(100);
+
+    assertDoesNotThrow(() -> cluster.catalog.requireTableAvailable(lease.jobId(), "result"));
+    assertEquals(
+        ErrorCode.RESULT_LOST,
+        assertThrows(
+                WinnowException.class,
+                () -> cluster.catalog.requireTableAvailable(lease.jobId(), "lost"))
+            .getCode());
   }
 
   @Test
