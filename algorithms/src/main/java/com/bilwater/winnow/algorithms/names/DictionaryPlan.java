@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     otherwise null
  * @param partitionBits the dictionary has 2^{@code partitionBits} partitions
  * @param readerRecords the prefetch limit of a reader, and the limit of a written page
+ * @param maxNameCount an upper bound on the distinct names
  */
 record DictionaryPlan(
     NameHash hash,
@@ -31,7 +32,8 @@ record DictionaryPlan(
     int partitionBits,
     NameTable.Size tableSize,
     int readerBytes,
-    long readerRecords) {
+    long readerRecords,
+    long maxNameCount) {
   private static final long MIN_TASK_RECORDS = 100_000;
   private static final int MAX_MAP_TASK_COUNT = 2048;
   private static final int MAX_PARTITION_COUNT = 256;
@@ -75,7 +77,8 @@ record DictionaryPlan(
             Integer.numberOfTrailingZeros(Integer.highestOneBit(partitionCount)),
             tableSize,
             readerBytes,
-            Math.min(limits.getRecordCap(edgeCount).bufferedRecords() / 4, readerBytes));
+            Math.min(limits.getRecordCap(edgeCount).bufferedRecords() / 4, readerBytes),
+            nameCount);
     if (plan.getTaskBytes() > limits.taskMemoryBytes()) {
       throw new WinnowException(
           ErrorCode.MEMORY_LIMIT_EXCEEDED,
@@ -90,6 +93,19 @@ record DictionaryPlan(
     return Objects.requireNonNullElse(
         statistics.bindings(),
         new InputStatistics.Bindings(2 * statistics.recordCount(), statistics.byteCount()));
+  }
+
+  /** Returns the plan of a task that is expected to hold at most {@code nameCount} names. */
+  DictionaryPlan limitNames(long nameCount) {
+    return new DictionaryPlan(
+        hash,
+        inputTypes,
+        mapTaskCount,
+        partitionBits,
+        tableSize.limitSlots(nameCount),
+        readerBytes,
+        readerRecords,
+        maxNameCount);
   }
 
   long getTaskBytes() {

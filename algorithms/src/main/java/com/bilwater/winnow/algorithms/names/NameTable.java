@@ -44,6 +44,16 @@ final class NameTable {
               MIN_TEXT_BYTES + ((long) MAX_TEXT_BYTES_PER_SLOT << slotBits)));
     }
 
+    /**
+     * Returns this size with only the slots that {@code nameCount} names need, which fit the CPU
+     * cache better.
+     */
+    Size limitSlots(long nameCount) {
+      return new Size(
+          Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(2 * nameCount), MIN_SLOT_BITS, slotBits),
+          textBytes);
+    }
+
     long getRequiredBytes() {
       return ((long) SLOT_BYTES << slotBits) + textBytes + TaskMemory.ALIGNMENT_BYTES;
     }
@@ -56,6 +66,7 @@ final class NameTable {
   }
 
   private static final int SLOT_BYTES = 2 * Long.BYTES;
+  private static final int PREFETCHED_SLOT_COUNT = 256;
 
   // A slot holds an id and the text offset of the name's length and bytes, or one of these.
   private static final long EMPTY = 0;
@@ -67,6 +78,7 @@ final class NameTable {
   private final MemorySegment text;
   private final int slotBits;
   private final long slotMask;
+  private final long[] prefetchedBytes = new long[PREFETCHED_SLOT_COUNT];
   private byte[] nameBuffer = new byte[256];
   private int prefixBits;
   private long entryCount;
@@ -163,10 +175,19 @@ final class NameTable {
         index <= slotMask && (index < homeCount || getTextOffset(start + index) != EMPTY);
         index++) {
       long slot = start + index;
+      if (index % PREFETCHED_SLOT_COUNT == 0) {
+        prefetchNames(slot);
+      }
       if (getTextOffset(slot) > UNNAMED
           && ((getId(slot) >>> shift) & ((1 << bitCount) - 1)) == partition) {
         visitor.accept(slot);
       }
+    }
+  }
+
+  private void prefetchNames(long firstSlot) {
+    for (int index = 0; index < PREFETCHED_SLOT_COUNT; index++) {
+      prefetchedBytes[index] = text.get(JAVA_BYTE, getTextOffset(firstSlot + index));
     }
   }
 

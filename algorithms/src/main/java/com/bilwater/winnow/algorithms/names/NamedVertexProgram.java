@@ -31,7 +31,7 @@ final class NamedVertexProgram implements JobProgram {
   private static final long MIN_TASK_ROWS = 100_000;
 
   /** Each task reads the whole dictionary, so more tasks than memory requires soon stop helping. */
-  private static final int MAX_PARALLEL_TASKS = 4;
+  private static final int MAX_PARALLEL_TASKS = 8;
 
   /** A result table, and the range of the last round's tasks that write it. */
   private record PendingTable(ResultTable table, int fromTask, int toTask) {}
@@ -105,11 +105,12 @@ final class NamedVertexProgram implements JobProgram {
     List<TaskPlan> tasks =
         new ArrayList<>(graphProgram.planReduceTasks(selectTasks(mapOutput, 0, graphMapTaskCount)));
     graphReduceTaskCount = tasks.size();
+    DictionaryPlan partitionPlan = plan.limitNames(plan.maxNameCount() >> plan.partitionBits());
     Runs.groupByPartition(
             selectTasks(mapOutput, graphMapTaskCount, mapOutput.summaries().size()).runs())
         .forEach(
             (partition, runs) ->
-                tasks.add(plan.planTask(new DictionaryTask(plan, partition), runs)));
+                tasks.add(plan.planTask(new DictionaryTask(partitionPlan, partition), runs)));
     return tasks;
   }
 
@@ -163,15 +164,14 @@ final class NamedVertexProgram implements JobProgram {
     for (ResultTable table : finish.tables()) {
       int fromTask = tasks.size();
       List<ColumnType> types = Column.getTypes(table.columns());
+      int idColumnCount = Collections.frequency(types, ColumnType.INT64);
       for (List<Run> slice :
           splitInOrder(
-              table.runs(),
-              getSliceRows(
-                  Runs.countRecords(table.runs()),
-                  Collections.frequency(types, ColumnType.INT64)))) {
+              table.runs(), getSliceRows(Runs.countRecords(table.runs()), idColumnCount))) {
         tasks.add(
             plan.planTask(
-                new ResolveNamesTask(plan, types, slice.size()),
+                new ResolveNamesTask(
+                    plan.limitNames(idColumnCount * Runs.countRecords(slice)), types, slice.size()),
                 GraphProgram.concatenateRuns(slice, allNames)));
       }
       pendingTables.add(new PendingTable(table, fromTask, tasks.size()));
@@ -186,7 +186,10 @@ final class NamedVertexProgram implements JobProgram {
     long nameCount = Math.max(1, Runs.countRecords(allNames));
     long capacity =
         plan.tableSize().getCapacity(Math.ceilDiv(totalNameBytes + totalNameBytes / 4, nameCount));
-    long parallelRows = Math.max(MIN_TASK_ROWS, Math.ceilDiv(rowCount, MAX_PARALLEL_TASKS));
+    long parallelRows =
+        Math.max(
+            MIN_TASK_ROWS,
+            Math.ceilDiv(rowCount, Math.min(plan.mapTaskCount(), MAX_PARALLEL_TASKS)));
     return nameCount <= capacity
         ? parallelRows
         : Math.clamp(capacity / idColumnCount, 1L, parallelRows);

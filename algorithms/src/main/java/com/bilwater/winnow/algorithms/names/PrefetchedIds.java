@@ -21,6 +21,12 @@ final class PrefetchedIds {
 
   /** Returns the id of {@code row}. Each batch's rows must be requested in order, from 0. */
   long getId(int row) {
+    prefetchGroup(row);
+    return ids[row % GROUP_ROWS];
+  }
+
+  /** Loads the table entries of a group if {@code row} is its first. */
+  void prefetchGroup(int row) {
     if (row % GROUP_ROWS == 0) {
       int count = Math.min(GROUP_ROWS, batch.getRowCount() - row);
       for (int index = 0; index < count; index++) {
@@ -28,6 +34,5 @@ final class PrefetchedIds {
       }
       table.prefetchEntries(ids, count, scratch);
     }
-    return ids[row % GROUP_ROWS];
   }
 }

@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A map task that replaces the ids in a slice of a result table with names, keeping the row order.
@@ -44,6 +45,14 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
     NameIds ids = new NameIds(plan.hash(), context, 0);
     NameTable table = new NameTable(context.getMemory(), plan.tableSize());
     RecordBatch rows = new RecordBatch(types);
+    PrefetchedIds[] idKeys =
+        IntStream.range(0, types.size())
+            .filter(column -> types.get(column) == ColumnType.INT64)
+            .mapToObj(
+                column ->
+                    new PrefetchedIds(
+                        table, rows, row -> NameTable.getIdKey(rows.getLongs(column)[row])))
+            .toArray(PrefetchedIds[]::new);
     int pageRows = (int) Math.min(rows.getCapacity(), plan.readerRecords());
     NamePageWriter writer =
         new NamePageWriter(
@@ -56,13 +65,14 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
     while (start < rowCount) {
       long end = Math.min(rowCount, start + chunkRows);
       table.clearEntries(0);
-      if (scanSlice(context, start, end, rows, row -> addIds(rows, row, table))
+      if (scanSlice(context, start, end, rows, idKeys, row -> addIds(rows, row, table))
           && resolveIds(context, ids, table)) {
         scanSlice(
             context,
             start,
             end,
             rows,
+            idKeys,
             row -> {
               copyRow(rows, row, writer);
               writer.finishRow(run);
@@ -81,14 +91,24 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
 
   /** Visits rows {@code start} to {@code end}, exclusive; returns whether all were accepted. */
   private boolean scanSlice(
-      TaskContext context, long start, long end, RecordBatch rows, IntPredicate visitor) {
+      TaskContext context,
+      long start,
+      long end,
+      RecordBatch rows,
+      PrefetchedIds[] idKeys,
+      IntPredicate visitor) {
     long[] position = {0};
     plan.scanRows(
         context,
         0,
         sliceRunCount,
         rows,
-        row -> (position[0] < start || visitor.test(row)) && ++position[0] < end);
+        row -> {
+          for (PrefetchedIds keys : idKeys) {
+            keys.prefetchGroup(row);
+          }
+          return (position[0] < start || visitor.test(row)) && ++position[0] < end;
+        });
     return position[0] == end;
   }
 

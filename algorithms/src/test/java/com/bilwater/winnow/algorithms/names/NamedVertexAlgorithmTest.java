@@ -326,7 +326,7 @@ class NamedVertexAlgorithmTest {
             new NamedVertexAlgorithm(new MatchingAlgorithm()),
             createSpec("matching", 0, Map.of()),
             statistics,
-            createLimits(1000, 72 << 20, 0.02));
+            createLimits(1000, 68 << 20, 0.02));
     assertTrue(plan.rounds().size() <= 6);
   }
 

@@ -89,7 +89,8 @@ final class WorkerWarmUp {
     addPoints(8_000, 8, false, 40);
     addGraph("matching", 60_000, 300, Weights.LATENCY, Ids.DENSE);
     addPoints(20_000, 3, false, 100);
-    addGraph("msf", 100_000, 2_000, Weights.LATENCY, Ids.SPARSE);
+    addGraph("msf", 100_000, 2_000, Weights.LATENCY, Ids.IPV4);
+    addGraph("msf", 100_000, 20_000, Weights.LATENCY, Ids.HOSTS);
     addGraph("matching", 300_000, 5_000, Weights.LATENCY, Ids.SPARSE);
     addPoints(300_000, 2, false, 200);
     // This little memory selects the prefix contraction of large forests.

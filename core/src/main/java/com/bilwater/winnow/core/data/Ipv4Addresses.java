@@ -22,9 +22,8 @@ public final class Ipv4Addresses {
   private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
   private static final long DOTS = 0x2e2e2e2e2e2e2e2eL;
   private static final long GATHER_HIGH_BITS = 0x0002040810204081L;
-
-  /** Byte n is the smallest octet of n digits. */
-  private static final int MIN_OCTETS = 100 << 24 | 10 << 16;
+  private static final long DIGIT_BIAS = 0x7676767676767676L;
+  private static final long LANE_ONES = 0x0001000100010001L;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -58,13 +57,24 @@ public final class Ipv4Addresses {
     int firstDot = Integer.numberOfTrailingZeros(dots);
     int secondDot = Integer.numberOfTrailingZeros(dots & (dots - 1));
     int thirdDot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(dots);
-    int first = parseOctet(bytes, start, firstDot);
-    int second = parseOctet(bytes, start + firstDot + 1, secondDot - firstDot - 1);
-    int third = parseOctet(bytes, start + secondDot + 1, thirdDot - secondDot - 1);
-    int fourth = parseOctet(bytes, start + thirdDot + 1, length - thirdDot - 1);
-    return (first | second | third | fourth) >>> Byte.SIZE == 0
-        ? Integer.toUnsignedLong(first << 24 | second << 16 | third << 8 | fourth)
-        : NO_ADDRESS;
+    long oddOctets =
+        loadDigits(bytes, start, firstDot) << Integer.SIZE
+            | loadDigits(bytes, start + secondDot + 1, thirdDot - secondDot - 1);
+    long evenOctets =
+        loadDigits(bytes, start + firstDot + 1, secondDot - firstDot - 1) << Integer.SIZE
+            | loadDigits(bytes, start + thirdDot + 1, length - thirdDot - 1);
+    // Octet lengths are unpredictable, so all four are checked at once, in lanes of 16 bits.
+    long octets = combineDigits(oddOctets) << Short.SIZE | combineDigits(evenOctets);
+    long nonDigits = (oddOctets + DIGIT_BIAS) | oddOctets | (evenOctets + DIGIT_BIAS) | evenOctets;
+    long defects = (nonDigits & ~LOW_BITS) | (octets & ((0xff * LANE_ONES) << Byte.SIZE));
+    // No octet is empty or shorter than its canonical form, so the total length shows any longer
+    // one.
+    int canonicalLength = MIN_TEXT_BYTES + countLanesFrom(octets, 10) + countLanesFrom(octets, 100);
+    if (defects != 0 || length != canonicalLength || thirdDot + 1 == length) {
+      return NO_ADDRESS;
+    }
+    long pairs = octets | octets >>> Byte.SIZE;
+    return (pairs >>> Short.SIZE & 0xffff0000L) | (pairs & 0xffff);
   }
 
   /** Returns one bit for each of 8 bytes, which is set for a dot. */
@@ -75,16 +85,24 @@ public final class Ipv4Addresses {
   }
 
   /**
-   * Returns a value outside 0 to 255 unless the text is canonical. Octet lengths are unpredictable,
-   * so it has no branch.
+   * Returns the digit values of an octet with its units in byte 3. For {@code length} 0, byte 0 is
+   * the next character.
    */
-  private static int parseOctet(byte[] bytes, int start, int length) {
-    int digits = ((int) INTS.get(bytes, start) ^ 0x30303030) << (-Byte.SIZE * length);
-    int value = (digits >>> 8 & 0xff) * 100 + (digits >>> 16 & 0xff) * 10 + (digits >>> 24);
-    int nonDigits = ((digits + 0x76767676) | digits) & 0x80808000;
-    int rangeErrors =
-        (length - 1) | (3 - length) | (value - (MIN_OCTETS >>> (Byte.SIZE * length) & 0xff));
-    return value | nonDigits | (rangeErrors & Integer.MIN_VALUE);
+  private static long loadDigits(byte[] bytes, int start, int length) {
+    return Integer.toUnsignedLong(
+        ((int) INTS.get(bytes, start) ^ 0x30303030) << (-Byte.SIZE * length));
+  }
+
+  /** Converts the last three digits of each half of {@code digits}. */
+  private static long combineDigits(long digits) {
+    long lowBytes = 0xff000000ffL;
+    return (digits >>> 8 & lowBytes) * 100
+        + (digits >>> 16 & lowBytes) * 10
+        + (digits >>> 24 & lowBytes);
+  }
+
+  private static int countLanesFrom(long lanes, int minValue) {
+    return Long.bitCount((lanes + (0x8000 - minValue) * LANE_ONES) & (LANE_ONES << 15));
   }
 
   /**

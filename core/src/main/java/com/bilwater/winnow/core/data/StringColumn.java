@@ -16,11 +16,39 @@ public final class StringColumn {
   /** Sets the value of {@code row}. Rows must be set in ascending order, starting at 0. */
   public void setValue(int row, byte[] source, int offset, int length) {
     int start = offsets[row];
-    if (start + length > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(start + length, 2 * bytes.length));
-    }
+    ensureCapacity(start + length);
     System.arraycopy(source, offset, bytes, start, length);
     offsets[row + 1] = start + length;
+  }
+
+  /**
+   * Sets {@code count} rows from {@code firstRow} on to ranges of {@code source}, whose starts and
+   * ends are in {@code bounds}.
+   */
+  public void setValues(
+      int firstRow, int count, byte[] source, long[] bounds, int firstStart, int firstEnd) {
+    int totalLength = offsets[firstRow];
+    for (int index = 0; index < count; index++) {
+      totalLength += (int) (bounds[firstEnd + index] - bounds[firstStart + index]);
+      offsets[firstRow + index + 1] = totalLength;
+    }
+    ensureCapacity(totalLength);
+    byte[] target = bytes;
+    for (int index = 0; index < count; index++) {
+      int offset = offsets[firstRow + index];
+      System.arraycopy(
+          source,
+          (int) bounds[firstStart + index],
+          target,
+          offset,
+          offsets[firstRow + index + 1] - offset);
+    }
+  }
+
+  private void ensureCapacity(int byteCount) {
+    if (byteCount > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(byteCount, 2 * bytes.length));
+    }
   }
 
   /** Replaces all values with {@code rowCount} that are concatenated at {@code offset}. */

@@ -21,6 +21,10 @@ final class NameCache {
   /** The offset of an absent entry. */
   static final int ABSENT = 0;
 
+  /** The most hashes of one call to {@link #findEntries}. */
+  static final int MAX_GROUP_SIZE = 512;
+
+  private static final int LOADED_ENTRY_BYTES = 30;
   private static final int FIRST_TEXT_OFFSET = Character.BYTES;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -29,6 +33,8 @@ final class NameCache {
   private final MemorySegment text;
   private final int slotMask;
   private final int maxEntryCount;
+  private final int[] pendingIndexes = new int[MAX_GROUP_SIZE];
+  private final long[] loadedValues = new long[MAX_GROUP_SIZE];
   private int entryCount;
   private int textEnd;
   private long generation;
@@ -60,34 +66,47 @@ final class NameCache {
   }
 
   /**
-   * Finds the text offsets of {@code count} hashes, and loads their cache lines. Each step is a
-   * loop of its own, so that the cache misses overlap.
+   * Finds the text offsets of {@code count} hashes, and loads their cache lines. Loads have loops
+   * of their own, so that the cache misses overlap, and no loop has an unpredictable branch.
    */
-  void findEntries(long[] hashes, int count, int[] offsets, long[] scratch) {
-    loadHomeSlots(hashes, count, scratch);
-    probeSlots(hashes, count, offsets);
-    loadNames(offsets, count, scratch);
+  void findEntries(long[] hashes, int count, int[] offsets) {
+    for (int index = 0; index < count; index++) {
+      pendingIndexes[index] = index;
+    }
+    for (int step = 0, pendingCount = count; pendingCount > 0; step++) {
+      loadSlots(hashes, pendingCount, step);
+      pendingCount = selectMismatches(hashes, pendingCount, offsets);
+    }
+    loadNames(offsets, count);
   }
 
-  private void loadHomeSlots(long[] hashes, int count, long[] scratch) {
-    for (int index = 0; index < count; index++) {
-      scratch[index] = getSlot(getHome(hashes[index]));
+  private void loadSlots(long[] hashes, int pendingCount, int step) {
+    for (int pending = 0; pending < pendingCount; pending++) {
+      int slot = (getHome(hashes[pendingIndexes[pending]]) + step) & slotMask;
+      loadedValues[pending] = slots.get(JAVA_LONG_UNALIGNED, (long) slot * Long.BYTES);
     }
   }
 
-  private void probeSlots(long[] hashes, int count, int[] offsets) {
-    for (int index = 0; index < count; index++) {
-      offsets[index] = (int) getSlot(findSlot(hashes[index]));
+  /** Keeps the hashes pending whose slots belong to other hashes, and counts them. */
+  private int selectMismatches(long[] hashes, int pendingCount, int[] offsets) {
+    int mismatchCount = 0;
+    for (int pending = 0; pending < pendingCount; pending++) {
+      int index = pendingIndexes[pending];
+      long entry = loadedValues[pending];
+      offsets[index] = (int) entry;
+      pendingIndexes[mismatchCount] = index;
+      long difference = (entry ^ (hashes[index] << Integer.SIZE)) >>> Integer.SIZE;
+      mismatchCount += ((int) (-difference >> Integer.SIZE) & -(int) entry) >>> 31;
     }
+    return mismatchCount;
   }
 
-  /** Loads the first 32 bytes of each entry, which may lie in two cache lines. */
-  private void loadNames(int[] offsets, int count, long[] scratch) {
+  /** Loads the first bytes of each entry, which may lie in two cache lines. */
+  private void loadNames(int[] offsets, int count) {
     for (int index = 0; index < count; index++) {
-      int offset = offsets[index];
-      scratch[index] =
-          (long) text.get(JAVA_BYTE, offset)
-              + text.get(JAVA_BYTE, Math.min(offset + 31, textEnd - 1));
+      long offset = offsets[index];
+      loadedValues[index] =
+          text.get(JAVA_BYTE, offset) ^ text.get(JAVA_BYTE, offset + LOADED_ENTRY_BYTES - 1);
     }
   }
 
@@ -100,27 +119,28 @@ final class NameCache {
     byte[] bytes = names.getBytes();
     int start = names.getOffset(row);
     long textStart = (long) offset + Character.BYTES;
-    int lastWord = length - Long.BYTES;
-    if (lastWord < 0) {
-      return hasShortName(textStart, bytes, start, length);
+    if (length < Long.BYTES || length > 4 * Long.BYTES) {
+      return MemorySegment.mismatch(
+              text,
+              textStart,
+              textStart + length,
+              MemorySegment.ofArray(bytes),
+              start,
+              (long) start + length)
+          < 0;
     }
-    long differences = compareWords(textStart + lastWord, bytes, start + lastWord);
-    for (int index = 0; index < lastWord; index += Long.BYTES) {
-      differences |= compareWords(textStart + index, bytes, start + index);
-    }
-    return differences == 0;
-  }
-
-  private long compareWords(long textOffset, byte[] bytes, int offset) {
-    return text.get(JAVA_LONG_UNALIGNED, textOffset) ^ (long) WORDS.get(bytes, offset);
-  }
-
-  private boolean hasShortName(long textStart, byte[] bytes, int start, int length) {
-    int differences = 0;
-    for (int index = 0; index < length; index++) {
-      differences |= text.get(JAVA_BYTE, textStart + index) ^ bytes[start + index];
-    }
-    return differences == 0;
+    // Four overlapping words cover any such length without a loop.
+    int last = length - Long.BYTES;
+    int second = Math.min(last, Long.BYTES);
+    int third = Math.min(last, 2 * Long.BYTES);
+    return ((text.get(JAVA_LONG_UNALIGNED, textStart) ^ (long) WORDS.get(bytes, start))
+            | (text.get(JAVA_LONG_UNALIGNED, textStart + second)
+                ^ (long) WORDS.get(bytes, start + second))
+            | (text.get(JAVA_LONG_UNALIGNED, textStart + third)
+                ^ (long) WORDS.get(bytes, start + third))
+            | (text.get(JAVA_LONG_UNALIGNED, textStart + last)
+                ^ (long) WORDS.get(bytes, start + last)))
+        == 0;
   }
 
   /**
@@ -133,7 +153,8 @@ final class NameCache {
       return false;
     }
     int length = names.getLength(row);
-    if (entryCount == maxEntryCount || textEnd + Character.BYTES + length > text.byteSize()) {
+    if (entryCount == maxEntryCount
+        || textEnd + Character.BYTES + length > text.byteSize() - LOADED_ENTRY_BYTES) {
       clearEntries();
       slot = findSlot(hash);
     } else if (offset != ABSENT) {

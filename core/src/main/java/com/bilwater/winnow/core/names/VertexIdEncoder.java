@@ -27,7 +27,7 @@ public final class VertexIdEncoder implements RecordWriter {
   public static final int MIN_CACHE_BYTES = 64 << 10;
   public static final int MAX_CACHE_BYTES = 1 << 30;
 
-  private static final int GROUP_ROWS = 128;
+  private static final int GROUP_ROWS = NameCache.MAX_GROUP_SIZE / 2;
 
   private final NameHash hash;
   private final Supplier<NameCache> cacheFactory;
@@ -40,7 +40,6 @@ public final class VertexIdEncoder implements RecordWriter {
   private final long[] hashes = new long[2 * GROUP_ROWS];
   private final int[] positions = new int[2 * GROUP_ROWS];
   private final int[] offsets = new int[2 * GROUP_ROWS];
-  private final long[] scratch = new long[2 * GROUP_ROWS];
 
   private @Nullable NameCache cache;
   private long rowCount;
@@ -117,7 +116,7 @@ public final class VertexIdEncoder implements RecordWriter {
   }
 
   private void bindNames(NameCache names, RecordBatch batch, int count) {
-    names.findEntries(hashes, count, offsets, scratch);
+    names.findEntries(hashes, count, offsets);
     long generation = names.getGeneration();
     StringColumn[] columns = {batch.getStrings(0), batch.getStrings(1)};
     for (int index = 0; index < count; index++) {

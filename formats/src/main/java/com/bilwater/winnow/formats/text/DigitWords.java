@@ -11,6 +11,8 @@ final class DigitWords {
   static final long ONES = 0x0101010101010101L;
   static final long LOW_BITS = 0x7f * ONES;
 
+  private static final long CONTROL_BIAS = (0x7f - '\r') * ONES;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -18,6 +20,14 @@ final class DigitWords {
 
   static long loadWord(byte[] bytes, int index) {
     return (long) WORDS.get(bytes, index);
+  }
+
+  /**
+   * Returns the high bit of each control character, and of each byte that is in {@code delimiters}.
+   */
+  static long markSeparators(long word, long delimiters) {
+    long ascii = word & LOW_BITS;
+    return ~((((ascii ^ delimiters) + LOW_BITS) & (ascii + CONTROL_BIAS)) | word | LOW_BITS);
   }
 
   /** Replaces each ASCII digit by its value. */

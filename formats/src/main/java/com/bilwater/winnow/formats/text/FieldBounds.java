@@ -1,6 +1,5 @@
 package com.bilwater.winnow.formats.text;
 
-import static com.bilwater.winnow.formats.text.DigitWords.LOW_BITS;
 import static com.bilwater.winnow.formats.text.DigitWords.ONES;
 
 /**
@@ -20,8 +19,6 @@ final class FieldBounds {
 
   static final int STARTS = 0;
   static final int ENDS = VECTOR_STRIDE;
-
-  private static final long CONTROL_BIAS = (0x7f - '\r') * ONES;
 
   private final long delimiters;
   private final long[] cells;
@@ -70,9 +67,7 @@ final class FieldBounds {
   }
 
   private long markSeparators(int position) {
-    long word = DigitWords.loadWord(text, position);
-    long ascii = word & LOW_BITS;
-    return ~((((ascii ^ delimiters) + LOW_BITS) & (ascii + CONTROL_BIAS)) | word | LOW_BITS);
+    return DigitWords.markSeparators(DigitWords.loadWord(text, position), delimiters);
   }
 
   byte[] getText() {

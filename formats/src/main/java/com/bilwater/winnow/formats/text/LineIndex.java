@@ -53,11 +53,16 @@ final class LineIndex {
     for (int index = 0; index < wordCount; index++) {
       long differences = loadWord(text, start + index * Long.BYTES) ^ terminators;
       long matches = ~(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS);
-      masks[index] = (matches * GATHER_HIGH_BITS) >>> 56;
+      masks[index] = gatherHighBits(matches);
     }
   }
 
-  private static void narrowMasks(long[] masks, int count, byte[] bitmap) {
+  /** Returns one bit for each byte of {@code matches}, whose other bits are 0. */
+  static long gatherHighBits(long matches) {
+    return (matches * GATHER_HIGH_BITS) >>> 56;
+  }
+
+  static void narrowMasks(long[] masks, int count, byte[] bitmap) {
     for (int index = 0; index < count; index++) {
       bitmap[index] = (byte) masks[index];
     }

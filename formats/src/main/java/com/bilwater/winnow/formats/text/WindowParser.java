@@ -6,6 +6,8 @@ import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.formats.schema.IdForms;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fast path: parses the regular rows of a window of text, one column at a time from the last.
@@ -27,6 +29,10 @@ final class WindowParser {
   private final LineIndex index = new LineIndex();
   private final FieldBounds bounds;
   private final ColumnDecoder decoder;
+
+  /** Null unless the ids are strings. */
+  private final @Nullable SeparatorIndex separators;
+
   private byte[] text = new byte[0];
   private int fieldCount;
   private boolean hasCrlf;
@@ -39,6 +45,10 @@ final class WindowParser {
     this.batch = batch;
     bounds = new FieldBounds(dialect.delimiter(), ColumnDecoder.CELL_COUNT);
     decoder = new ColumnDecoder(bounds, dialect);
+    separators =
+        batch.getTypes().getFirst() == ColumnType.STRING
+            ? new SeparatorIndex(dialect.delimiter())
+            : null;
   }
 
   /** Takes the current line, a record that the row parser has just read, as the regular form. */
@@ -57,6 +67,9 @@ final class WindowParser {
     text = bytes;
     text[start - 1] = lineTerminator;
     nextLine = 0;
+    if (separators != null) {
+      separators.indexWindow(text, start - 1, length + 1);
+    }
     return index.indexWindow(text, start, length, lineTerminator);
   }
 
@@ -178,19 +191,31 @@ final class WindowParser {
   }
 
   private int copyPlainStrings(StringColumn strings, byte separator, int startRow, int endRow) {
-    int offset = batch.getRowCount();
+    int plainEndRow =
+        findPlainStrings(Objects.requireNonNull(separators), separator, startRow, endRow);
+    strings.setValues(
+        batch.getRowCount() + startRow,
+        plainEndRow - startRow,
+        text,
+        bounds.getCells(),
+        FieldBounds.STARTS + startRow,
+        FieldBounds.ENDS + startRow);
+    return plainEndRow;
+  }
+
+  private int findPlainStrings(
+      SeparatorIndex separatorIndex, byte separator, int startRow, int endRow) {
+    byte[] bytes = text;
     for (int row = startRow; row < endRow; row++) {
-      int start = bounds.findStart(row);
-      if (text[start - 1] != separator) {
-        return row;
-      }
       int end = bounds.getEnd(row);
-      if (!isPlainText(text, start, end)
+      int start = separatorIndex.findSeparator(end) + 1;
+      bounds.setStart(row, start);
+      if (bytes[start - 1] != separator
+          || !isPlainText(bytes, start, end)
           || end - start > InputLimits.MAX_ID_BYTES
-          || IdForms.isNullMarker(text, start, end)) {
+          || IdForms.isNullMarker(bytes, start, end)) {
         return row;
       }
-      strings.setValue(offset + row, text, start, end - start);
     }
     return endRow;
   }
