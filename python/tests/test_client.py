@@ -65,6 +65,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.request_bodies, 3 * self.request_bodies[:1])
         self.assertEqual(json.loads(self.request_bodies[0])["job"]["parameters"], {"distances": "true"})
 
+    def test_adds_max_invalid_fraction_to_the_input_options(self) -> None:
+        client = Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory)
+        client.submit_job("msf", "worker:///probes", options={"input_options": {"header": True}}, max_invalid_fraction=0.01)
+        input_options = json.loads(self.request_bodies[0])["job"]["input_options"]
+        self.assertEqual(input_options, {"header": True, "max_invalid_fraction": 0.01})
+
     def test_does_not_retry_rejected_request(self) -> None:
         url = self.start_server((404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}'))
         with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND: No job 7"):

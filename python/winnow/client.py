@@ -7,6 +7,7 @@ import time
 import uuid
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import cast
 from urllib.parse import quote, urlencode
 
 from .download import download_table
@@ -40,12 +41,14 @@ class Client:
         request_id: str | None = None,
         parameters: Mapping[str, str | int | float | bool] | None = None,
         options: Mapping[str, object] | None = None,
+        max_invalid_fraction: float | None = None,
     ) -> Job:
         """Submits a job and returns when it is accepted or refused.
 
         A local file or flat directory is uploaded if the workers cannot read it. A repeated call
         with the same request_id returns the same job. parameters are the algorithm's, such as k;
         options are further members of the API's job object, such as seed or input_options.
+        max_invalid_fraction is the fraction of the rows that may be skipped for an invalid value.
         """
         location = str(input_location)
         if "://" not in location:
@@ -62,6 +65,9 @@ class Client:
             },
             **(options or {}),
         }
+        if max_invalid_fraction is not None:
+            input_options = cast(Mapping[str, object], spec.get("input_options") or {})
+            spec["input_options"] = {**input_options, "max_invalid_fraction": max_invalid_fraction}
         return self._submit_request({"job": spec}, request_id, Upload.from_locations(Path("/"), location, spec.get("side_input")))
 
     def submit_manifest_entry(

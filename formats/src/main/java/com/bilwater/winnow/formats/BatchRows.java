@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Boxes the rows of a batch, for previews. */
+/** Boxes or copies single rows of a batch. */
 public final class BatchRows {
   private BatchRows() {}
 
@@ -29,5 +29,27 @@ public final class BatchRows {
           });
     }
     return values;
+  }
+
+  /**
+   * Sets a value of the row after the last of {@code target}, and returns the string bytes of its
+   * column.
+   */
+  static int appendValue(
+      RecordBatch source, int column, int row, RecordBatch target, int targetColumn) {
+    int targetRow = target.getRowCount();
+    switch (source.getTypes().get(column)) {
+      case INT64 -> target.getLongs(targetColumn)[targetRow] = source.getLongs(column)[row];
+      case FLOAT64 -> target.getDoubles(targetColumn)[targetRow] = source.getDoubles(column)[row];
+      case STRING -> {
+        StringColumn strings = source.getStrings(column);
+        target
+            .getStrings(targetColumn)
+            .setValue(
+                targetRow, strings.getBytes(), strings.getOffset(row), strings.getLength(row));
+        return target.getStrings(targetColumn).getOffset(targetRow + 1);
+      }
+    }
+    return 0;
   }
 }

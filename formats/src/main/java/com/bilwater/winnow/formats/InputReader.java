@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
@@ -27,8 +28,10 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ public final class InputReader {
   private final ByteSourceOpener opener;
   private final @Nullable TaskMemory taskMemory;
   private final boolean requiresTerminators;
+  private final Consumer<OmittedRows> skipConsumer;
 
   /** Creates a thread-safe reader, which allocates and frees native memory for each call. */
   public InputReader(ByteSourceOpener opener) {
@@ -48,11 +52,15 @@ public final class InputReader {
 
   /** Creates a reader for one task, which reserved {@link InputLayout#getNativeMemoryBytes}. */
   public InputReader(ByteSourceOpener opener, @Nullable TaskMemory taskMemory) {
-    this(opener, taskMemory, false);
+    this(opener, taskMemory, false, _ -> {});
   }
 
   private InputReader(
-      ByteSourceOpener opener, @Nullable TaskMemory taskMemory, boolean requiresTerminators) {
+      ByteSourceOpener opener,
+      @Nullable TaskMemory taskMemory,
+      boolean requiresTerminators,
+      Consumer<OmittedRows> skipConsumer) {
+    this.skipConsumer = skipConsumer;
     this.opener = opener;
     this.taskMemory = taskMemory;
     this.requiresTerminators = requiresTerminators;
@@ -63,7 +71,14 @@ public final class InputReader {
    * may still be writing.
    */
   public InputReader withRequiredTerminators() {
-    return new InputReader(opener, taskMemory, true);
+    return new InputReader(opener, taskMemory, true, skipConsumer);
+  }
+
+  /**
+   * Returns a reader that passes the counts of the invalid rows that it skips to {@code consumer}.
+   */
+  public InputReader withSkipConsumer(Consumer<OmittedRows> consumer) {
+    return new InputReader(opener, taskMemory, requiresTerminators, consumer);
   }
 
   /** Returns the task memory to reserve for an inspection that may open {@code file}. */
@@ -76,7 +91,13 @@ public final class InputReader {
 
   /** Detects the layout of an input. Opens its files in order, up to the first with a record. */
   public InputLayout inspectInput(List<InputFile> files, InputShape shape, InputOptions options) {
-    return inspectFiles(files, new InputRequest(shape, options, null));
+    InputLayout layout = inspectFiles(files, new InputRequest(shape, options, null));
+    boolean skipsInvalidRows = Objects.requireNonNullElse(options.maxInvalidFraction(), 0.0) > 0;
+    return new InputLayout(
+        layout.selection().withSchema(layout.schema().withSkipping(skipsInvalidRows)),
+        layout.text(),
+        layout.signature(),
+        layout.hasRecords());
   }
 
   /**
@@ -101,7 +122,7 @@ public final class InputReader {
   /**
    * Writes, in order, the records or Parquet row groups that start in [startByte, endByte).
    *
-   * @return the number of records written
+   * @return the number of rows, skipped ones included
    */
   public long readSplit(
       InputLayout layout, InputFile file, long startByte, long endByte, RecordWriter writer) {
@@ -115,7 +136,7 @@ public final class InputReader {
   /** Returns the record count of a split, or {@code maxCount} if that is less. */
   public long countRecords(
       InputLayout layout, InputFile file, long startByte, long endByte, long maxCount) {
-    if (layout.text() == null && file.sizeBytes() > 0) {
+    if (layout.text() == null && file.sizeBytes() > 0 && !layout.schema().skipsInvalidRows()) {
       return accessFile(
           file,
           openFile -> {
@@ -126,7 +147,7 @@ public final class InputReader {
     }
     LongAdder count = new LongAdder();
     try {
-      return readSplit(
+      readSplit(
           layout,
           file,
           startByte,
@@ -137,6 +158,7 @@ public final class InputReader {
               throw new ReadStoppedException();
             }
           });
+      return count.sum();
     } catch (ReadStoppedException _) {
       return maxCount;
     }
@@ -153,7 +175,12 @@ public final class InputReader {
       return 0;
     }
     RecordWriter writer =
-        PartitionWriter.wrapWriter(file.getLocation(), layout.selection(), target);
+        PartitionWriter.wrapWriter(
+            file.getLocation(),
+            layout.selection(),
+            layout.schema().skipsInvalidRows()
+                ? new InvalidRowFilter(layout.schema(), target, skipConsumer)
+                : target);
     checkContainer(file, layout.getFormat());
     TextLayout text = layout.text();
     if (text == null) {

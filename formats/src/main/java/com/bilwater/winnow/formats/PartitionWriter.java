@@ -3,7 +3,6 @@ package com.bilwater.winnow.formats;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.PartitionValues;
@@ -57,15 +56,17 @@ final class PartitionWriter implements RecordWriter {
     String subject =
         "the value %s of partition column %s "
             .formatted(InputErrors.quoteText(value), selection.describeColumn(column));
+    if (parser.storeValue(bytes, 0, bytes.length, constants, 0)
+        || parser.skipValue(bytes, 0, bytes.length, constants, 0)) {
+      return;
+    }
     if (parser.isAmbiguousId(bytes, 0, bytes.length)) {
       throw InputErrors.createAmbiguous(location, subject + parser.describeAmbiguousId());
     }
-    if (!parser.storeValue(bytes, 0, bytes.length, constants, 0)) {
-      throw InputErrors.createMalformed(
-          location,
-          "%sis not %s; %s"
-              .formatted(subject, parser.describeExpectedValue(), parser.describeRemedy(value)));
-    }
+    throw InputErrors.createMalformed(
+        location,
+        "%sis not %s; %s"
+            .formatted(subject, parser.describeExpectedValue(), parser.describeRemedy(value)));
   }
 
   /** Returns {@code writer} itself if the file stores every column. */
@@ -88,7 +89,10 @@ final class PartitionWriter implements RecordWriter {
       for (int column = 0; column < types.size(); column++) {
         boolean stored = selection.isStored(column);
         stringBytes =
-            Math.max(stringBytes, copyValue(stored ? batch : constants, column, stored ? row : 0));
+            Math.max(
+                stringBytes,
+                BatchRows.appendValue(
+                    stored ? batch : constants, column, stored ? row : 0, output, column));
       }
       output.setRowCount(output.getRowCount() + 1);
       if (row + 1 == batch.getRowCount()
@@ -97,23 +101,5 @@ final class PartitionWriter implements RecordWriter {
         output.setRowCount(0);
       }
     }
-  }
-
-  /** Appends a value to the output, and returns the string bytes of its column. */
-  private int copyValue(RecordBatch source, int column, int row) {
-    int outputRow = output.getRowCount();
-    switch (types.get(column)) {
-      case INT64 -> output.getLongs(column)[outputRow] = source.getLongs(column)[row];
-      case FLOAT64 -> output.getDoubles(column)[outputRow] = source.getDoubles(column)[row];
-      case STRING -> {
-        StringColumn strings = source.getStrings(column);
-        output
-            .getStrings(column)
-            .setValue(
-                outputRow, strings.getBytes(), strings.getOffset(row), strings.getLength(row));
-        return output.getStrings(column).getOffset(outputRow + 1);
-      }
-    }
-    return 0;
   }
 }

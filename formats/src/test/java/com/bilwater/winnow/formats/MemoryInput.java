@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.ByteSourceOpener;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -65,6 +67,11 @@ final class MemoryInput {
     return this;
   }
 
+  MemoryInput skipInvalidRows(Consumer<OmittedRows> consumer) {
+    reader = reader.withSkipConsumer(consumer);
+    return setOption("max-invalid-fraction", "1");
+  }
+
   MemoryInput requireTerminators() {
     reader = reader.withRequiredTerminators();
     return this;
@@ -88,7 +95,10 @@ final class MemoryInput {
             options.get("metric"),
             null,
             options.get("quoting"),
-            options.get("decimal-mark"));
+            options.get("decimal-mark"),
+            options.containsKey("max-invalid-fraction")
+                ? Double.valueOf(options.get("max-invalid-fraction"))
+                : null);
     InputLayout layout = reader.inspectInput(List.copyOf(parts.keySet()), shape, inputOptions);
     return RecordCodec.decode(InputLayout.class, RecordCodec.encode(InputLayout.class, layout));
   }

@@ -5,11 +5,13 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The files of an input or a result, cut into splits of record batches. */
@@ -20,11 +22,13 @@ final class FileInput implements BatchInput {
 
   private final InputReader reader;
   private final InputLayout layout;
+  private final LongAdder rowCount = new LongAdder();
+  private final LongAdder skippedCount = new LongAdder();
   private final List<Split> splits = new ArrayList<>();
 
   FileInput(InputStore store, String location, InputShape shape, InputOptions options) {
     List<InputFile> files = store.listFiles(location);
-    reader = new InputReader(store);
+    reader = new InputReader(store).withSkipConsumer(rows -> skippedCount.add(rows.skippedCount()));
     layout = reader.inspectInput(files, shape, options);
     for (InputFile file : files) {
       for (long startByte = 0; startByte < file.sizeBytes(); startByte += SPLIT_BYTES) {
@@ -61,7 +65,16 @@ final class FileInput implements BatchInput {
   @Override
   public void readSplit(int splitIndex, RecordWriter writer) {
     Split split = splits.get(splitIndex);
-    reader.readSplit(
-        layout, split.file(), split.startByte(), split.startByte() + SPLIT_BYTES, writer);
+    rowCount.add(
+        reader.readSplit(
+            layout, split.file(), split.startByte(), split.startByte() + SPLIT_BYTES, writer));
+  }
+
+  /**
+   * After one scan, returns the number of skipped rows, or refuses the input as {@code job} would.
+   */
+  long checkSkippedRows(JobSpec job) {
+    job.inputOptions().checkSkippedRows(job.input(), skippedCount.sum(), rowCount.sum());
+    return skippedCount.sum();
   }
 }

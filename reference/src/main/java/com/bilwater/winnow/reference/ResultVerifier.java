@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** Checks a result file against the input files and options of its job. */
 public final class ResultVerifier {
@@ -20,10 +21,18 @@ public final class ResultVerifier {
    * @throws InvalidResultException if the result is not a valid answer
    */
   public static Record verifyResult(InputStore store, JobSpec job, String resultLocation) {
+    return verifyResult(store, job, resultLocation, _ -> {});
+  }
+
+  /** Also passes the number of invalid input rows, which were skipped, to {@code skipConsumer}. */
+  public static Record verifyResult(
+      InputStore store, JobSpec job, String resultLocation, LongConsumer skipConsumer) {
     InputShape shape = job.type().equals("kmeans") ? InputShape.POINTS : InputShape.EDGES;
     FileInput input = new FileInput(store, job.input(), shape, job.inputOptions());
     Checker checker = createChecker(store, job, input.getSchema(), resultLocation);
-    return checker.finishCheck(checker.scanInput(input));
+    Evidence evidence = checker.scanInput(input);
+    skipConsumer.accept(input.checkSkippedRows(job));
+    return checker.finishCheck(evidence);
   }
 
   /**

@@ -16,6 +16,6 @@ record WeightRange(double min, double max) {
   }
 
   boolean containsWeight(double weight) {
-    return weight >= min && weight <= max;
+    return weight >= min && weight <= max && weight != InputSchema.SKIPPED_WEIGHT;
   }
 }

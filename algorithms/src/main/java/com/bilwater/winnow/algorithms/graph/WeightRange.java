@@ -3,6 +3,8 @@ package com.bilwater.winnow.algorithms.graph;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WeightLimits;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,16 @@ public record WeightRange(long minKey, long maxKey) {
   public WeightRange includeRoundedLimits(InputSchema schema) {
     return new WeightRange(
         Math.min(minKey, roundKey(minKey, schema)), Math.max(maxKey, roundKey(maxKey, schema)));
+  }
+
+  /** Returns the range of a job's weights, or null if it excludes no row. */
+  public static @Nullable WeightLimits findLimits(JobSpec spec, InputSchema schema) {
+    if (!schema.weighted() || PARAMETER_NAMES.stream().noneMatch(spec.parameters()::containsKey)) {
+      return null;
+    }
+    WeightRange range = parseParameters(spec.parameters()).includeRoundedLimits(schema);
+    return new WeightLimits(
+        WeightKeys.decodeWeight(range.minKey), WeightKeys.decodeWeight(range.maxKey));
   }
 
   private static long roundKey(long key, InputSchema schema) {

@@ -1,18 +1,22 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maximal matching by filtering (Lattanzi, Moseley, Suri, Vassilvitskii 2011) on rank prefixes.
@@ -45,6 +49,11 @@ public final class MatchingAlgorithm implements Algorithm {
   @Override
   public boolean needsUnseededVertexCount() {
     return true;
+  }
+
+  @Override
+  public @Nullable WeightLimits getWeightLimits(JobSpec spec, InputSchema schema) {
+    return WeightRange.findLimits(spec, schema);
   }
 
   @Override

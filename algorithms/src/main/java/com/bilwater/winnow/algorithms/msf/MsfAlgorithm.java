@@ -6,16 +6,19 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The minimum spanning forest, by filtering (Lattanzi, Moseley, Suri, Vassilvitskii 2011).
@@ -61,6 +64,11 @@ public final class MsfAlgorithm implements Algorithm {
   @Override
   public InputShape getInputShape() {
     return InputShape.EDGES;
+  }
+
+  @Override
+  public @Nullable WeightLimits getWeightLimits(JobSpec spec, InputSchema schema) {
+    return WeightRange.findLimits(spec, schema);
   }
 
   @Override

@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
+import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
@@ -18,6 +19,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds string vertex ids to a graph algorithm on integer ids. Jobs with integer ids run unchanged.
@@ -71,6 +73,11 @@ public final class NamedVertexAlgorithm implements Algorithm {
   @Override
   public boolean needsUnseededVertexCount() {
     return graphAlgorithm.needsUnseededVertexCount();
+  }
+
+  @Override
+  public @Nullable WeightLimits getWeightLimits(JobSpec spec, InputSchema schema) {
+    return graphAlgorithm.getWeightLimits(spec, schema);
   }
 
   @Override
@@ -220,7 +227,8 @@ public final class NamedVertexAlgorithm implements Algorithm {
             schema.weighted(),
             false,
             schema.declaredVertexCount(),
-            schema.weightBits()),
+            schema.weightBits(),
+            schema.skipsInvalidRows()),
         statistics.recordCount(),
         statistics.byteCount(),
         hasNames(statistics) ? -NameIds.MAX_COLLIDING_NAMES : statistics.minId(),
@@ -229,6 +237,7 @@ public final class NamedVertexAlgorithm implements Algorithm {
         statistics.minValues(),
         statistics.maxValues(),
         statistics.unseededVertexCount(),
-        null);
+        null,
+        statistics.omittedRows());
   }
 }

@@ -21,6 +21,7 @@ import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
@@ -320,7 +321,8 @@ class NamedVertexAlgorithmTest {
             List.of(0.0),
             List.of(1.0),
             4_300_000,
-            new InputStatistics.Bindings(1_600_000_000, 45_000_000_000L));
+            new InputStatistics.Bindings(1_600_000_000, 45_000_000_000L),
+            OmittedRows.NONE);
     JobPlan plan =
         Admission.admitJob(
             new NamedVertexAlgorithm(new MatchingAlgorithm()),

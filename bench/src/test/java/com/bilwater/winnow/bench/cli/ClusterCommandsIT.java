@@ -6,6 +6,13 @@ import static org.assertj.core.api.Assertions.within;
 import com.bilwater.winnow.bench.cli.CommandRunner.Execution;
 import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.generator.Dataset;
+import com.bilwater.winnow.generator.DatasetWriter;
+import com.bilwater.winnow.generator.GraphDataset;
+import com.bilwater.winnow.generator.GraphSpec;
+import com.bilwater.winnow.generator.PartSelection;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobEventList;
@@ -17,12 +24,15 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The command-line contract on a local cluster of real processes. */
 class ClusterCommandsIT {
@@ -52,6 +62,53 @@ class ClusterCommandsIT {
 
   private static JobStatus runJobCommand(int expectedStatus, String arguments) throws Exception {
     return runOnCluster(expectedStatus, arguments).readJson(JobStatus.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"msf, HOSTS", "matching, IPV4"})
+  void skipsTheFailedProbesThatTheGeneratorWrote(String type, GraphSpec.Ids ids) throws Exception {
+    Dataset log =
+        new GraphDataset(
+            new GraphSpec(
+                1,
+                30_000,
+                9_000,
+                GraphSpec.Topology.CITIES,
+                GraphSpec.Weights.INTEGER,
+                ids,
+                0,
+                new GraphSpec.ProbeLog(2, true, 0.2)));
+    new DatasetWriter(PartSelection.ALL).writeDataset(log, directory.resolve("probes.csv"), 0);
+    RecordBatch rows = new RecordBatch(Column.getTypes(log.getColumns()), 30_000);
+    log.fillBatch(0, 30_000, rows);
+    long invalidCount = Arrays.stream(rows.getDoubles(2)).filter(Double::isNaN).count();
+    long slowCount = Arrays.stream(rows.getDoubles(2)).filter(weight -> weight > 100).count();
+    // A skipped edge has the effect of one outside the weight range.
+    Files.writeString(
+        directory.resolve("slow.csv"),
+        Files.readString(directory.resolve("probes.csv"))
+            .replaceAll(",(NaN|timeout)?\n", ",999\n"));
+    String job = type + " --max-weight 100 --input probes.csv --max-invalid-fraction ";
+
+    JsonObject skipping =
+        runOnCluster(0, "run " + job + "0.25 --output skipping.csv")
+            .readJson(JsonObject.class)
+            .getAsJsonObject("result");
+    JsonObject excluding =
+        runOnCluster(0, "run " + type + " --max-weight 100 --input slow.csv --output excluding.csv")
+            .readJson(JsonObject.class)
+            .getAsJsonObject("result");
+
+    assertThat(skipping.remove("skipped_record_count").getAsLong()).isEqualTo(invalidCount);
+    assertThat(skipping.remove("excluded_record_count").getAsLong()).isEqualTo(slowCount);
+    assertThat(excluding.remove("skipped_record_count").getAsLong()).isZero();
+    assertThat(excluding.remove("excluded_record_count").getAsLong())
+        .isEqualTo(slowCount + invalidCount);
+    assertThat(skipping).isEqualTo(excluding);
+    assertThat(runner.runWinnow(0, "verify " + job + "0.25 --result skipping.csv").readStdout())
+        .contains("skipped_record_count " + invalidCount);
+    assertThat(runOnCluster(ExitStatus.REFUSED, "submit " + job + "0.15").readStdout())
+        .contains(invalidCount + " of 30000 rows");
   }
 
   @Test

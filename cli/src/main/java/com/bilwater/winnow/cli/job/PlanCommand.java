@@ -18,6 +18,7 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -191,7 +192,8 @@ public final class PlanCommand implements Callable<Integer> {
         // At worst, every endpoint stores its name.
         idType == ColumnType.STRING
             ? new InputStatistics.Bindings(2 * recordCount, 2 * recordCount * NAME_BYTES)
-            : null);
+            : null,
+        OmittedRows.NONE);
   }
 
   private InputStatistics describePoints(InputOptions options) {

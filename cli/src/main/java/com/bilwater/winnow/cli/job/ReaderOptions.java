@@ -72,6 +72,14 @@ public final class ReaderOptions {
               + " reads each, and copies reads one.")
   private @Nullable String workerParts;
 
+  @Option(
+      names = "--max-invalid-fraction",
+      paramLabel = "F",
+      description =
+          "Skip rows with an empty, null, NaN or non-numeric value, up to this fraction of the"
+              + " rows. Default: 0.")
+  private @Nullable Double maxInvalidFraction;
+
   public InputOptions toInputOptions() {
     return new InputOptions(
         format,
@@ -83,6 +91,7 @@ public final class ReaderOptions {
         metric,
         workerParts,
         quoting,
-        decimalMark);
+        decimalMark,
+        maxInvalidFraction);
   }
 }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.reference.InvalidResultException;
 import com.bilwater.winnow.reference.ResultVerifier;
 import com.google.gson.JsonObject;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,18 @@ record Verification(String name, @Nullable String error, JsonObject statistics) 
     try {
       InputStore store = InputStores.createUnrestricted(System.getenv());
       String resultLocation = resultFile.toAbsolutePath().toString();
-      Record report = ResultVerifier.verifyResult(store, job, resultLocation);
+      LongAdder skippedCount = new LongAdder();
+      Record report = ResultVerifier.verifyResult(store, job, resultLocation, skippedCount::add);
       if (job.type().equals("matching")
           && Boolean.parseBoolean(job.parameters().get("list_unmatched"))) {
         ResultVerifier.verifyUnmatchedList(
             store, job, resultLocation, ResultFiles.getTableFile(resultFile, JobOptions.UNMATCHED));
       }
-      return new Verification(job.name(), null, ApiJson.GSON.toJsonTree(report).getAsJsonObject());
+      JsonObject statistics = ApiJson.GSON.toJsonTree(report).getAsJsonObject();
+      if (job.inputOptions().maxInvalidFraction() != null) {
+        statistics.addProperty("skipped_record_count", skippedCount.sum());
+      }
+      return new Verification(job.name(), null, statistics);
     } catch (InvalidResultException | WinnowException e) {
       return new Verification(job.name(), String.valueOf(e.getMessage()), new JsonObject());
     }

@@ -1,6 +1,10 @@
 package com.bilwater.winnow.core.job;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param workerParts the name of a {@link WorkerPartMode}; null selects {@code verify}
  * @param quoting {@code doubled}, {@code backslash} or {@code none}
  * @param decimalMark {@code point} or {@code comma}
+ * @param maxInvalidFraction the fraction of the rows that may be skipped for an empty, null,
+ *     infinite or non-numeric value; null is 0
  */
 public record InputOptions(
     @Nullable String format,
@@ -23,7 +29,65 @@ public record InputOptions(
     @Nullable String metric,
     @Nullable String workerParts,
     @Nullable String quoting,
-    @Nullable String decimalMark) {
+    @Nullable String decimalMark,
+    @Nullable Double maxInvalidFraction) {
   public static final InputOptions DEFAULTS =
       new InputOptions(null, null, null, null, null, null, null, null, null, null);
+
+  public InputOptions(
+      @Nullable String format,
+      @Nullable String delimiter,
+      @Nullable Boolean header,
+      @Nullable List<String> columns,
+      @Nullable String weightColumn,
+      @Nullable String idType,
+      @Nullable String metric,
+      @Nullable String workerParts,
+      @Nullable String quoting,
+      @Nullable String decimalMark) {
+    this(
+        format,
+        delimiter,
+        header,
+        columns,
+        weightColumn,
+        idType,
+        metric,
+        workerParts,
+        quoting,
+        decimalMark,
+        null);
+  }
+
+  public InputOptions withMaxInvalidFraction(@Nullable Double fraction) {
+    return new InputOptions(
+        format,
+        delimiter,
+        header,
+        columns,
+        weightColumn,
+        idType,
+        metric,
+        workerParts,
+        quoting,
+        decimalMark,
+        fraction);
+  }
+
+  /**
+   * Refuses the input at {@code location} if more of its rows are invalid than these options allow.
+   */
+  public void checkSkippedRows(String location, long skippedCount, long rowCount) {
+    double limit = Objects.requireNonNullElse(maxInvalidFraction, 0.0);
+    if (skippedCount > 0 && (double) skippedCount / (double) rowCount > limit) {
+      throw new WinnowException(
+          ErrorCode.INPUT_MALFORMED,
+          "%s has an empty, null or non-numeric value in %d of %d rows, but --max-invalid-fraction is %s; raise it, or omit it to see the first such row"
+              .formatted(
+                  location,
+                  skippedCount,
+                  rowCount,
+                  BigDecimal.valueOf(limit).stripTrailingZeros().toPlainString()));
+    }
+  }
 }

@@ -8,26 +8,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * The resolved columns of an input, in the order that its {@link InputShape} defines.
  *
- * <p>Loading stores every row as given, self-loops included. Numbers are finite and never -0.0.
+ * <p>Loading stores every row as given, self-loops included. Numbers are finite and never -0.0,
+ * except for {@link #SKIPPED_WEIGHT}.
  *
  * @param weighted whether the last column is a weight; the weight of a point is not negative
  * @param geographic whether the coordinates are a range-checked latitude and longitude, in degrees
  * @param declaredVertexCount the vertex count that the file's header declares, or 0
  * @param weightBits 16 or 32 if the source stores weights as floats of that size, else 0
+ * @param skipsInvalidRows whether readers skip a row with a missing or non-numeric value instead of
+ *     refusing it
  */
 public record InputSchema(
     List<Column> columns,
     boolean weighted,
     boolean geographic,
     long declaredVertexCount,
-    int weightBits) {
+    int weightBits,
+    boolean skipsInvalidRows) {
+  /**
+   * The weight of a skipped edge. It is outside every weight range, so the row only adds its
+   * vertices.
+   */
+  public static final double SKIPPED_WEIGHT = Double.POSITIVE_INFINITY;
+
   public InputSchema(
       List<Column> columns, boolean weighted, boolean geographic, long declaredVertexCount) {
-    this(columns, weighted, geographic, declaredVertexCount, 0);
+    this(columns, weighted, geographic, declaredVertexCount, 0, false);
   }
 
   public InputSchema withWeightBits(int bits) {
-    return new InputSchema(columns, weighted, geographic, declaredVertexCount, bits);
+    return new InputSchema(
+        columns, weighted, geographic, declaredVertexCount, bits, skipsInvalidRows);
+  }
+
+  public InputSchema withSkipping(boolean skips) {
+    return new InputSchema(columns, weighted, geographic, declaredVertexCount, weightBits, skips);
   }
 
   /**

@@ -6,18 +6,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * What loading learns about an input. It is independent of how the input was split.
  *
+ * @param recordCount the stored records
  * @param byteCount the size of the source files; for admission, that of the loaded blocks if it is
  *     larger
  * @param minId the smallest integer id or address; 0 if there is none, or if there are names
  * @param maxId the largest such id
  * @param maxVertexCount an upper bound on the distinct values of the INT64 and STRING columns,
  *     which fails with probability below 1e-9
- * @param minValues the minimum of each FLOAT64 column, in column order; 0 for an empty input
+ * @param minValues the minimum of each FLOAT64 column, in column order; 0 if it has no finite value
  * @param maxValues the maximum of each FLOAT64 column
  * @param unseededVertexCount like {@code maxVertexCount}, but from a fixed hash key, so it is too
  *     low for some inputs; 0 unless {@link SketchOptions} requests it
  * @param bindings what {@code VertexIdEncoder} has stored for string ids; null for integer ids, and
  *     if the blocks hold string ids as text, as those of release 1.0.0 do
+ * @param omittedRows null if the rows were not counted, as in release 1.0.0
  */
 public record InputStatistics(
     InputSchema schema,
@@ -29,7 +31,8 @@ public record InputStatistics(
     List<Double> minValues,
     List<Double> maxValues,
     long unseededVertexCount,
-    @Nullable Bindings bindings) {
+    @Nullable Bindings bindings,
+    @Nullable OmittedRows omittedRows) {
   /**
    * The number of stored name bindings, which is 0 if all ids are addresses, and the total length
    * of their names.
@@ -55,6 +58,12 @@ public record InputStatistics(
         minValues,
         maxValues,
         0,
-        null);
+        null,
+        OmittedRows.NONE);
+  }
+
+  /** Returns the rows of the source files, skipped ones included. */
+  public long countSourceRows() {
+    return recordCount + (omittedRows == null ? 0 : omittedRows.unstoredCount());
   }
 }

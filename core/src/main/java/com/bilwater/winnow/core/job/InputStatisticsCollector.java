@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects {@link InputStatistics}. Merging is commutative and associative, so the result is
@@ -27,6 +28,12 @@ public final class InputStatisticsCollector {
 
   private final double[] minValues;
   private final double[] maxValues;
+  private final @Nullable WeightLimits weightLimits;
+
+  /** Whether the state has {@link #omittedRows}, which are otherwise none. */
+  private final boolean omitsRows;
+
+  private OmittedRows omittedRows = OmittedRows.NONE;
   private long recordCount;
   private long bindingCount;
   private long nameBytes;
@@ -40,6 +47,8 @@ public final class InputStatisticsCollector {
       vertexSketches.add(DistinctCountSketch.createUnseeded());
     }
     this.schema = schema;
+    weightLimits = options.weightLimits();
+    omitsRows = weightLimits != null || schema.skipsInvalidRows();
     types = schema.getTypes();
     minValues = new double[Collections.frequency(types, ColumnType.FLOAT64)];
     maxValues = new double[minValues.length];
@@ -55,6 +64,9 @@ public final class InputStatisticsCollector {
   public void addBatch(RecordBatch batch) {
     int rowCount = batch.getRowCount();
     recordCount += rowCount;
+    if (weightLimits != null) {
+      countExcludedRows(weightLimits, batch.getDoubles(types.size() - 1), rowCount);
+    }
     int valueIndex = 0;
     for (int column = 0; column < types.size(); column++) {
       switch (types.get(column)) {
@@ -92,6 +104,22 @@ public final class InputStatisticsCollector {
         sketch -> sketch.addStrings(bindings.getStrings(0), bindings.getRowCount()));
   }
 
+  private void countExcludedRows(WeightLimits limits, double[] weights, int count) {
+    int excludedCount = 0;
+    for (int row = 0; row < count; row++) {
+      double weight = weights[row];
+      excludedCount +=
+          weight < limits.min() || (weight > limits.max() && weight != InputSchema.SKIPPED_WEIGHT)
+              ? 1
+              : 0;
+    }
+    addOmittedRows(new OmittedRows(0, 0, excludedCount));
+  }
+
+  public void addOmittedRows(OmittedRows rows) {
+    omittedRows = omittedRows.addCounts(rows);
+  }
+
   private void extendIdRange(long[] ids, int count) {
     long min = minId;
     long max = maxId;
@@ -111,7 +139,20 @@ public final class InputStatisticsCollector {
       max = Math.max(max, values[row]);
     }
     minValues[valueIndex] = min;
-    maxValues[valueIndex] = max;
+    maxValues[valueIndex] =
+        max == InputSchema.SKIPPED_WEIGHT
+            ? findFiniteMaximum(values, count, maxValues[valueIndex])
+            : max;
+  }
+
+  private static double findFiniteMaximum(double[] values, int count, double initialMax) {
+    double max = initialMax;
+    for (int row = 0; row < count; row++) {
+      if (values[row] > max && values[row] != InputSchema.SKIPPED_WEIGHT) {
+        max = values[row];
+      }
+    }
+    return max;
   }
 
   /** Encodes the state for {@link #mergeState}; a small split takes 3 bytes per distinct id. */
@@ -119,14 +160,18 @@ public final class InputStatisticsCollector {
     List<byte[]> sketchStates =
         vertexSketches.stream().map(DistinctCountSketch::encodeState).toList();
     int sketchBytes = sketchStates.stream().mapToInt(bytes -> bytes.length).sum();
-    ByteBuffer state =
-        ByteBuffer.allocate(
-            1
-                + ((schema.hasStringIds() ? 5 : 3) + 2 * minValues.length) * Long.BYTES
-                + sketchBytes);
+    int wordCount =
+        3 + (schema.hasStringIds() ? 2 : 0) + (omitsRows ? 3 : 0) + 2 * minValues.length;
+    ByteBuffer state = ByteBuffer.allocate(1 + wordCount * Long.BYTES + sketchBytes);
     state.put(STATE_VERSION).putLong(recordCount).putLong(minId).putLong(maxId);
     if (schema.hasStringIds()) {
       state.putLong(bindingCount).putLong(nameBytes);
+    }
+    if (omitsRows) {
+      state
+          .putLong(omittedRows.skippedCount())
+          .putLong(omittedRows.unstoredCount())
+          .putLong(omittedRows.excludedCount());
     }
     for (int index = 0; index < minValues.length; index++) {
       state.putDouble(minValues[index]).putDouble(maxValues[index]);
@@ -152,6 +197,9 @@ public final class InputStatisticsCollector {
       bindingCount += state.getLong();
       nameBytes += state.getLong();
     }
+    if (omitsRows) {
+      addOmittedRows(new OmittedRows(state.getLong(), state.getLong(), state.getLong()));
+    }
     for (int index = 0; index < minValues.length; index++) {
       minValues[index] = Math.min(minValues[index], state.getDouble());
       maxValues[index] = Math.max(maxValues[index], state.getDouble());
@@ -172,7 +220,8 @@ public final class InputStatisticsCollector {
         listExtremes(minValues),
         listExtremes(maxValues),
         vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0,
-        schema.hasStringIds() ? new InputStatistics.Bindings(bindingCount, nameBytes) : null);
+        schema.hasStringIds() ? new InputStatistics.Bindings(bindingCount, nameBytes) : null,
+        omittedRows);
   }
 
   private long boundVertexCount(DistinctCountSketch sketch) {
@@ -183,9 +232,7 @@ public final class InputStatisticsCollector {
         : bound;
   }
 
-  private List<Double> listExtremes(double[] values) {
-    return recordCount == 0
-        ? Collections.nCopies(values.length, 0.0)
-        : Arrays.stream(values).boxed().toList();
+  private static List<Double> listExtremes(double[] values) {
+    return Arrays.stream(values).mapToObj(value -> Double.isFinite(value) ? value : 0.0).toList();
   }
 }

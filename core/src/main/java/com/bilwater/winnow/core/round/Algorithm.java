@@ -1,11 +1,14 @@
 package com.bilwater.winnow.core.round;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WeightLimits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A job type. Implementations are stateless and use no socket, file, clock or thread. */
 public interface Algorithm {
@@ -20,6 +23,14 @@ public interface Algorithm {
   /** Returns whether results depend on {@link InputStatistics#unseededVertexCount}. */
   default boolean needsUnseededVertexCount() {
     return false;
+  }
+
+  /**
+   * Returns the weights of the rows that the job uses, or null for all. Loading counts the other
+   * rows.
+   */
+  default @Nullable WeightLimits getWeightLimits(JobSpec spec, InputSchema schema) {
+    return null;
   }
 
   /**

@@ -5,10 +5,12 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 import com.bilwater.winnow.formats.compression.ExpansionLimit;
 import com.bilwater.winnow.formats.compression.Workspace;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -29,6 +31,10 @@ final class ColumnReader implements AutoCloseable {
   private @Nullable PageDictionary dictionary;
 
   private @Nullable ValueDecoder values;
+
+  /** Null unless the page may have nulls and their rows are skipped. */
+  private @Nullable NullMask nulls;
+
   private long dictionaryBytes;
   private long dictionaryEndByte;
   private boolean dictionaryEncoded;
@@ -150,9 +156,15 @@ final class ColumnReader implements AutoCloseable {
     }
     int count =
         (int) Math.min(Math.min(maxCount, remainingPageValues), ValueDecoder.Words.MAX_COUNT);
-    switch (Objects.requireNonNull(values)) {
-      case ValueDecoder.Words words -> readWords(words, startRow, count);
-      case ValueDecoder.Binaries binaries -> readBinaries(binaries, startRow, count);
+    int pageIndex = (int) (valueIndex - pageFirstValue);
+    count = nulls == null ? count : nulls.measureRun(pageIndex, count);
+    if (nulls != null && nulls.isNull(pageIndex)) {
+      IntStream.range(startRow, startRow + count).forEach(converter::storeNull);
+    } else {
+      switch (Objects.requireNonNull(values)) {
+        case ValueDecoder.Words words -> readWords(words, startRow, count);
+        case ValueDecoder.Binaries binaries -> readBinaries(binaries, startRow, count);
+      }
     }
     valueIndex += count;
     remainingPageValues -= count;
@@ -164,6 +176,9 @@ final class ColumnReader implements AutoCloseable {
     long remainingCount = valueIndex - pageFirstValue;
     checkFormat(remainingCount <= remainingPageValues, "a page changed between two reads");
     remainingPageValues -= (int) remainingCount;
+    for (int index = 0; nulls != null && index < valueIndex - pageFirstValue; index++) {
+      remainingCount -= nulls.isNull(index) ? 1 : 0;
+    }
     while (remainingCount > 0) {
       switch (Objects.requireNonNull(values)) {
         case ValueDecoder.Words words -> {
@@ -201,17 +216,31 @@ final class ColumnReader implements AutoCloseable {
     }
   }
 
-  /** Checks the definition levels of a whole page. */
-  private void checkNotNull(PageInput input, int valueCount) {
+  private void allocateNullMask(int valueCount) {
+    checkFormat(valueCount >= 0, "a page has a negative value count");
+    nulls =
+        converter.skipsInvalidRows() && column.maxDefinitionLevel() > 0
+            ? new NullMask(workspace, valueCount)
+            : null;
+  }
+
+  /** Reads the definition levels of a whole page, and marks or refuses its nulls. */
+  private void findNulls(PageInput input, int valueCount) {
     int maxLevel = column.maxDefinitionLevel();
     RunLengthDecoder decoder =
         new RunLengthDecoder(input, Integer.SIZE - Integer.numberOfLeadingZeros(maxLevel));
     long[] levels = split.words();
-    for (long index = 0; index < valueCount; index += 1 + decoder.skipRun()) {
+    int runLength;
+    for (int index = 0; index < valueCount; index += runLength) {
       decoder.readWords(levels, 1);
+      runLength = (int) Math.min(1 + decoder.skipRun(), valueCount - index);
       if (levels[0] != maxLevel) {
-        throw InputErrors.createMalformed(
-            describeRow(pageFirstValue + index), "the value is null; fill it in or remove the row");
+        if (nulls == null) {
+          throw InputErrors.createMalformed(
+              describeRow(pageFirstValue + index),
+              "the value is null; fill it in or remove the row" + MissingValues.REMEDY);
+        }
+        nulls.markNulls(index, runLength);
       }
     }
   }
@@ -269,7 +298,7 @@ final class ColumnReader implements AutoCloseable {
     } else {
       throw new ParquetException("a page has an unknown type");
     }
-    checkFormat(remainingPageValues >= 0, "a page has a negative value count");
+
     loader.verifyChecksum();
     skipStoredValues();
   }
@@ -306,6 +335,7 @@ final class ColumnReader implements AutoCloseable {
   private void readVersion1Page(PageHeader header, DataPageHeader page) {
     Encoding encoding = Objects.requireNonNull(page.getEncoding());
     prepareDictionary(encoding);
+    allocateNullMask(page.getNum_values());
     PageBody body =
         loader.loadBody(
             chunk.codec(), header.getCompressed_page_size(), header.getUncompressed_page_size());
@@ -323,16 +353,18 @@ final class ColumnReader implements AutoCloseable {
         levels.skipBytes(valuesOffset - levels.getOffset());
       }
       valuesOffset += Integer.BYTES + Integer.toUnsignedLong(levels.readInt());
-      checkNotNull(levels, page.getNum_values());
+      findNulls(levels, page.getNum_values());
       workspace.releaseTo(bodyEnd);
     }
-    openValues(encoding, body, valuesOffset, header.getUncompressed_page_size());
     remainingPageValues = page.getNum_values();
+    openValues(encoding, body, valuesOffset, header.getUncompressed_page_size());
   }
 
   private void readVersion2Page(PageHeader header, DataPageHeaderV2 page) {
     Encoding encoding = Objects.requireNonNull(page.getEncoding());
     prepareDictionary(encoding);
+    allocateNullMask(page.getNum_values());
+    long maskEnd = workspace.getAllocatedBytes();
     long levelBytes =
         (long) page.getRepetition_levels_byte_length() + page.getDefinition_levels_byte_length();
     PageBody levels = loader.loadBody(CompressionCodec.UNCOMPRESSED, levelBytes, levelBytes);
@@ -340,21 +372,25 @@ final class ColumnReader implements AutoCloseable {
       checkListLengths(levels.openInput(), page.getNum_values());
     }
     if (column.maxDefinitionLevel() > 0) {
-      checkNotNull(
-          levels.openInputAt(page.getRepetition_levels_byte_length()), page.getNum_values());
+      findNulls(levels.openInputAt(page.getRepetition_levels_byte_length()), page.getNum_values());
     }
-    workspace.releaseTo(dictionaryBytes);
+    workspace.releaseTo(maskEnd);
     long bodyBytes = header.getUncompressed_page_size() - levelBytes;
     PageBody body =
         loader.loadBody(
             page.isIs_compressed() ? chunk.codec() : CompressionCodec.UNCOMPRESSED,
             header.getCompressed_page_size() - levelBytes,
             bodyBytes);
-    openValues(encoding, body, 0, bodyBytes);
     remainingPageValues = page.getNum_values();
+    openValues(encoding, body, 0, bodyBytes);
   }
 
   private void openValues(Encoding encoding, PageBody body, long startOffset, long endOffset) {
+    if (nulls != null && nulls.getNullCount() == remainingPageValues) {
+      // A page of nulls may lack even the header of its encoding.
+      values = (ValueDecoder.Words) (_, _) -> {};
+      return;
+    }
     values =
         dictionaryEncoded
             ? Objects.requireNonNull(dictionary).createDecoder(body.openInputAt(startOffset))

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.schema.DecimalScaling;
+import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
 import com.bilwater.winnow.formats.source.InputErrors;
@@ -29,6 +30,7 @@ final class ValueConverter {
   private final boolean unsigned;
   private final boolean plainText;
   private final int scale;
+  private final boolean skipsInvalidRows;
 
   ValueConverter(ParquetColumn source, InputSchema schema, RecordBatch batch, int column) {
     this.source = source;
@@ -42,6 +44,15 @@ final class ValueConverter {
     unsigned = source.isUnsigned();
     plainText = !source.isDecimal() && !source.isUuid();
     scale = source.getScale();
+    skipsInvalidRows = schema.skipsInvalidRows();
+  }
+
+  boolean skipsInvalidRows() {
+    return skipsInvalidRows;
+  }
+
+  void storeNull(int row) {
+    MissingValues.storeMissing(batch, column, row);
   }
 
   /**
@@ -51,14 +62,21 @@ final class ValueConverter {
     if (targetType == ColumnType.FLOAT64) {
       double[] values = batch.getDoubles(column);
       convertToDoubles(words, count, values, startRow);
-      return range.findInvalidValue(values, startRow, startRow + count) - startRow;
+      return range.findRefusedValue(values, startRow, startRow + count, skipsInvalidRows)
+          - startRow;
     }
-    if (targetType == ColumnType.INT64 && storedType == Type.INT64 && !unsigned && scale == 0) {
+    if (targetType == ColumnType.INT64
+        && storedType == Type.INT64
+        && !unsigned
+        && scale == 0
+        && !skipsInvalidRows) {
       System.arraycopy(words, 0, batch.getLongs(column), startRow, count);
       return count;
     }
     for (int index = 0; index < count; index++) {
-      if (!storeId(words[index], startRow + index)) {
+      if (skipsInvalidRows && floatingPoint && !Double.isFinite(toDouble(words[index]))) {
+        storeNull(startRow + index);
+      } else if (!storeId(words[index], startRow + index)) {
         return index;
       }
     }
@@ -89,7 +107,7 @@ final class ValueConverter {
     if (targetType == ColumnType.INT64 && scale == 0) {
       long value = toInteger(word);
       batch.getLongs(column)[row] = value;
-      return value >= 0 || !unsigned;
+      return value >= 0 || !(unsigned || (skipsInvalidRows && value == MissingValues.MISSING_ID));
     }
     return Double.isFinite(toDouble(word)) && storeText(formatWord(word), row);
   }
@@ -132,10 +150,10 @@ final class ValueConverter {
 
   /** Stores a byte array in {@code row}; returns false if it is invalid. */
   boolean storeBinary(byte[] bytes, int length, int row) {
-    return length > 0
-        && (plainText
-            ? textParser.storeValue(bytes, 0, length, batch, row)
-            : storeText(formatBinary(bytes, length), row));
+    return (plainText || length == 0)
+        ? textParser.storeValue(bytes, 0, length, batch, row)
+            || textParser.skipValue(bytes, 0, length, batch, row)
+        : storeText(formatBinary(bytes, length), row);
   }
 
   String formatBinary(byte[] bytes, int length) {
@@ -163,10 +181,12 @@ final class ValueConverter {
 
   /** Explains why the value {@code text} was not stored. */
   String describeInvalidValue(String text) {
-    return "the value %s is not %s; %s"
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return "the value %s is not %s; %s%s"
         .formatted(
             InputErrors.quoteText(text),
             textParser.describeExpectedValue(),
-            textParser.describeRemedy(text));
+            textParser.describeRemedy(text),
+            textParser.isSkippable(bytes, 0, bytes.length) ? MissingValues.REMEDY : "");
   }
 }

@@ -186,7 +186,9 @@ final class WindowReader implements RowGroupReader {
   private long readChunk(ChunkWindow window, long minRows, long maxRows, MemorySegment pageMemory) {
     SelectedChunk chunk = window.chunk;
     int stride = chunk.valuesPerRow();
-    ValueConverter converter = new ValueConverter(chunk.column(), VALUE_SCHEMA, decodedValues, 0);
+    ValueConverter converter =
+        new ValueConverter(
+            chunk.column(), VALUE_SCHEMA.withSkipping(schema.skipsInvalidRows()), decodedValues, 0);
     try (ColumnReader reader =
         new ColumnReader(split, chunk, window.position, converter, pageMemory)) {
       long valueCount = 0;
@@ -234,7 +236,7 @@ final class WindowReader implements RowGroupReader {
       int invalidRow =
           range.equals(ValueRange.FINITE)
               ? endRow
-              : range.findInvalidValue(values, startRow, endRow);
+              : range.findRefusedValue(values, startRow, endRow, schema.skipsInvalidRows());
       if (invalidRow < endRow) {
         throw InputErrors.createMalformed(
             chunk.describeRow(file, firstRow + invalidRow - startRow),

@@ -22,6 +22,11 @@ public record InputRequest(
     checkChoice("--metric", options.metric(), List.of("euclidean", "geographic"));
     checkChoice("--quoting", options.quoting(), List.of("doubled", "backslash", "none"));
     checkChoice("--decimal-mark", options.decimalMark(), List.of("point", "comma"));
+    Double fraction = options.maxInvalidFraction();
+    if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
+      throw InputErrors.createInvalidParameter(
+          "--max-invalid-fraction is %s, but must be from 0 to 1".formatted(fraction));
+    }
   }
 
   private static void checkChoice(String option, @Nullable String value, List<String> choices) {

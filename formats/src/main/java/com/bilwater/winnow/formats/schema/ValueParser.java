@@ -12,6 +12,7 @@ public final class ValueParser {
   private final ValueRange range;
   private final NumberParser numbers;
   private final boolean idTypeInferred;
+  private final boolean skipsInvalidRows;
 
   /** Creates a parser for typed input, which takes every id of the column's type literally. */
   public ValueParser(InputSchema schema, int column, byte decimalPoint) {
@@ -22,6 +23,7 @@ public final class ValueParser {
   public ValueParser(InputSchema schema, int column, byte decimalPoint, boolean idTypeInferred) {
     this.idTypeInferred = idTypeInferred;
     this.column = column;
+    skipsInvalidRows = schema.skipsInvalidRows();
     type = schema.columns().get(column).type();
     range = ValueRange.forColumn(schema, column);
     numbers = new NumberParser(decimalPoint);
@@ -46,7 +48,34 @@ public final class ValueParser {
     }
     boolean valid = numbers.parseInteger(bytes, start, end);
     batch.getLongs(column)[row] = numbers.getIntegerValue();
-    return valid;
+    return valid && !(skipsInvalidRows && numbers.getIntegerValue() == MissingValues.MISSING_ID);
+  }
+
+  /** Marks a value that {@link #storeValue} refused as missing, if its row may be skipped. */
+  public boolean skipValue(byte[] bytes, int start, int end, RecordBatch batch, int row) {
+    if (!skipsInvalidRows || !isSkippable(bytes, start, end)) {
+      return false;
+    }
+    MissingValues.storeMissing(batch, column, row);
+    return true;
+  }
+
+  /**
+   * Returns whether a value that {@link #storeValue} refused is empty, null or no number at all. A
+   * number out of range or in another notation shows a misread column instead, so it is never
+   * skipped.
+   */
+  public boolean isSkippable(byte[] bytes, int start, int end) {
+    if (type == ColumnType.STRING) {
+      return end - start <= InputLimits.MAX_ID_BYTES;
+    }
+    for (int index = start; index < end; index++) {
+      if (bytes[index] >= '0' && bytes[index] <= '9') {
+        return !DigitGrouping.isNumeric(
+            new String(bytes, start, end - start, StandardCharsets.UTF_8));
+      }
+    }
+    return true;
   }
 
   /** Returns whether the field is an id that only {@code --id-type} makes valid. */
@@ -70,7 +99,8 @@ public final class ValueParser {
   public String describeExpectedValue() {
     return switch (type) {
       case FLOAT64 -> range.description();
-      case INT64 -> "a signed 64-bit integer";
+      case INT64 ->
+          skipsInvalidRows ? "a signed 64-bit integer above -2^63" : "a signed 64-bit integer";
       case STRING -> "an id of 1 to %d bytes".formatted(InputLimits.MAX_ID_BYTES);
     };
   }

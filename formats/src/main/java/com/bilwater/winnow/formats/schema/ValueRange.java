@@ -28,6 +28,18 @@ public record ValueRange(double min, double max, String description) {
     return value >= min && value <= max;
   }
 
+  /**
+   * As {@link #findInvalidValue}, but passes over values that are not finite if {@code
+   * skipsMissing}.
+   */
+  public int findRefusedValue(double[] values, int start, int end, boolean skipsMissing) {
+    int index = findInvalidValue(values, start, end);
+    while (skipsMissing && index < end && !Double.isFinite(values[index])) {
+      index = findInvalidValue(values, index + 1, end);
+    }
+    return index;
+  }
+
   /** Returns the first index in [start, end) whose value is invalid, or else {@code end}. */
   public int findInvalidValue(double[] values, int start, int end) {
     for (int index = start; index < end; index++) {

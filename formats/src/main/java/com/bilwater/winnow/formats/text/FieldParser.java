@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.DigitGrouping;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.schema.ValueRange;
@@ -21,6 +22,7 @@ final class FieldParser {
   private final TextDialect dialect;
   private final ValueParser values;
   private final boolean idTypeInferred;
+  private final int nameLength;
   private final long minId;
   private final long maxId;
 
@@ -28,6 +30,7 @@ final class FieldParser {
     this.selection = selection;
     this.column = column;
     this.dialect = dialect;
+    nameLength = selection.describeColumn(column).getBytes(StandardCharsets.UTF_8).length;
     type = selection.schema().columns().get(column).type();
     range = ValueRange.forColumn(selection.schema(), column);
     idTypeInferred =
@@ -56,6 +59,20 @@ final class FieldParser {
         && findValueOutOfRange(batch, row, row + 1) > row;
   }
 
+  /**
+   * Marks a value that {@link #storeValue} refused as missing, if its row may be skipped. A
+   * repeated header may not.
+   */
+  boolean skipValue(byte[] bytes, int start, int end, RecordBatch batch, int row) {
+    return !isColumnName(bytes, start, end) && values.skipValue(bytes, start, end, batch, row);
+  }
+
+  private boolean isColumnName(byte[] bytes, int start, int end) {
+    return end - start == nameLength
+        && new String(bytes, start, nameLength, StandardCharsets.UTF_8)
+            .equalsIgnoreCase(selection.describeColumn(column));
+  }
+
   /** Returns the first of the rows whose finite number is out of range, or else {@code endRow}. */
   int findValueOutOfRange(RecordBatch batch, int startRow, int endRow) {
     if (type == ColumnType.FLOAT64 && range.min() > ValueRange.FINITE.min()) {
@@ -77,7 +94,8 @@ final class FieldParser {
     String name = selection.describeColumn(column);
     String subject = "the value %s in column %s ".formatted(InputErrors.quoteText(text), name);
     if (text.isEmpty()) {
-      return new LineException(subject + "is missing; fill in the empty field or remove the row");
+      return new LineException(
+          subject + "is missing; fill in the empty field or remove the row" + MissingValues.REMEDY);
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     if (values.isAmbiguousId(bytes, 0, bytes.length)) {
@@ -98,6 +116,8 @@ final class FieldParser {
       remedy = "remove the repeated header, or pass the parts as a directory";
     } else if (text.indexOf('\u2212') < 0 && DigitGrouping.isFormattedNumber(text)) {
       remedy = describeNumberForm(text, remedy);
+    } else if (values.isSkippable(bytes, 0, bytes.length)) {
+      remedy += MissingValues.REMEDY;
     }
     return new LineException("%sis not %s; %s".formatted(subject, expected, remedy));
   }

@@ -68,7 +68,7 @@ final class RowParser {
   boolean isValidRecord(LineBuffer lines) {
     return tokenizer.splitLine(lines) == FieldTokenizer.Outcome.COMPLETE
         && hasExpectedFields()
-        && storeFields(trialBatch, 0) == fieldParsers.length;
+        && storeFields(trialBatch, 0, false) == fieldParsers.length;
   }
 
   /** Stores the current line in {@code row}; returns false if the line has no record. */
@@ -83,7 +83,7 @@ final class RowParser {
     if (!hasExpectedFields()) {
       throw createStructureError(InputErrors.quoteText(lines.getLineText()));
     }
-    int invalidField = storeFields(batch, row);
+    int invalidField = storeFields(batch, row, true);
     FieldParser invalidParser = getFieldParser(invalidField);
     if (invalidParser != null) {
       throw invalidParser.createError(tokenizer.getText(invalidField));
@@ -114,16 +114,15 @@ final class RowParser {
   }
 
   /** Returns the index of the first invalid field, or else the field count. */
-  private int storeFields(RecordBatch batch, int row) {
+  private int storeFields(RecordBatch batch, int row, boolean maySkip) {
     for (int field = 0; field < fieldParsers.length; field++) {
       FieldParser parser = fieldParsers[field];
+      byte[] bytes = tokenizer.getValues();
+      int start = tokenizer.getOffset(field);
+      int end = tokenizer.getOffset(field + 1);
       if (parser != null
-          && !parser.storeValue(
-              tokenizer.getValues(),
-              tokenizer.getOffset(field),
-              tokenizer.getOffset(field + 1),
-              batch,
-              row)) {
+          && !parser.storeValue(bytes, start, end, batch, row)
+          && !(maySkip && parser.skipValue(bytes, start, end, batch, row))) {
         return field;
       }
     }

@@ -280,7 +280,7 @@ final class WindowParser {
     FieldParser parser = rowParser.getFieldParser(field);
     if (start == end) {
       // A comment may be indented with tabs.
-      return parser == null
+      return (parser == null || skipWeight(parser, start, end, row))
           && dialect.delimiter() != TextDialect.WHITESPACE
           && (field > 0 || dialect.delimiter() != '\t');
     }
@@ -297,6 +297,18 @@ final class WindowParser {
     } else if (field == 0 && LineKind.isCommentMarker(text[start])) {
       return false;
     }
-    return parser == null || parser.storeValue(text, start, end, batch, batch.getRowCount() + row);
+    return parser == null
+        || parser.storeValue(text, start, end, batch, batch.getRowCount() + row)
+        || skipWeight(parser, start, end, row);
+  }
+
+  /**
+   * Skips the invalid weight of an edge. Valid ids show that the line is a record; other defects
+   * need the row parser.
+   */
+  private boolean skipWeight(FieldParser parser, int start, int end, int row) {
+    return parser.getType() == ColumnType.FLOAT64
+        && batch.getTypes().getFirst() != ColumnType.FLOAT64
+        && parser.skipValue(text, start, end, batch, batch.getRowCount() + row);
   }
 }

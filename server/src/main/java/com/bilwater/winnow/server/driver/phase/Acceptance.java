@@ -28,6 +28,7 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
@@ -76,12 +77,17 @@ final class Acceptance implements CommitQueue.Commit {
     uploadBytes = loader.getUploadBytes();
     statistics = collector.getStatistics(loader.getSources().countBytes());
     JobSpec spec = context.assignment.spec();
-    if (statistics.recordCount() < spec.minRecords()) {
+    if (statistics.countSourceRows() < spec.minRecords()) {
       throw new WinnowException(
           ErrorCode.INPUT_INCOMPLETE,
           "%s has %d records in %d files, but --min-records is %d"
-              .formatted(spec.input(), statistics.recordCount(), fileCount, spec.minRecords()));
+              .formatted(spec.input(), statistics.countSourceRows(), fileCount, spec.minRecords()));
     }
+    spec.inputOptions()
+        .checkSkippedRows(
+            spec.input(),
+            Objects.requireNonNull(statistics.omittedRows()).skippedCount(),
+            statistics.countSourceRows());
     context.logEvent("loaded " + statistics.recordCount() + " records");
     // Worker parts are loaded where they are; with fewer tasks, each round would read them
     // remotely.
@@ -145,7 +151,7 @@ final class Acceptance implements CommitQueue.Commit {
             columns,
             fileCount,
             statistics.byteCount(),
-            statistics.recordCount(),
+            statistics.countSourceRows(),
             statistics.schema().getMetricName());
     return new CatalogMessage.AcceptJob(
         context.lease, manifest, report, plan, limits.taskMemoryBytes(), context.getCounters());

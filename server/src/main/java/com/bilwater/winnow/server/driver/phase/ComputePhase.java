@@ -5,11 +5,13 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.OmittedRows;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -23,7 +25,9 @@ import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the job's program round by round. */
@@ -47,6 +51,7 @@ public final class ComputePhase implements Phase {
   private final long startMillis;
   private final RecordCap cap;
   private final RoundBound lastRound;
+  private final @Nullable OmittedRows omittedRows;
 
   /** The most records that one round adds to the cluster's blocks. */
   private final long maxRoundRecords;
@@ -79,6 +84,7 @@ public final class ComputePhase implements Phase {
     this.lineage = lineage;
     this.commits = commits;
     this.loadStage = loadStage;
+    omittedRows = statistics.omittedRows();
     lastRound = plan.rounds().getLast();
     startMillis = context.getTimeMillis();
     cap = limits.getRecordCap(statistics.recordCount());
@@ -154,7 +160,8 @@ public final class ComputePhase implements Phase {
         : round.getCurrentStage().checkFinished()) {
       if (round == null) {
         if (step instanceof Step.Finish finish) {
-          return new PublishPhase(context, storage, scheduler, lineage, commits, finish);
+          return new PublishPhase(
+              context, storage, scheduler, lineage, commits, addRowCounts(finish));
         }
         startRound((Step.Round) step);
       } else if (round.isMapping()) {
@@ -168,6 +175,18 @@ public final class ComputePhase implements Phase {
       }
     }
     return this;
+  }
+
+  private Step.Finish addRowCounts(Step.Finish finish) {
+    if (omittedRows == null) {
+      return finish;
+    }
+    ResultMetrics metrics = finish.metrics();
+    Map<String, Long> counts = new TreeMap<>(metrics.counts());
+    counts.put("skipped_record_count", omittedRows.skippedCount());
+    counts.put("excluded_record_count", omittedRows.excludedCount());
+    return new Step.Finish(
+        finish.tables(), new ResultMetrics(counts, metrics.values(), metrics.labels()));
   }
 
   /** Returns whether the cap lets the next round start before the earlier commits. */

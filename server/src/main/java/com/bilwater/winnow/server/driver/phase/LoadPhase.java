@@ -201,7 +201,8 @@ public final class LoadPhase implements Phase {
   /** Returns whether the loaded input is complete even if its listing skipped workers. */
   private boolean isProvenComplete() {
     return mainLoader.getLocator().isProvenComplete()
-        || Objects.requireNonNull(collector).getStatistics(0).recordCount() == spec.minRecords();
+        || Objects.requireNonNull(collector).getStatistics(0).countSourceRows()
+            == spec.minRecords();
   }
 
   /** Returns the load stage once it has finished. */
@@ -264,7 +265,9 @@ public final class LoadPhase implements Phase {
     Stage stage = new Stage("loading", Stage.Output.DURABLE);
     SketchOptions sketch =
         new SketchOptions(
-            spec.seed(), mainLoader.getSchema().weighted() && algorithm.needsUnseededVertexCount());
+            spec.seed(),
+            mainLoader.getSchema().weighted() && algorithm.needsUnseededVertexCount(),
+            algorithm.getWeightLimits(spec, mainLoader.getSchema()));
     collector = new InputStatisticsCollector(mainLoader.getSchema(), sketch);
     mainLoader.addLoadTasks(stage, sketch, collector::mergeState);
     if (sideLoader != null) {

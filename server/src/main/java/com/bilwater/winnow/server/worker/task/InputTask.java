@@ -122,24 +122,33 @@ final class InputTask {
   }
 
   byte[] loadInput(TaskWork.LoadInput work, TaskOutputWriter output) {
+    InputStatisticsCollector statistics =
+        new InputStatisticsCollector(work.inspection().schema(), work.sketch());
     LoadWriter writer =
         new LoadWriter(
-            new InputStatisticsCollector(work.inspection().schema(), work.sketch()),
+            statistics,
             NameHash.createHash(work.sketch().seed(), NameHash.BIT_COUNT),
             memory,
             work.inspection().nameCacheBytes(),
             work.kind(),
             kind -> output.startRun(kind, 0));
-    readSplits(work.inspection(), work.splits(), writer);
+    readSplits(
+        reader.withSkipConsumer(statistics::addOmittedRows),
+        work.inspection(),
+        work.splits(),
+        writer);
     return writer.finishLoad();
   }
 
   private void readSplits(
-      TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits, RecordWriter writer) {
+      InputReader loadReader,
+      TaskWork.Inspection inspection,
+      List<TaskWork.SourceSplit> splits,
+      RecordWriter writer) {
     InputLayout layout = decodeLayout(inspection);
     for (TaskWork.SourceSplit split : splits) {
       InputReader splitReader =
-          split.source().workerPart() ? reader.withRequiredTerminators() : reader;
+          split.source().workerPart() ? loadReader.withRequiredTerminators() : loadReader;
       splitReader.readSplit(
           layout, registerFile(split.source()), split.start(), split.end(), writer);
     }
