@@ -31,6 +31,11 @@ public record InputLayout(
     return selection.schema();
   }
 
+  InputLayout withSkipping(boolean skips) {
+    return new InputLayout(
+        selection.withSchema(schema().withSkipping(skips)), text, signature, hasRecords);
+  }
+
   /** Returns, for each column of the schema, its name in the files or else its 1-based index. */
   public List<String> sourceColumns() {
     return IntStream.range(0, selection.fieldIndexes().size())

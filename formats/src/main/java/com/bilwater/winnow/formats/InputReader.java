@@ -91,13 +91,8 @@ public final class InputReader {
 
   /** Detects the layout of an input. Opens its files in order, up to the first with a record. */
   public InputLayout inspectInput(List<InputFile> files, InputShape shape, InputOptions options) {
-    InputLayout layout = inspectFiles(files, new InputRequest(shape, options, null));
-    boolean skipsInvalidRows = Objects.requireNonNullElse(options.maxInvalidFraction(), 0.0) > 0;
-    return new InputLayout(
-        layout.selection().withSchema(layout.schema().withSkipping(skipsInvalidRows)),
-        layout.text(),
-        layout.signature(),
-        layout.hasRecords());
+    return inspectFiles(files, new InputRequest(shape, options, null))
+        .withSkipping(Objects.requireNonNullElse(options.maxInvalidFraction(), 0.0) > 0);
   }
 
   /**

@@ -35,10 +35,13 @@ public final class InputSampler {
       reader.readSplit(layout, file, 0, file.sizeBytes(), sample::addBatch);
       return sample.recordBytes;
     } catch (ReadStoppedException _) {
+      // Without skipping, the footer alone gives the row count of a Parquet file.
       double sampledShare =
           layout.text() == null
               ? (double) sample.recordCount
-                  / (double) reader.countRecords(layout, file, 0, file.sizeBytes(), Long.MAX_VALUE)
+                  / (double)
+                      reader.countRecords(
+                          layout.withSkipping(false), file, 0, file.sizeBytes(), Long.MAX_VALUE)
               : (double) sample.sourceBytes / (double) file.sizeBytes();
       return (long) ((double) sample.recordBytes / Math.min(1, sampledShare));
     }
