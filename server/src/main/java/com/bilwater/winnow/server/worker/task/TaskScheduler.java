@@ -32,15 +32,20 @@ final class TaskScheduler implements AutoCloseable {
 
     /** Called after {@link #runTask}, once its memory and core are available to other tasks. */
     void finishTask();
+
+    /** Returns the most threads that the task uses, each with its own heap and buffers. */
+    int getThreadCount();
   }
 
   private static final class RunningTask {
     private final long startNanos = System.nanoTime();
     private final boolean expectedShort;
+    private final int threadCount;
     private volatile @Nullable ThreadStateProbe probe;
     private int blockedSampleCount;
 
-    RunningTask(boolean expectedShort) {
+    RunningTask(boolean expectedShort, int threadCount) {
+      this.threadCount = threadCount;
       this.expectedShort = expectedShort;
     }
 
@@ -84,7 +89,8 @@ final class TaskScheduler implements AutoCloseable {
   /** Starts every queued task that has a core and its memory. */
   synchronized void startTasks() {
     for (var admission = admitTask(); admission != null; admission = admitTask()) {
-      RunningTask running = new RunningTask(admission.expectedShort());
+      RunningTask running =
+          new RunningTask(admission.expectedShort(), admission.task().getThreadCount());
       runningTasks.add(running);
       TaskQueue.Admission<Task> admitted = admission;
       Runnable action = () -> runTask(admitted, running);
@@ -127,24 +133,26 @@ final class TaskScheduler implements AutoCloseable {
   }
 
   private TaskQueue.@Nullable Admission<Task> admitTask() {
+    int threadCount = 0;
     int shortCount = 0;
     int computingCount = 0;
     long nowNanos = System.nanoTime();
     for (RunningTask task : runningTasks) {
+      threadCount += task.threadCount;
       if (task.expectedShort && nowNanos - task.startNanos < MAX_SHORT_TASK_NANOS) {
-        shortCount++;
+        shortCount += task.threadCount;
       } else if (task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
         computingCount++;
       }
     }
-    // Each running task also uses heap and storage buffers, which these limits bound.
+    // Each thread of a task also uses heap and storage buffers, which these limits bound.
     int maxLongCount = 2 * coreCount + 1;
     int maxShortCount = coreCount + 1;
-    if (longTaskThreads.isShutdown() || runningTasks.size() >= maxLongCount + maxShortCount) {
+    if (longTaskThreads.isShutdown() || threadCount >= maxLongCount + maxShortCount) {
       return null;
     }
     return queue.pollTask(
-        computingCount < coreCount && runningTasks.size() - shortCount < maxLongCount,
+        computingCount < coreCount && threadCount - shortCount < maxLongCount,
         shortCount < maxShortCount);
   }
 

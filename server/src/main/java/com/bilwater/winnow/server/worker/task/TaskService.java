@@ -178,6 +178,7 @@ public final class TaskService implements AutoCloseable {
     private AttemptStatus.State state = AttemptStatus.State.UNKNOWN;
     private long lastRequestNanos;
     private long startNanos;
+    private volatile int threadCount;
 
     /** Dropped at the end, because it refers to the attempt's inputs, which can be large. */
     private @Nullable AttemptContext context;
@@ -198,6 +199,7 @@ public final class TaskService implements AutoCloseable {
       try {
         boolean expectedShort = attempt.workBytes() < MAX_SHORT_WORK_BYTES;
         long memoryBytes = executor.getMemoryBytes(attempt);
+        threadCount = Math.clamp(attempt.maxThreadCount(), 1, coreCount);
         scheduler.enqueueTask(
             this,
             new TaskDemand(attempt.jobPriority(), attempt.urgency(), memoryBytes, expectedShort));
@@ -241,6 +243,11 @@ public final class TaskService implements AutoCloseable {
         cancelAttempt();
       }
       return finalStatus != null && nowNanos - lastRequestNanos > STATUS_RETENTION.toNanos();
+    }
+
+    @Override
+    public int getThreadCount() {
+      return threadCount;
     }
 
     @Override
