@@ -103,10 +103,36 @@ each to store its output locally, and its readers have buffer space for the reco
 Neither was measured separately. By my estimates, a two-level merge or several weight windows would cost as much in rounds
 as they save once the driver lends records, so I did not build them.
 
+## One round fewer, with the same result
+
+A weighted job of 1B edges on 4M sites planned 6 rounds, which left none for host names. Merging the sample or the weight round
+into another round would have changed results or doubled a task's load. Neither was necessary, because the survivor bound was loose: it
+took a union over all 2^n vertex sets. Every live edge that arrives becomes a pair, and there are at most n/2 pairs, which gives
+n/2 in place of n ln 2. Three windows then cover about 300n edges instead of 160n.
+
+## The vertex count that defines the weight order
+
+Seeding the vertex sketch changed K, and so the weight-order result on any ids with gaps. No test had run a matching on the
+statistics that loading computes. One number cannot serve both purposes: the fixed-key bound is below the seeded one for half of all
+ordinary inputs, so a rule that chooses between them either changes results or weakens the memory bound. Weighted matchings
+therefore load with two sketches, and other jobs with one. `ReleasedResultsTest` pins digests of version 1.0.0.
+
+## Little task memory
+
+With 1 MiB, 4M weighted edges on 1M sites took 7.2-7.9 s against 0.36-0.39 s with full memory (4 workers, shared host). The merge read
+about 200 runs in pages of a few dozen edges, one request each. The request estimate had counted only the input fraction, so the two-level
+merge was not chosen, and that merge had kept the one-level page size. With both corrected the job took 0.71-0.77 s.
+
+## Multithreaded tasks
+
+One task per core limited a job to 4,096 cores, loaded the matched set once per core, and wrote one unmatched set and one run per core.
+Now a worker's splits share both sets, and their buffers are merged into one run. Threads search the unmatched set without a lock, because
+a racing search can only miss a member, and lock it once per batch for the ids that they did not find.
+
 ## Remaining gaps
 
 - The exact vertex count makes the last scan look up both endpoints of every edge. With sparse ids a task takes 0.33 s
   alone and 0.62 s when 16 run, probably because of memory bandwidth.
-- The greedy tasks are serial: 0.3 to 0.4 s of the dense job. On 250 machines the first takes 1.6 to 2.9 s, during which it
+- On one-core workers the greedy tasks are serial: 0.3 to 0.4 s of the dense job. On 250 machines the first takes 1.6 to 2.9 s, during which it
   connects to every worker and fetches 29 MB. Matching first within random vertex groups would be parallel. It was not built, because
   it changes the result, and I have no survivor or load bound for it that holds for every graph.

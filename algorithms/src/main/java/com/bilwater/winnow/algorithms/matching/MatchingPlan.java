@@ -29,12 +29,12 @@ final class MatchingPlan {
   static final String RANK_ROUND = "match by rank";
   static final String LIST_ROUND = "list unmatched";
   static final String AUGMENT_ROUND = "augment pairs";
+  static final int MAX_WINDOW_COUNT = 64;
 
   private static final int LOAD_EDGES_PER_VERTEX = 4;
   private static final long MIN_LIGHT_EDGE_LIMIT = 65_536;
   private static final double SAMPLE_EDGES_PER_VERTEX = 2.25;
   private static final long MIN_SAMPLE_EDGES = 4096;
-  private static final int MAX_WINDOW_COUNT = 64;
   private static final int MAX_ONE_LEVEL_FETCHES = 4000;
 
   /**

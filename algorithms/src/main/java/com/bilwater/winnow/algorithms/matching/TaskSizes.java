@@ -181,11 +181,25 @@ record TaskSizes(
             Math.min(splitEdges, fittingEdges),
             Math.max(PREFERRED_RUN_CAPACITY, recordCount / PREFERRED_RUN_COUNT / threadCount));
     if (stateBytes + scanBytes > memoryBytes
-        || runCapacity < (threadCount == 1 ? 1 : MIN_THREAD_EDGES)
-        || Math.ceilDiv(splitEdges, runCapacity) > runLimit / mapTaskCount) {
+        || runCapacity < (threadCount == 1 ? 1 : MIN_THREAD_EDGES)) {
       return Optional.empty();
     }
-    int runCount = mapTaskCount * (int) Math.ceilDiv(splitEdges, runCapacity);
+    long taskRunCount = Math.ceilDiv(splitEdges, runCapacity);
+    int fittingTaskCount = (int) (runLimit / taskRunCount);
+    if (fittingTaskCount < mapTaskCount) {
+      // Each task's last run is incomplete, so slightly fewer tasks may write fewer runs.
+      return fittingTaskCount == 0
+          ? Optional.empty()
+          : fitSizes(
+              graph,
+              stateBytes,
+              recordCount,
+              fittingTaskCount,
+              threadCount,
+              memoryBytes,
+              bufferedRecords);
+    }
+    int runCount = mapTaskCount * (int) taskRunCount;
     long mergeBytes = memoryBytes - stateBytes;
     long mergeRecords = bufferedRecords - resultPageRows;
     TaskSizes sizes =

@@ -27,6 +27,9 @@ final class WindowCostModel {
   private static final double REMOTE_EDGE_NANOSECONDS = 100;
   private static final double REMOTE_TASK_NANOSECONDS = 3e6;
 
+  /** Some graphs need every planned window, so each costs this fraction of a round. */
+  private static final double PLANNED_WINDOW_COST = 0.25;
+
   private static final double VERTICES_PER_UNMATCHED_AFTER_WEIGHT_PHASE = 3;
   private static final double FIRST_END_RATIO = 0.9;
   private static final int FIRST_END_COUNT = 80;
@@ -87,7 +90,12 @@ final class WindowCostModel {
       double elapsedNanoseconds = 0;
       while (start < 1 && ends.size() < MAX_EXPECTED_WINDOW_COUNT) {
         double remainingEdges = estimateLiveEdges(start, 1);
-        double nanoseconds = elapsedNanoseconds + estimateWindowNanoseconds(remainingEdges);
+        double nanoseconds =
+            elapsedNanoseconds
+                + estimateWindowNanoseconds(remainingEdges)
+                + PLANNED_WINDOW_COST
+                    * roundNanoseconds
+                    * widest.withPreferredEnds(ends).countWindows(MatchingPlan.MAX_WINDOW_COUNT);
         if (nanoseconds < bestNanoseconds
             && (widest.getWindowEnd(start) == 1 || remainingEdges <= maxSpeculativeEdges)
             && fitsRoundLimit.test(widest.withPreferredEnds(ends))) {

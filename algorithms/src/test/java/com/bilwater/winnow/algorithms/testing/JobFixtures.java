@@ -7,10 +7,10 @@ import java.util.Map;
 /** Factories of job specifications and cluster limits. */
 public final class JobFixtures {
   /** The task memory of a 256 MiB worker. */
-  public static final long WORKER_TASK_BYTES = 90L << 20;
+  public static final long WORKER_TASK_BYTES = 82L << 20;
 
   /** The task memory of a 256 MiB worker with TLS. */
-  public static final long TLS_WORKER_TASK_BYTES = 78L << 20;
+  public static final long TLS_WORKER_TASK_BYTES = 68L << 20;
 
   private JobFixtures() {}
 
