@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.storage.output;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides how long the copies of one job's input may wait for idle cores on one worker. Rounds
  * start before acceptance, so only publication waits for these copies. See journal/loading.md.
@@ -21,10 +23,14 @@ final class CopyDeferral {
   private long firstBlockMillis;
   private long lastBlockMillis;
 
-  Ticket addBlock(long nowMillis) {
+  /** Returns null for a block that is copied at once, to any successor. */
+  @Nullable Ticket addBlock(long nowMillis) {
     firstBlockMillis = blockCount == 0 ? nowMillis : firstBlockMillis;
     lastBlockMillis = nowMillis;
-    return new Ticket(++blockCount, nowMillis);
+    blockCount++;
+    return nowMillis - firstBlockMillis < MIN_LOAD_MILLIS
+        ? null
+        : new Ticket(blockCount, nowMillis);
   }
 
   /** Returns whether a further block would belong to the same load. */
@@ -34,8 +40,7 @@ final class CopyDeferral {
 
   /** A block may wait until the worker's load has been over for as long as it took. */
   boolean isDeferrable(Ticket ticket, long nowMillis) {
-    return ticket.writtenMillis() - firstBlockMillis >= MIN_LOAD_MILLIS
-        && nowMillis - lastBlockMillis < lastBlockMillis - firstBlockMillis
+    return nowMillis - lastBlockMillis < lastBlockMillis - firstBlockMillis
         && nowMillis - ticket.writtenMillis() < MAX_DEFERRAL_MILLIS
         && blockCount - ticket.blockNumber() < MAX_DEFERRED_BLOCKS;
   }

@@ -216,10 +216,16 @@ final class CopyQueue {
     if (deferrable && saturated) {
       return null;
     }
-    return pending.untriedSuccessors.stream()
-        .filter(holder -> !getPeer(holder).slow && !(deferrable && pollSaturation(holder)))
-        .min(Comparator.comparingInt(holder -> getPeer(holder).requests.size()))
-        .orElse(null);
+    List<BlockQuota.Holder> healthy =
+        pending.untriedSuccessors.stream().filter(holder -> !getPeer(holder).slow).toList();
+    List<BlockQuota.Holder> idle =
+        pending.ticket == null
+            ? healthy
+            : healthy.stream().filter(holder -> !pollSaturation(holder)).toList();
+    return (deferrable || !idle.isEmpty() ? idle : healthy)
+        .stream()
+            .min(Comparator.comparingInt(holder -> getPeer(holder).requests.size()))
+            .orElse(null);
   }
 
   /** Returns true unless {@code holder} has recently reported idle cores, and asks it again. */

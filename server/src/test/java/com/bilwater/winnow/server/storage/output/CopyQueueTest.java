@@ -70,6 +70,16 @@ class CopyQueueTest implements ReplicationEnvironment {
   }
 
   @Test
+  void copiesPreferAnIdleSuccessorAfterTheDeferral() {
+    saturatedAddresses.addAll(List.of(WRITER, "a", "c"));
+    writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
+    advanceTime(11_000);
+    assertReplicated(100);
+    // Each successor gets 4 requests before the first replies to GetSaturation arrive.
+    assertThat(copyAddresses.subList(EAGER_BLOCK_COUNT + 12, 100)).containsOnly("b");
+  }
+
+  @Test
   void backlogIsLimitedInSize() {
     saturatedAddresses.add(WRITER);
     writeBlocks(500, true, BLOCK_INTERVAL_MILLIS);
