@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import java.util.Collections;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A load that is long enough for its copies to be deferred. */
 class LargeLoadTest extends ScriptedScenario {
@@ -28,11 +31,7 @@ class LargeLoadTest extends ScriptedScenario {
 
     Map<String, Map<String, Long>> copyCounts =
         sentMessages.stream()
-            .filter(
-                sent ->
-                    sent.message() instanceof TaskMessage.StoreOutput store
-                        && store.request().durable()
-                        && !sent.source().equals(sent.target()))
+            .filter(sent -> storesInput(sent) && !isLocal(sent))
             .collect(groupingBy(SentMessage::source, groupingBy(SentMessage::target, counting())));
     assertThat(copyCounts).hasSize(MACHINE_COUNT);
     for (Map<String, Long> counts : copyCounts.values()) {
@@ -45,5 +44,46 @@ class LargeLoadTest extends ScriptedScenario {
         .as("copies were deferrable")
         .isTrue();
     assertJobSucceeds();
+  }
+
+  /** The victim is a writer with a backlog, and also the successor of other writers. */
+  @ParameterizedTest
+  @CsvSource({"true, 60", "false, 60", "true, 100", "false, 100"})
+  void survivesAFaultWhileCopiesAreDeferred(boolean destroyed, int syncCount) {
+    startCluster(new SimulatedCluster.Topology(6, 1, 0, 3, LARGE_DISK_BYTES));
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 6 * 120_000_000L, 24, 26);
+    input.afterAcceptance = SimulatedInput.AfterAcceptance.DELETE;
+    job = cluster.submitJob(new JobShape(2, 8, 4, 1, false, 8), input, 1, 0);
+    waitUntil("a worker writes blocks", () -> countStoreRequests(_ -> true) > 0);
+    SimulatedWorker victim =
+        cluster.getWorker(
+            cluster.addresses.get(cluster.addresses.indexOf(getDriverHost().address) == 0 ? 1 : 0));
+    Predicate<SentMessage> fromVictim = sent -> sent.source().equals(victim.address);
+    waitUntil(
+        "the victim has fsynced its blocks",
+        () -> countStoreRequests(fromVictim.and(LargeLoadTest::isLocal)) >= syncCount);
+    assertThat(countStoreRequests(fromVictim.and(sent -> !isLocal(sent))))
+        .isLessThan(syncCount / 2);
+
+    if (destroyed) {
+      faults.destroyWorker(victim);
+    } else {
+      faults.injectFault(FaultInjector.Fault.POWER_LOSS, victim, 2000);
+    }
+    waitForAcceptance();
+    assertJobSucceeds();
+  }
+
+  private long countStoreRequests(Predicate<SentMessage> filter) {
+    return sentMessages.stream().filter(filter.and(LargeLoadTest::storesInput)).count();
+  }
+
+  private static boolean storesInput(SentMessage sent) {
+    return sent.message() instanceof TaskMessage.StoreOutput store && store.request().durable();
+  }
+
+  private static boolean isLocal(SentMessage sent) {
+    return sent.source().equals(sent.target());
   }
 }

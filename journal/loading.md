@@ -1,0 +1,82 @@
+# Copies during loading
+
+## Problem
+
+Loading was more than half of the production night. Parts have one copy, so the slowest machine decides when loading ends: 27 s against
+12 s for the fastest of 32. It sent and received as many copies as the others, on threads with a higher priority than its tasks.
+Acceptance came another 9 s later.
+
+All runs below used a tenth of the production night on 16 machines of 3 cores, with TLS and a cold page cache. Each machine has the production
+load: 5 GB to read and 1.7 GB to store. The machines differ by up to 2x in speed, and the network tunnel runs on their own cores.
+All forest digests were equal.
+
+## Profile
+
+CPU-seconds per machine for the whole night, as the mean of three machines, with deferred copies.
+
+| Threads | CPU-s | Largest parts |
+|---|---|---|
+| Tasks, mostly loading | 19.5 | Copying from the page cache 3.3, allocating and clearing pages 2.6. No Java method exceeds 0.5. |
+| Task helpers, in rounds | 4.7 | |
+| Network tunnel | 5.4 | |
+| Receiving copies | 4.2 | |
+| Sending copies | 3.5 | |
+| JIT compiler | 2.3 | |
+| Virtual device threads | 1.9 | |
+| fsync | 0.8 | |
+
+Replication takes about 15 of these 46 s. The parser's profile is flat, so its per-row work was left as it is.
+
+## Why acceptance trailed
+
+The per-machine rates showed writers that sent a steady 70 MB/s for 10 s, all to one idle peer. That is the rate of one pair of these machines.
+A second or third successor was granted only while two thirds of its share of the cap were free, and the reservations of running attempts alone took half.
+A quota also kept its whole reservation, about 15 times the records that it had written, until its copies were reported.
+
+The simulation reproduced it, with 32 machines and the headroom of 160 machines at fraction 0.125. Closed quotas were already reduced to their blocks.
+
+| Rule | Quotas with 1, 2, 3 successors | Copies of a typical writer per successor |
+|---|---|---|
+| Before | 1,257, 98, 20 | 179, 6, 2 |
+| The first successor rotates, and a quota is limited to the expected output | 1,002, 321, 52 | 53, 81, 51 |
+| During loading, every successor needs only a third free (**chosen**) | 8, 37, 1,314 | 59, 60, 56 |
+
+## Options
+
+Rounds start before acceptance, and most machines are idle during the prefix merge. So copies can wait. Each row is one run; times are
+in seconds. "Result" is the time from the first load task to the end of the digest, and "done" is the time to publication, which needs acceptance.
+
+| Machines | Policy | Fraction | Loading | Merge | Result | Done |
+|---|---|---|---|---|---|---|
+| A | Copy at once | 0.5 | 21.4 | 3.2 | 31.2 | 31.2 |
+| A | Avoid saturated successors | 0.5 | 17.0 | 3.4 | 29.2 | 29.3 |
+| A | Also wait while the writer is saturated | 0.5 | 12.1 | 4.8 | 24.2 | **32.6** |
+| A | The same, and evict the worker's own blocks | 0.5 | 9.2 | 4.0 | 23.2 | 26.6 |
+| B | Copy at once | 0.5 | 22.7 | 3.2 | 33.1 | 33.1 |
+| B | Wait, with the new quota rules | 0.5 | 14.0 | 3.9 | 27.2 | **38.2** |
+| B | The same | 0.9 | 11.9 | **8.4** | 27.4 | 27.5 |
+| B | The same, and evict the worker's own blocks | 0.9 | 8.7 | **8.6** | 24.8 | 24.8 |
+
+- Waiting nearly halves loading, but **lost in two runs**, because the slowest writer's backlog outlasted the rounds. In the first it had one successor. In the
+  second it sent 100 MB/s, mostly to two. Sixteen machines at 0.5 hold only 8 times the input, against 20 times in production.
+- With enough successors the merge became twice as slow. I had defined saturation by runnable threads, and a merge task that waits for the network looked idle,
+  so its machine received 100-200 MB/s of copies. A round's task now claims the whole worker, and a copy prefers an idle successor even after its deferral has ended.
+
+## Not adopted
+
+- **Evicting the worker's own blocks** after their fsync saves 4 CPU-s per machine and 3 s of loading. The two scans then read from the disk and lose 1.1 and 2.6 s,
+  so the gain was 1.0 and 2.6 s. It reads the input three more times, which would cost over 20 s on a disk of 250 MB/s. The gain comes from the cost of
+  a fresh page in these virtual machines (page-cache.md), and I found no reliable way to measure both sides at run time.
+- **Sorting edges by their first id.** A radix sort and gather took 6.4, 7.3 and 17.5 ns of CPU per row for 4,096, 65,536 and 917,504 rows, and left 19, 14.6 and 10.9 of
+  the id's 27 bits. The middle size saves 16% of the bytes for 1.4 CPU-s per machine. That is about 3 CPU-s saved in all, but only 0.7 during parsing, which is the
+  critical path now (derived). It would also change the row numbers. The page format stays at version 1.
+- **Direct reads of the source** took 0.04-0.27 CPU-s per GB in a C program, against 0.23-0.39 with eviction. They would lose the kernel's read-ahead for under 1 CPU-s.
+- **A low priority for the copy threads** was not built. About 20 of them run beside 3 tasks, so even the lowest nice value leaves them 40% of the CPU, and
+  starved transfers would look like faults to the timeouts.
+- **Letting a successor decline a copy.** The transport may repeat a request, so a declined copy could exist uncounted. The writer asks first instead.
+
+## The disk reservation
+
+Three times the source was too much for files with unused columns, and too little for compressed ones. One task now parses 4 MiB of the largest file.
+In `InputSamplerTest` its estimate is within 5% for CSV, gzip and Parquet. The reservation is based on uncompressed records and not on encoded pages,
+because plans are: a job whose plan exceeds its reservation may have to discard its input. The production forest reserves 54 instead of about 80 bytes per edge.
