@@ -2,6 +2,8 @@ package com.bilwater.winnow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.DirectIo;
 import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
@@ -15,6 +17,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A file that appears complete and durable, or not at all.
@@ -24,6 +28,9 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class AtomicFile implements AutoCloseable {
   static final int ALIGNMENT_BYTES = 64 * 1024;
+
+  /** One slash is enough, because path libraries collapse the two of a URL. */
+  private static final Pattern URL_PREFIX = Pattern.compile("([A-Za-z][A-Za-z0-9+.-]*):/");
 
   private final Path target;
   private final Path temporaryFile;
@@ -40,8 +47,20 @@ public final class AtomicFile implements AutoCloseable {
     temporaryFile.toFile().deleteOnExit();
   }
 
+  /** Rejects a URL, which would otherwise name a local directory. */
+  public static void requireLocalPath(String path) {
+    Matcher matcher = URL_PREFIX.matcher(path);
+    if (matcher.lookingAt()) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "'%s' has the scheme %s, but this must be a local path; for a directory of that name, write ./%s"
+              .formatted(path, matcher.group(1), path));
+    }
+  }
+
   /** Creates the parent directories of {@code path} and returns the file that a write replaces. */
   public static Path resolveTarget(Path path) throws IOException {
+    requireLocalPath(path.toString());
     if (!Files.exists(path)) {
       Files.createDirectories(Objects.requireNonNull(path.toAbsolutePath().getParent()));
       return path.toAbsolutePath();

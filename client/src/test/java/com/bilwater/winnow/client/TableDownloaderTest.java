@@ -183,6 +183,12 @@ class TableDownloaderTest {
   }
 
   @Test
+  void refusesOutputUrl() {
+    assertThatThrownBy(() -> AtomicFile.resolveTarget(Path.of("s3://results/today.csv")))
+        .hasMessageContaining("scheme s3");
+  }
+
+  @Test
   void warmUpAcceptsItsOwnPagesAndRecords() {
     assertThatCode(() -> DownloadWarmUp.runWarmUp(true, true)).doesNotThrowAnyException();
   }

@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Reads a CSV or Parquet table whose only column is {@code vertex}. */
 final class VertexListFile {
@@ -25,7 +26,9 @@ final class VertexListFile {
 
   /** Returns the ids of {@code file} as text; {@code idType} is the type of the input's ids. */
   static List<String> readVertices(InputStore store, Path file, ColumnType idType) {
-    return file.toString().endsWith(".parquet") ? readParquet(store, file, idType) : readCsv(file);
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet")
+        ? readParquet(store, file, idType)
+        : readCsv(file);
   }
 
   private static List<String> readParquet(InputStore store, Path file, ColumnType idType) {
