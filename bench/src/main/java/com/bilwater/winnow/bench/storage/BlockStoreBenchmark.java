@@ -135,6 +135,7 @@ public final class BlockStoreBenchmark {
               Integer.MAX_VALUE,
               Integer.MAX_VALUE,
               List.of(),
+              false,
               false);
       try (TaskOutputWriter output = storage.openOutput(lease, getAddress(), 1, quota, () -> {})) {
         RecordWriter writer = output.startRun(OutputKind.ROUND_RECORDS, 0);

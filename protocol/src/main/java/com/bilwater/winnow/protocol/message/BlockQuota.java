@@ -15,6 +15,7 @@ import java.util.List;
  * @param successors workers on distinct other machines, one of which gets a copy of each block of
  *     round output. If there is none, the driver orders the copies.
  * @param durable whether two replicas of each such block are fsynced
+ * @param deferrable whether their copies may wait for idle cores
  */
 public record BlockQuota(
     long firstBlockId,
@@ -24,7 +25,8 @@ public record BlockQuota(
     long maxBlockRecords,
     int maxPageRecords,
     List<Holder> successors,
-    boolean durable) {
+    boolean durable,
+    boolean deferrable) {
   /** The size at which a writer ends a block. */
   public static final long BLOCK_BYTES = 8 << 20;
 

@@ -95,6 +95,7 @@ abstract class StorageFixture {
                         maxBlockRecords,
                         maxPageRecords,
                         List.of(),
+                        false,
                         false))
             .toList(),
         writeBufferRecords);

@@ -39,6 +39,8 @@ public final class QuotaTable {
 
   private final Map<WorkerState, Integer> copyingQuotaCounts = new HashMap<>();
 
+  private boolean inputDeferrable;
+
   QuotaTable(DriverContext context, BlockTable blocks) {
     this.context = context;
     this.blocks = blocks;
@@ -65,7 +67,8 @@ public final class QuotaTable {
             size.maxBlockRecords(),
             size.maxPageRecords(),
             successors.stream().map(QuotaTable::describeHolder).toList(),
-            output.durable);
+            output.durable,
+            isDeferrable(output));
     Quota quota =
         new Quota(
             output,
@@ -78,6 +81,15 @@ public final class QuotaTable {
       copyingQuotaCounts.merge(output.writer, 1, Integer::sum);
     }
     return grant;
+  }
+
+  /** Sets whether the copies of the input may wait for idle cores. */
+  public void setInputDeferrable(boolean deferrable) {
+    inputDeferrable = deferrable;
+  }
+
+  public boolean isDeferrable(AttemptOutput output) {
+    return output.durable && inputDeferrable;
   }
 
   private static BlockQuota.Holder describeHolder(WorkerState worker) {

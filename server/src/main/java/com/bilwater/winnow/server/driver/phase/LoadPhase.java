@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the input, plans the job, and commits its acceptance. */
 public final class LoadPhase implements Phase {
+  /** The copies of a smaller input overlap its parsing, because little idle time follows it. */
+  private static final long MIN_DEFERRED_BYTES_PER_SLOT = 512 << 20;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -273,7 +275,11 @@ public final class LoadPhase implements Phase {
     if (sideLoader != null) {
       sideLoader.addLoadTasks(stage, sketch, _ -> {});
     }
-    scheduler.setInputBytes(mainLoader.getSources().countBytes());
+    long inputBytes = mainLoader.getSources().countBytes();
+    storage.quotas.setInputDeferrable(
+        mainLoader.getUpload() == null
+            && inputBytes >= MIN_DEFERRED_BYTES_PER_SLOT * workers.getClusterLimits().slotCount());
+    scheduler.setInputBytes(inputBytes);
     scheduler.submitStage(stage);
     loadStage = stage;
   }

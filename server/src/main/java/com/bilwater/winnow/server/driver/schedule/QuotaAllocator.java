@@ -110,8 +110,8 @@ final class QuotaAllocator {
     List<WorkerState> successors = new ArrayList<>();
     for (WorkerState successor : candidates) {
       // Further successors only spread the load, so they take no capacity that a first one may
-      // need. During loading no round competes for it.
-      int freeThirds = successors.isEmpty() || attempt.task.stage.durable ? 1 : 2;
+      // need. Deferred copies need all of them, to end soon after they start.
+      int freeThirds = successors.isEmpty() || quotas.isDeferrable(attempt.output) ? 1 : 2;
       if (placement.canStore(successor, recordCount)
           && hasSpareCapacity(successor, size, freeThirds)) {
         successors.add(successor);

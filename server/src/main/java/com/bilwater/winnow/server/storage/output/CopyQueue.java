@@ -115,7 +115,9 @@ final class CopyQueue {
     owner.pendingBlockCount++;
     pendingBlocks.add(
         new PendingBlock(
-            owner, block, quota.durable() ? deferral.addBlock(environment.getTimeMillis()) : null));
+            owner,
+            block,
+            quota.deferrable() ? deferral.addBlock(environment.getTimeMillis()) : null));
     advanceBlocks();
   }
 

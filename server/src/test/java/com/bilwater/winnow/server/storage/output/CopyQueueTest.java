@@ -25,8 +25,6 @@ class CopyQueueTest implements ReplicationEnvironment {
   private static final String WRITER = "writer";
   private static final List<String> SUCCESSORS = List.of("a", "b", "c");
   private static final long BLOCK_INTERVAL_MILLIS = 100;
-  private static final int EAGER_BLOCK_COUNT =
-      (int) (CopyDeferral.MIN_LOAD_MILLIS / BLOCK_INTERVAL_MILLIS);
 
   private final TreeMap<Long, Deque<Runnable>> actionsByTime = new TreeMap<>();
   private final Set<String> saturatedAddresses = new HashSet<>();
@@ -42,7 +40,7 @@ class CopyQueueTest implements ReplicationEnvironment {
     saturatedAddresses.add(WRITER);
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
     assertThat(syncCount).isEqualTo(100);
-    assertThat(copyAddresses).hasSize(EAGER_BLOCK_COUNT);
+    assertThat(copyAddresses).isEmpty();
     assertThat(reportedBlocks).isEmpty();
 
     saturatedAddresses.clear();
@@ -54,7 +52,7 @@ class CopyQueueTest implements ReplicationEnvironment {
   void saturatedSuccessorsGetNoDeferrableCopies() {
     saturatedAddresses.addAll(List.of("a", "c"));
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
-    assertThat(copyAddresses.subList(EAGER_BLOCK_COUNT, 100)).containsOnly("b");
+    assertThat(copyAddresses).containsOnly("b");
     assertReplicated(100);
   }
 
@@ -64,7 +62,7 @@ class CopyQueueTest implements ReplicationEnvironment {
     saturatedAddresses.addAll(SUCCESSORS);
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
     advanceTime(9000);
-    assertThat(copyAddresses).hasSize(EAGER_BLOCK_COUNT);
+    assertThat(copyAddresses).isEmpty();
     advanceTime(1500);
     assertReplicated(100);
   }
@@ -76,7 +74,7 @@ class CopyQueueTest implements ReplicationEnvironment {
     advanceTime(11_000);
     assertReplicated(100);
     // Each successor gets 4 requests before the first replies to GetSaturation arrive.
-    assertThat(copyAddresses.subList(EAGER_BLOCK_COUNT + 12, 100)).containsOnly("b");
+    assertThat(copyAddresses.subList(12, 100)).containsOnly("b");
   }
 
   @Test
@@ -94,7 +92,7 @@ class CopyQueueTest implements ReplicationEnvironment {
   }
 
   @Test
-  void roundOutputIsNeverDeferred() {
+  void otherOutputIsNeverDeferred() {
     saturatedAddresses.add(WRITER);
     saturatedAddresses.addAll(SUCCESSORS);
     writeBlocks(100, false, BLOCK_INTERVAL_MILLIS);
@@ -118,7 +116,7 @@ class CopyQueueTest implements ReplicationEnvironment {
     assertThat(copyAddresses).hasSize(blockCount);
   }
 
-  private void writeBlocks(int blockCount, boolean durable, long intervalMillis) {
+  private void writeBlocks(int blockCount, boolean deferrable, long intervalMillis) {
     List<BlockQuota.Holder> holders =
         Stream.concat(Stream.of(WRITER), SUCCESSORS.stream())
             .map(address -> new BlockQuota.Holder(address, 1))
@@ -132,7 +130,8 @@ class CopyQueueTest implements ReplicationEnvironment {
             1,
             1,
             holders.subList(1, holders.size()),
-            durable);
+            true,
+            deferrable);
     for (int blockId = 0; blockId < blockCount; blockId++) {
       BlockInfo info = new BlockInfo(blockId, 1, BlockQuota.BLOCK_BYTES, true);
       queue.addBlock(quota, new DriverMessage.WrittenBlock(OutputKind.ROUND_RECORDS, info));
