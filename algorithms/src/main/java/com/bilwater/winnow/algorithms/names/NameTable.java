@@ -7,9 +7,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.names.NameWords;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
@@ -104,14 +104,11 @@ final class NameTable {
   boolean addName(long id, StringColumn names, int row) {
     long slot = findSlot(id);
     while (getTextOffset(slot) != EMPTY) {
-      int length = copyName(slot);
-      if (Arrays.equals(
-          nameBuffer,
-          0,
-          length,
-          names.getBytes(),
-          names.getOffset(row),
-          names.getOffset(row + 1))) {
+      long offset = getTextOffset(slot);
+      int length = names.getLength(row);
+      if (text.get(JAVA_INT_UNALIGNED, offset) == length
+          && NameWords.isEqual(
+              text, offset + Integer.BYTES, names.getBytes(), names.getOffset(row), length)) {
         return true;
       }
       slot = probeSlots(slot + 1, id);
@@ -207,7 +204,7 @@ final class NameTable {
     if (nameBuffer.length < length) {
       nameBuffer = new byte[length];
     }
-    MemorySegment.copy(text, JAVA_BYTE, offset + Integer.BYTES, nameBuffer, 0, length);
+    NameWords.readName(text, offset + Integer.BYTES, nameBuffer, length);
     return length;
   }
 
@@ -236,8 +233,8 @@ final class NameTable {
     }
     slots.set(JAVA_LONG_UNALIGNED, getAddress(slot) + Long.BYTES, textEnd);
     text.set(JAVA_INT_UNALIGNED, textEnd, length);
-    MemorySegment.copy(
-        names.getBytes(), names.getOffset(row), text, JAVA_BYTE, textEnd + Integer.BYTES, length);
+    NameWords.writeName(
+        text, textEnd + Integer.BYTES, names.getBytes(), names.getOffset(row), length);
     textEnd += Integer.BYTES + length;
     return true;
   }

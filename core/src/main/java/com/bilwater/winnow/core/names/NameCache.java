@@ -7,9 +7,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * An off-heap cache of the latest name of each hash, which empties itself when it is full.
@@ -26,8 +23,6 @@ final class NameCache {
 
   private static final int LOADED_ENTRY_BYTES = 30;
   private static final int FIRST_TEXT_OFFSET = Character.BYTES;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final MemorySegment slots;
   private final MemorySegment text;
@@ -113,34 +108,9 @@ final class NameCache {
   /** Returns whether the entry at {@code offset} has the name in {@code row}. */
   boolean hasName(int offset, StringColumn names, int row) {
     int length = names.getLength(row);
-    if (text.get(JAVA_CHAR_UNALIGNED, offset) != length) {
-      return false;
-    }
-    byte[] bytes = names.getBytes();
-    int start = names.getOffset(row);
-    long textStart = (long) offset + Character.BYTES;
-    if (length < Long.BYTES || length > 4 * Long.BYTES) {
-      return MemorySegment.mismatch(
-              text,
-              textStart,
-              textStart + length,
-              MemorySegment.ofArray(bytes),
-              start,
-              (long) start + length)
-          < 0;
-    }
-    // Four overlapping words cover any such length without a loop.
-    int last = length - Long.BYTES;
-    int second = Math.min(last, Long.BYTES);
-    int third = Math.min(last, 2 * Long.BYTES);
-    return ((text.get(JAVA_LONG_UNALIGNED, textStart) ^ (long) WORDS.get(bytes, start))
-            | (text.get(JAVA_LONG_UNALIGNED, textStart + second)
-                ^ (long) WORDS.get(bytes, start + second))
-            | (text.get(JAVA_LONG_UNALIGNED, textStart + third)
-                ^ (long) WORDS.get(bytes, start + third))
-            | (text.get(JAVA_LONG_UNALIGNED, textStart + last)
-                ^ (long) WORDS.get(bytes, start + last)))
-        == 0;
+    return text.get(JAVA_CHAR_UNALIGNED, offset) == length
+        && NameWords.isEqual(
+            text, (long) offset + Character.BYTES, names.getBytes(), names.getOffset(row), length);
   }
 
   /**
@@ -162,8 +132,8 @@ final class NameCache {
     }
     slots.setAtIndex(JAVA_LONG_UNALIGNED, slot, hash << Integer.SIZE | textEnd);
     text.set(JAVA_CHAR_UNALIGNED, textEnd, (char) length);
-    MemorySegment.copy(
-        names.getBytes(), names.getOffset(row), text, JAVA_BYTE, textEnd + Character.BYTES, length);
+    NameWords.writeName(
+        text, (long) textEnd + Character.BYTES, names.getBytes(), names.getOffset(row), length);
     textEnd += Character.BYTES + length;
     entryCount++;
     return true;

@@ -8,6 +8,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CsvWriter implements ResultWriter {
   private static final int BUFFER_BYTES = 2 * ColumnarFormatter.MAX_BYTES;
+  private static final long ONES = 0x0101010101010101L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final List<Column> columns;
   private final ColumnType[] types;
@@ -128,8 +134,11 @@ public final class CsvWriter implements ResultWriter {
   }
 
   private static boolean needsQuotes(byte[] bytes, int start, int end) {
-    if (start == end || " #%`/".indexOf(bytes[start]) >= 0 || bytes[end - 1] == ' ') {
+    if (start == end || isSpecialFirstByte(bytes[start]) || bytes[end - 1] == ' ') {
       return true;
+    }
+    if (end - start >= Long.BYTES && hasOnlyBytesAboveComma(bytes, start, end)) {
+      return false;
     }
     for (int index = start; index < end; index++) {
       int value = bytes[index] & 0xff;
@@ -138,6 +147,20 @@ public final class CsvWriter implements ResultWriter {
       }
     }
     return false;
+  }
+
+  private static boolean isSpecialFirstByte(byte value) {
+    return value == ' ' || value == '#' || value == '%' || value == '`' || value == '/';
+  }
+
+  /** Checks at least 8 bytes, a word at a time. It holds for host names and addresses. */
+  private static boolean hasOnlyBytesAboveComma(byte[] bytes, int start, int end) {
+    long borrows = 0;
+    for (int index = start; index < end; index += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, Math.min(index, end - Long.BYTES));
+      borrows |= (word - (',' + 1) * ONES) & ~word;
+    }
+    return (borrows & (ONES << 7)) == 0;
   }
 
   private void reserveBytes(int byteCount) {
