@@ -22,6 +22,9 @@ final class FinishEstimator {
   private static final double LATE_FACTOR = 1.5;
   private static final long LATE_MARGIN_MILLIS = 5000;
 
+  /** Below this share, the elapsed time may be mostly a wait behind other jobs. */
+  private static final double MIN_LOADED_SHARE = 0.25;
+
   /** The time of a job's rounds relative to its loading, in a typical night. */
   private static final double COMPUTE_RATIO = 0.6;
 
@@ -123,7 +126,9 @@ final class FinishEstimator {
               + scale * (double) previous.getMillisAfter(index + 1));
     }
     if (index == 0) {
-      return loadedShare > 0 ? Math.round((1 + COMPUTE_RATIO) * elapsedMillis / loadedShare) : null;
+      return loadedShare >= MIN_LOADED_SHARE
+          ? Math.round((1 + COMPUTE_RATIO) * elapsedMillis / loadedShare)
+          : null;
     }
     double loadMillis = (double) current.milestones().get(1);
     double remainingShare = Math.max(0.5, plannedRounds - (index - 1)) / plannedRounds;
