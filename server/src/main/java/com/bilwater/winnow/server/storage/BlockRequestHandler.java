@@ -19,6 +19,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage.StoreBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Ack;
@@ -55,6 +56,7 @@ final class BlockRequestHandler {
   private final BlockVerifier verifier;
   private final BroadcastCache broadcastCache;
   private final BufferPool buffers;
+  private final DiskReadMeter readMeter = new DiskReadMeter(System::nanoTime);
 
   BlockRequestHandler(
       StorageEnvironment environment,
@@ -121,8 +123,10 @@ final class BlockRequestHandler {
   }
 
   private Reply<Message> readPages(ReadPages request) throws IOException {
-    BlockStore.OpenBlock block =
-        store.openBlock(store.getBlock(new BlockKey(request.jobId(), request.blockId())));
+    StoredBlock storedBlock = store.getBlock(new BlockKey(request.jobId(), request.blockId()));
+    // Input is copied while cores are idle, so this read can fill the page cache for later rounds.
+    storedBlock.setEvictedAfterScans(false);
+    BlockStore.OpenBlock block = store.openBlock(storedBlock);
     try {
       PageRange range = block.trailer().selectPages(request);
       long byteCount = range.isWithinLimits(request) ? range.byteCount() : 0;
@@ -138,7 +142,11 @@ final class BlockRequestHandler {
     environment.checkLease(request.lease());
     BlockKey key = new BlockKey(request.lease().jobId(), request.blockId());
     store.recordStoreRequest(key, request.sequence());
-    if (adoptReplica(key, request.durable()) != null) {
+    StoredBlock existing = adoptReplica(key, request.durable());
+    if (existing != null) {
+      if (request.durable() && environment.isSaturated() && hasManyReplicas(key)) {
+        evictFromFastDisk(existing);
+      }
       return new StoreOutcome(true, List.of());
     }
 
@@ -150,12 +158,32 @@ final class BlockRequestHandler {
     StoredBlock block = adoptReplica(key, request.durable());
     if (block == null && expectedLocally) {
       failures.add(new ReplicaFailure(key.blockId(), environment.getAddress(), true));
-    } else if (block != null
-        && request.durable()
-        && store.countReplicas(key.jobId()) > MAX_CACHED_REPLICA_COUNT) {
+    } else if (block != null && request.durable() && hasManyReplicas(key)) {
       store.getDirectory().evictBlock(block);
     }
     return new StoreOutcome(block != null, failures);
+  }
+
+  private boolean hasManyReplicas(BlockKey key) {
+    return store.countReplicas(key.jobId()) > MAX_CACHED_REPLICA_COUNT;
+  }
+
+  /**
+   * Saves a loading worker the CPU time of fresh pages, if it can read {@code block} again fast.
+   */
+  private void evictFromFastDisk(StoredBlock block) throws IOException {
+    BlockDirectory directory = store.getDirectory();
+    long byteCount = block.getInfo().byteCount();
+    if (byteCount >= BlockQuota.BLOCK_BYTES / 2
+        && readMeter.isFast(
+            byteCount,
+            () -> {
+              directory.evictBlock(block);
+              verifier.verifyBlock(block);
+            })) {
+      block.setEvictedAfterScans(true);
+      directory.evictBlock(block);
+    }
   }
 
   /** Returns the intact replica, if there is one, after an fsync if {@code durable} is set. */

@@ -41,6 +41,11 @@ final class LocalPageReader implements AutoCloseable {
         throw store.discardBlock(requestedBlock, e);
       }
     }
+    if (requestedBlock.isEvictedAfterScans()
+        && range.isWithinLimits(request)
+        && range.getEndRecord() == requestedBlock.getInfo().recordCount()) {
+      store.getDirectory().evictBlock(requestedBlock);
+    }
     if (range.byteCount() < MIN_SCAN_BYTES) {
       close();
     }

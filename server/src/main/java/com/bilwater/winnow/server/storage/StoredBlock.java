@@ -13,6 +13,7 @@ final class StoredBlock {
   private final boolean recovered;
   private volatile boolean verified;
   private volatile boolean cacheOnly;
+  private volatile boolean evictedAfterScans;
   private @Nullable CompletableFuture<?> sync;
 
   StoredBlock(long jobId, BlockInfo info, long fileNumber, boolean verified, boolean cacheOnly) {
@@ -52,6 +53,15 @@ final class StoredBlock {
 
   void markReplica() {
     cacheOnly = false;
+  }
+
+  /** Returns whether a local scan drops the block from the page cache when it ends. */
+  boolean isEvictedAfterScans() {
+    return evictedAfterScans;
+  }
+
+  void setEvictedAfterScans(boolean evicted) {
+    evictedAfterScans = evicted;
   }
 
   /** Returns the block's only fsync, which {@code startSync} starts on the first call. */
