@@ -61,12 +61,20 @@ in seconds. "Result" is the time from the first load task to the end of the dige
   second it sent 100 MB/s, mostly to two. Sixteen machines at 0.5 hold only 8 times the input, against 20 times in production.
 - With enough successors the merge became twice as slow. I had defined saturation by runnable threads, and a merge task that waits for the network looked idle,
   so its machine received 100-200 MB/s of copies. A round's task now claims the whole worker, and a copy prefers an idle successor even after its deferral has ended.
+- The runs above copied the blocks of a worker's first 2 s at once, to spare short loads. In those seconds the disks read 300 MB/s, against 750 later. The driver now
+  decides by the input's size instead, so large loads wait from their first block and the 10 GB night never does.
+
+## The worker's own blocks
+
+Evicting them after their fsync saves 4 CPU-s per machine and 3 s of loading, because fresh pages are expensive in these virtual machines (page-cache.md).
+The two scans then read from the disk and lost 1.1 and 2.6 s together, so the gain was 1.0 and 2.6 s. On a disk of 250 MB/s each further read would take 7 s.
+
+The cost of a fresh page is hard to measure at run time, because the source's read-ahead takes most pages. The disk is easy to measure: the worker times
+the read of one evicted block, under the present load, and evicts only above 400 MB/s. The read that sends the deferred copy fills the cache again while the
+cores are idle, so only the first scan reads from the disk.
 
 ## Not adopted
 
-- **Evicting the worker's own blocks** after their fsync saves 4 CPU-s per machine and 3 s of loading. The two scans then read from the disk and lose 1.1 and 2.6 s,
-  so the gain was 1.0 and 2.6 s. It reads the input three more times, which would cost over 20 s on a disk of 250 MB/s. The gain comes from the cost of
-  a fresh page in these virtual machines (page-cache.md), and I found no reliable way to measure both sides at run time.
 - **Sorting edges by their first id.** A radix sort and gather took 6.4, 7.3 and 17.5 ns of CPU per row for 4,096, 65,536 and 917,504 rows, and left 19, 14.6 and 10.9 of
   the id's 27 bits. The middle size saves 16% of the bytes for 1.4 CPU-s per machine. That is about 3 CPU-s saved in all, but only 0.7 during parsing, which is the
   critical path now (derived). It would also change the row numbers. The page format stays at version 1.
