@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.Ipv4Addresses;
+import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -21,11 +22,9 @@ record CollectNamesTask(DictionaryPlan plan) implements NameTask {
         new RecordBatch(
             Objects.requireNonNullElse(plan.inputTypes(), VertexIdEncoder.BINDING_TYPES));
     PrefetchedIds[] ids = new PrefetchedIds[readsText ? 2 : 1];
-    Arrays.setAll(
-        ids,
-        column ->
-            new PrefetchedIds(
-                table, batch, row -> plan.hash().computeId(batch.getStrings(column), row)));
+    Ipv4Parser parser = new Ipv4Parser();
+    long[][] batchIds = new long[ids.length][batch.getCapacity()];
+    Arrays.setAll(ids, column -> new PrefetchedIds(table, batch, row -> batchIds[column][row]));
     plan.scanRows(
         context,
         0,
@@ -33,6 +32,11 @@ record CollectNamesTask(DictionaryPlan plan) implements NameTask {
         batch,
         row -> {
           for (int column = 0; column < ids.length; column++) {
+            if (row == 0) {
+              plan.hash()
+                  .computeIds(
+                      parser, batch.getStrings(column), batch.getRowCount(), batchIds[column]);
+            }
             long id = ids[column].getId(row);
             // An empty table holds any name, because its text is as large as any page.
             while (!Ipv4Addresses.isAddress(id)

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.DelegatingTaskContext;
@@ -123,6 +124,7 @@ final class IntegerIdContext extends DelegatingTaskContext {
 
   private static final class TextIdReader extends ConvertingReader {
     private final NameIds ids;
+    private final Ipv4Parser parser = new Ipv4Parser();
     private RecordBatch namedEdges;
 
     TextIdReader(RecordReader source, List<ColumnType> types, NameIds ids) {
@@ -143,9 +145,7 @@ final class IntegerIdContext extends DelegatingTaskContext {
       int rowCount = namedEdges.getRowCount();
       for (int column = 0; column < types.size(); column++) {
         if (types.get(column) == ColumnType.STRING) {
-          for (int row = 0; row < rowCount; row++) {
-            batch.getLongs(column)[row] = ids.getId(namedEdges.getStrings(column), row);
-          }
+          ids.computeIds(parser, namedEdges.getStrings(column), rowCount, batch.getLongs(column));
         } else {
           System.arraycopy(namedEdges.getDoubles(column), 0, batch.getDoubles(column), 0, rowCount);
         }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.StringColumn;
@@ -15,7 +16,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The one-to-one map from a job's string ids to integers: {@link NameHash#computeId}, except that
+ * The one-to-one map from a job's string ids to integers: {@link NameHash#computeIds}, except that
  * names that share a hash are numbered -1, -2 and so on, in sorted order.
  */
 final class NameIds {
@@ -44,17 +45,27 @@ final class NameIds {
     Collections.sort(collidingNames);
   }
 
+  /** Returns the id of a value that is not an address. */
   long getId(StringColumn names, int row) {
-    if (!collidingNames.isEmpty()) {
-      int index =
-          Collections.binarySearch(
-              collidingNames,
-              ByteBuffer.wrap(names.getBytes(), names.getOffset(row), names.getLength(row)));
-      if (index >= 0) {
-        return -1L - index;
-      }
+    int index = findCollidingName(names, row);
+    return index >= 0 ? -1L - index : hash.hashName(names, row);
+  }
+
+  /** Stores the ids of the first {@code count} values, which may be addresses. */
+  void computeIds(Ipv4Parser parser, StringColumn values, int count, long[] ids) {
+    hash.computeIds(parser, values, count, ids);
+    for (int row = 0; row < count; row++) {
+      int index = findCollidingName(values, row);
+      ids[row] = index >= 0 ? -1L - index : ids[row];
     }
-    return hash.computeId(names, row);
+  }
+
+  private int findCollidingName(StringColumn names, int row) {
+    return collidingNames.isEmpty()
+        ? -1
+        : Collections.binarySearch(
+            collidingNames,
+            ByteBuffer.wrap(names.getBytes(), names.getOffset(row), names.getLength(row)));
   }
 
   /** Returns the failure of a job that has more colliding names than chance can explain. */

@@ -2,10 +2,17 @@ package com.bilwater.winnow.core.data;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** The UTF-8 values of one column of a batch, concatenated in row order. */
 public final class StringColumn {
+  private static final int COPY_STEP_BYTES = 2 * Long.BYTES;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   private final int[] offsets;
   private byte[] bytes = new byte[256];
 
@@ -23,29 +30,35 @@ public final class StringColumn {
 
   /**
    * Sets {@code count} rows from {@code firstRow} on to ranges of {@code source}, whose starts and
-   * ends are in {@code bounds}.
+   * ends are in {@code bounds}. Short values are copied in whole words, so {@code source} needs 16
+   * bytes after each range.
    */
   public void setValues(
       int firstRow, int count, byte[] source, long[] bounds, int firstStart, int firstEnd) {
-    int totalLength = offsets[firstRow];
+    int offset = offsets[firstRow];
     for (int index = 0; index < count; index++) {
-      totalLength += (int) (bounds[firstEnd + index] - bounds[firstStart + index]);
-      offsets[firstRow + index + 1] = totalLength;
-    }
-    ensureCapacity(totalLength);
-    byte[] target = bytes;
-    for (int index = 0; index < count; index++) {
-      int offset = offsets[firstRow + index];
-      System.arraycopy(
-          source,
-          (int) bounds[firstStart + index],
-          target,
-          offset,
-          offsets[firstRow + index + 1] - offset);
+      int start = (int) bounds[firstStart + index];
+      int length = (int) bounds[firstEnd + index] - start;
+      ensureCapacity(offset + length + COPY_STEP_BYTES);
+      byte[] target = bytes;
+      copyStep(source, start, target, offset);
+      if (length > COPY_STEP_BYTES) {
+        copyStep(source, start + COPY_STEP_BYTES, target, offset + COPY_STEP_BYTES);
+        if (length > 2 * COPY_STEP_BYTES) {
+          System.arraycopy(source, start, target, offset, length);
+        }
+      }
+      offset += length;
+      offsets[firstRow + index + 1] = offset;
     }
   }
 
-  private void ensureCapacity(int byteCount) {
+  private static void copyStep(byte[] source, int start, byte[] target, int offset) {
+    WORDS.set(target, offset, (long) WORDS.get(source, start));
+    WORDS.set(target, offset + Long.BYTES, (long) WORDS.get(source, start + Long.BYTES));
+  }
+
+  void ensureCapacity(int byteCount) {
     if (byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(byteCount, 2 * bytes.length));
     }

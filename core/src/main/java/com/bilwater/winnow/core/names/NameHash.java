@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.names;
 
 import com.bilwater.winnow.core.data.Ipv4Addresses;
+import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.hash.Hashing;
 
@@ -25,9 +26,21 @@ public record NameHash(long key, long mask) {
     return Ipv4Addresses.isAddress(hash) ? hash + Ipv4Addresses.ADDRESS_COUNT : hash;
   }
 
-  /** Returns the number of an address, or the hash of any other string id. */
-  public long computeId(StringColumn values, int row) {
-    long address = Ipv4Addresses.parseAddress(values, row);
-    return address == Ipv4Addresses.NO_ADDRESS ? hashName(values, row) : address;
+  /**
+   * Stores the id of each of the first {@code count} values: the number of an address, or the hash
+   * of any other string.
+   *
+   * @return the bitwise OR of the ids
+   */
+  public long computeIds(Ipv4Parser parser, StringColumn values, int count, long[] ids) {
+    parser.parseAddresses(values, count, ids);
+    long union = 0;
+    for (int row = 0; row < count; row++) {
+      if (ids[row] == Ipv4Addresses.NO_ADDRESS) {
+        ids[row] = hashName(values, row);
+      }
+      union |= ids[row];
+    }
+    return union;
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.names;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.Ipv4Addresses;
+import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.StringColumn;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the string ids of one load task's edges with {@linkplain NameHash#computeId integers},
+ * Replaces the string ids of one load task's edges with {@linkplain NameHash#computeIds integers},
  * without losing information.
  *
  * <p>An address needs nothing else. For names, a second stream holds <em>bindings</em>: a name and
@@ -34,6 +35,7 @@ public final class VertexIdEncoder implements RecordWriter {
   private final RecordWriter edgeWriter;
   private final RecordWriter bindingWriter;
   private final RecordBatch edges;
+  private final Ipv4Parser parser = new Ipv4Parser();
   private final RecordBatch bindings = new RecordBatch(BINDING_TYPES);
 
   // The endpoints of a group of rows that are names, in position order.
@@ -72,8 +74,8 @@ public final class VertexIdEncoder implements RecordWriter {
   public void writeBatch(RecordBatch batch) {
     int count = batch.getRowCount();
     long idUnion =
-        computeIds(batch.getStrings(0), count, edges.getLongs(0))
-            | computeIds(batch.getStrings(1), count, edges.getLongs(1));
+        hash.computeIds(parser, batch.getStrings(0), count, edges.getLongs(0))
+            | hash.computeIds(parser, batch.getStrings(1), count, edges.getLongs(1));
     if (!Ipv4Addresses.isAddress(idUnion)) {
       if (cache == null) {
         cache = cacheFactory.get();
@@ -88,16 +90,6 @@ public final class VertexIdEncoder implements RecordWriter {
     edges.setRowCount(count);
     edgeWriter.writeBatch(edges);
     rowCount += count;
-  }
-
-  /** Returns the bitwise OR of the ids. */
-  private long computeIds(StringColumn values, int count, long[] ids) {
-    long union = 0;
-    for (int row = 0; row < count; row++) {
-      ids[row] = hash.computeId(values, row);
-      union |= ids[row];
-    }
-    return union;
   }
 
   private int selectNames(int startRow, int endRow) {

@@ -21,27 +21,36 @@ class Ipv4AddressesTest {
             "", "00", "01", "010", "256", "999", "1000", "0001", "1 ", "+1", "-1", "1a", "/", ":",
             "é", ".", "12345");
     SplittableRandom random = new SplittableRandom(1);
-    StringColumn parsed = new StringColumn(2);
+    StringColumn parsed = new StringColumn(300);
     StringColumn formatted = new StringColumn(1);
-    for (int trial = 0; trial < 100_000; trial++) {
-      String text =
-          Stream.generate(
-                  () ->
-                      random.nextInt(8) == 0
-                          ? oddParts.get(random.nextInt(oddParts.size()))
-                          : Integer.toString(random.nextInt(256)))
-              .limit(random.nextInt(8) == 0 ? random.nextInt(1, 6) : 4)
-              .collect(Collectors.joining("."));
-      byte[] bytes = text.getBytes(UTF_8);
-      // The value ends up to 20 bytes before the end of the column's array.
-      int offset = Math.max(0, parsed.getBytes().length - bytes.length - random.nextInt(20));
-      parsed.setValue(0, new byte[offset], 0, offset);
-      parsed.setValue(1, bytes, 0, bytes.length);
-      long address = Ipv4Addresses.parseAddress(parsed, 1);
-      assertEquals(CANONICAL.matcher(text).matches(), address != Ipv4Addresses.NO_ADDRESS, text);
-      if (address != Ipv4Addresses.NO_ADDRESS) {
-        Ipv4Addresses.formatAddress(address, new byte[Ipv4Addresses.MAX_TEXT_BYTES], formatted, 0);
-        assertEquals(text, new String(formatted.getBytes(), 0, formatted.getLength(0), UTF_8));
+    Ipv4Parser parser = new Ipv4Parser();
+    long[] addresses = new long[300];
+    for (int trial = 0; trial < 1000; trial++) {
+      String[] texts = new String[random.nextInt(1, 301)];
+      for (int row = 0; row < texts.length; row++) {
+        texts[row] =
+            Stream.generate(
+                    () ->
+                        random.nextInt(6) == 0
+                            ? oddParts.get(random.nextInt(oddParts.size()))
+                            : Integer.toString(random.nextInt(256) >> random.nextInt(8)))
+                .limit(random.nextInt(8) == 0 ? random.nextInt(1, 6) : 4)
+                .collect(Collectors.joining("."));
+        byte[] bytes = texts[row].getBytes(UTF_8);
+        parsed.setValue(row, bytes, 0, bytes.length);
+      }
+      parser.parseAddresses(parsed, texts.length, addresses);
+      for (int row = 0; row < texts.length; row++) {
+        assertEquals(
+            CANONICAL.matcher(texts[row]).matches(),
+            addresses[row] != Ipv4Addresses.NO_ADDRESS,
+            texts[row]);
+        if (addresses[row] != Ipv4Addresses.NO_ADDRESS) {
+          Ipv4Addresses.formatAddress(
+              addresses[row], new byte[Ipv4Addresses.MAX_TEXT_BYTES], formatted, 0);
+          assertEquals(
+              texts[row], new String(formatted.getBytes(), 0, formatted.getLength(0), UTF_8));
+        }
       }
     }
   }
