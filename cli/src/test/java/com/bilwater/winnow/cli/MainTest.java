@@ -247,6 +247,32 @@ class MainTest {
             + " ";
     assertThat(runCommand(0, command + 1)).contains("cost 6.0");
     assertThat(runCommand(1, command + 2)).contains("k is 2");
+    writeFile("centers.csv", "center,x,point_count,total_weight\n0,1,2,3\n");
+    assertThat(runCommand(0, command + 1)).contains("cost 6.0");
+    writeFile("centers.csv", "center,x,point_count,total_weight\n0,1,2,2\n");
+    assertThat(runCommand(1, command + 1)).contains("has total_weight 2.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0,0,0 1,0,2 2,1,0 | 0 | valid
+          0,0,0 1,1,2 2,1,0 | 1 | 1 rows are assigned to it
+          0,1,4 1,0,2 2,1,0 | 1 | nearest to center 0
+          0,0,0 1,0,2.1 2,1,0 | 1 | at distance 2.1
+          0,0,0 2,1,0 1,0,2 | 1 | assignment of row 1
+          0,0,0 1,0,2 | 1 | end after 2 rows
+          0,0,0 1,0,2 2,1,0 3,1,0 | 1 | have row 3
+          """)
+  void verifiesAssignments(String rows, int exitCode, String expectedText) throws IOException {
+    writeFile("points.csv", "x\n0\n2\n4\n");
+    writeFile("centers.csv", "center,x,point_count\n0,0,2\n1,4,1\n");
+    writeFile("centers.assignments.csv", ("row,center,distance " + rows + " ").replace(' ', '\n'));
+    String command =
+        "verify kmeans --input DIR/points.csv --result DIR/centers.csv --list-assignments";
+    assertThat(runCommand(exitCode, command)).contains(expectedText);
   }
 
   @ParameterizedTest

@@ -15,9 +15,11 @@ import java.util.stream.IntStream;
  *
  * @param coordinates by axis, then by center; latitude and longitude are in degrees
  * @param distances the mean and then the maximum distance of each center, or empty
+ * @param totalWeights the weight of each center, or empty
  */
 @SuppressWarnings("ArrayRecordComponent")
-record CenterTable(double[][] coordinates, long[] pointCounts, double[][] distances) {
+record CenterTable(
+    double[][] coordinates, long[] pointCounts, double[][] distances, double[] totalWeights) {
   /** A result may have more columns than a reader selects at once. */
   private static final int MAX_SELECTED_COLUMNS = 2048;
 
@@ -31,6 +33,10 @@ record CenterTable(double[][] coordinates, long[] pointCounts, double[][] distan
     if (requiresDistances || hasColumn(store, location, names.size() + 1)) {
       String unit = inputSchema.geographic() ? "_km" : "";
       names.addAll(List.of("mean_distance" + unit, "max_distance" + unit));
+    }
+    int weightIndex = names.size();
+    if (inputSchema.weighted() && hasColumn(store, location, weightIndex)) {
+      names.add("total_weight");
     }
     List<double[]> columns = new ArrayList<>();
     while (columns.size() < names.size()) {
@@ -50,7 +56,8 @@ record CenterTable(double[][] coordinates, long[] pointCounts, double[][] distan
     return new CenterTable(
         columns.subList(1, dimensionCount + 1).toArray(double[][]::new),
         Arrays.stream(pointCounts).mapToLong(count -> (long) count).toArray(),
-        columns.subList(dimensionCount + 2, columns.size()).toArray(double[][]::new));
+        columns.subList(dimensionCount + 2, weightIndex).toArray(double[][]::new),
+        weightIndex < columns.size() ? columns.getLast() : new double[0]);
   }
 
   private static boolean hasColumn(InputStore store, String location, int index) {

@@ -9,8 +9,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Checks that a result has exactly k centers with the right point counts and distances, and
- * recomputes its cost.
+ * Checks that a result has exactly k centers with the right point counts, distances and weights,
+ * and recomputes its cost.
  *
  * <p>The cost is the weighted sum of squared distances to the nearest center; for geographic input,
  * of squared chord lengths in km. A point that is equally near to several distinct centers, up to
@@ -28,6 +28,9 @@ public final class ClusteringChecker implements Checker {
 
   /** The error of a distance column, relative to the center's maximum distance. */
   private static final double DISTANCE_TOLERANCE = 1e-6;
+
+  /** The relative error of a total weight. */
+  private static final double WEIGHT_TOLERANCE = 1e-6;
 
   private final CenterTable table;
   private final InputSchema schema;
@@ -122,6 +125,9 @@ public final class ClusteringChecker implements Checker {
       if (table.distances().length > 0) {
         checkDistances(center, evidence);
       }
+      if (table.totalWeights().length > 0) {
+        checkWeight(center, evidence.sums());
+      }
     }
     double[] sums = evidence.sums();
     return new Report(evidence.recordCount(), centerCount, sums[sums.length - 1] / scale / scale);
@@ -129,11 +135,22 @@ public final class ClusteringChecker implements Checker {
 
   /**
    * Returns the index of the points that are nearest to {@code center}, alone or in a tie. A group
-   * has a count and, with distance columns, a maximum and two sums: weight, and weight x distance.
-   * The last sum is the cost.
+   * has a count and, with distance or weight columns, a maximum and two sums: weight, and weight x
+   * distance. The last sum is the cost.
    */
   private int getGroup(int center, boolean tied) {
     return tied ? centerCount + center : center;
+  }
+
+  private void checkWeight(int center, double[] sums) {
+    double min = Math.min(sums[2 * getGroup(center, false)], Double.MAX_VALUE);
+    double max = min + sums[2 * getGroup(center, true)];
+    double weight = table.totalWeights()[center];
+    if (weight < min * (1 - WEIGHT_TOLERANCE) || weight > max * (1 + WEIGHT_TOLERANCE)) {
+      throw new InvalidResultException(
+          "Center %d has total_weight %s, but its points give %s to %s"
+              .formatted(center, weight, min, max));
+    }
   }
 
   private void checkDistances(int center, Evidence evidence) {
@@ -164,6 +181,63 @@ public final class ClusteringChecker implements Checker {
     }
   }
 
+  /**
+   * Checks that {@code assignments} has the nearest center and the distance of each row of {@code
+   * input}, in order, and agrees with the point counts. One pass, on one thread.
+   */
+  void checkAssignments(BatchInput input, AssignmentReader assignments) {
+    NearestCenters nearest = new NearestCenters(centers, tolerance);
+    double[] point = new double[centers[0].length];
+    double[][] columns = new double[schema.columns().size()][];
+    long[] counts = new long[centerCount];
+    for (int splitIndex = 0; splitIndex < input.getSplitCount(); splitIndex++) {
+      input.readSplit(
+          splitIndex,
+          batch -> {
+            Arrays.setAll(columns, batch::getDoubles);
+            for (int row = 0; row < batch.getRowCount(); row++) {
+              convertPoint(columns, row, point);
+              nearest.clearCenters();
+              tree.offerCenters(point, nearest);
+              counts[checkAssignment(assignments.readAssignment(), nearest)]++;
+            }
+          });
+    }
+    assignments.checkEnd();
+    int center = Arrays.mismatch(counts, table.pointCounts());
+    if (center >= 0) {
+      throw new InvalidResultException(
+          "Center %d has point_count %d, but %d rows are assigned to it"
+              .formatted(center, table.pointCounts()[center], counts[center]));
+    }
+  }
+
+  /** Returns the assigned center. */
+  private int checkAssignment(AssignmentReader.Assignment assignment, NearestCenters nearest) {
+    double distance = convertToDistance(nearest.getSquaredDistance());
+    boolean isNearest = false;
+    for (int index = 0; index < nearest.getTiedCount(); index++) {
+      isNearest |= nearest.getTiedCenter(index) == assignment.center();
+    }
+    double error = Math.abs(assignment.distance() * scale - distance);
+    if (!isNearest || error > DISTANCE_TOLERANCE * distance + tolerance) {
+      throw new InvalidResultException(
+          "Row %d is assigned to center %d at distance %s, but is nearest to center %d at distance %s"
+              .formatted(
+                  assignment.row(),
+                  assignment.center(),
+                  assignment.distance(),
+                  nearest.getTiedCenter(0),
+                  distance / scale));
+    }
+    return (int) assignment.center();
+  }
+
+  private double convertToDistance(double squaredDistance) {
+    double distance = Math.sqrt(squaredDistance);
+    return schema.geographic() ? EarthCoordinates.convertChordToArc(distance) : distance;
+  }
+
   /** The totals of one thread. */
   private final class Scan implements RecordWriter {
     private final CenterFilter filter = CenterFilter.create(centers, distinctCenters, tolerance);
@@ -172,7 +246,8 @@ public final class ClusteringChecker implements Checker {
     private final double[] point = new double[centers[0].length];
     private final double[][] columns = new double[schema.columns().size()][];
     private final long[] counts = new long[2 * centerCount];
-    private final double[] maxima = new double[table.distances().length > 0 ? counts.length : 0];
+    private final double[] maxima =
+        new double[table.distances().length + table.totalWeights().length > 0 ? counts.length : 0];
     private final double[] sums = new double[2 * maxima.length + 1];
     private long recordCount;
 
@@ -227,8 +302,7 @@ public final class ClusteringChecker implements Checker {
     private void addPoint(int group, double weight, double squaredDistance) {
       counts[group]++;
       if (maxima.length > 0) {
-        double distance = Math.sqrt(squaredDistance);
-        distance = schema.geographic() ? EarthCoordinates.convertChordToArc(distance) : distance;
+        double distance = convertToDistance(squaredDistance);
         maxima[group] = Math.max(maxima[group], distance);
         sums[2 * group] += weight;
         sums[2 * group + 1] += weight * distance;

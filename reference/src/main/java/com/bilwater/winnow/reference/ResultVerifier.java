@@ -85,6 +85,19 @@ public final class ResultVerifier {
     UnmatchedListChecker.checkList(input, matching, listedIds);
   }
 
+  /**
+   * Checks the assignments of a k-means result that {@link #verifyResult} accepted.
+   *
+   * @throws InvalidResultException if a row is missing, or lacks its nearest center and distance
+   */
+  public static void verifyAssignments(
+      InputStore store, JobSpec job, String resultLocation, String tableLocation) {
+    FileInput input = new FileInput(store, job.input(), InputShape.POINTS, job.inputOptions());
+    CenterTable table = CenterTable.readTable(store, resultLocation, input.getSchema(), false);
+    new ClusteringChecker(table, table.pointCounts().length, input.getSchema())
+        .checkAssignments(input, new AssignmentReader(store, tableLocation));
+  }
+
   private static GraphResult readGraph(InputStore store, String location, InputSchema inputSchema) {
     String idType = inputSchema.getTypes().getFirst() == ColumnType.STRING ? "string" : "integer";
     return new GraphResult(FileInput.openResult(store, location, InputShape.EDGES, null, idType));

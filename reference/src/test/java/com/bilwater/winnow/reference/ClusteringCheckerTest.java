@@ -26,7 +26,7 @@ class ClusteringCheckerTest {
             .toArray(double[][]::new);
     ClusteringChecker checker =
         new ClusteringChecker(
-            new CenterTable(coordinates, counts, distances), k, input.getSchema());
+            new CenterTable(coordinates, counts, distances, new double[0]), k, input.getSchema());
     return checker.finishCheck(checker.scanInput(input));
   }
 

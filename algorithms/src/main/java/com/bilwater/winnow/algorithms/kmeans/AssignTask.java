@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowStride one row in this many is used, selected by a {@link RowSampler}
  * @param source where the centers come from
+ * @param listsAssignments whether to write an {@link AssignmentTable}; the scan then has one split
  */
 record AssignTask(
     CellTotals.Format format,
@@ -33,7 +34,8 @@ record AssignTask(
     int partitionSize,
     int rowStride,
     long hashKey,
-    CenterSource source)
+    CenterSource source,
+    boolean listsAssignments)
     implements KMeansTask {
   /** The partition of the shuffle run that has the centers; no reducer's range has this number. */
   static final int CENTER_PARTITION = Integer.MAX_VALUE;
@@ -53,13 +55,23 @@ record AssignTask(
   public byte[] runTask(TaskContext context) {
     PointSet centers = loadCenters(context);
     CenterIndex index = scan.createIndex(context, format.space(), centers);
+    // A cached search reorders the rows.
     CenterCache cache =
-        CenterCache.isSuitable(centers, Runs.countRecords(context.getInputs()) / rowStride)
+        !listsAssignments
+                && CenterCache.isSuitable(
+                    centers, Runs.countRecords(context.getInputs()) / rowStride)
             ? new CenterCache(context, centers)
+            : null;
+    AssignmentTable table =
+        listsAssignments
+            ? new AssignmentTable(context, format.space(), scan.buffers().batchRows())
             : null;
     List<SplitTotals> totals =
         scan.runSplits(
-            context, split -> assignRows(split, centers, index.createSearch(split), cache));
+            context, split -> assignRows(split, centers, index.createSearch(split), cache, table));
+    if (table != null) {
+      table.flushRows();
+    }
     CellTotals.combineTotals(context, totals.stream().map(SplitTotals::cells).toList())
         .writeShuffle(context, partitionSize);
     if (source.shuffled()) {
@@ -80,7 +92,11 @@ record AssignTask(
   }
 
   private SplitTotals assignRows(
-      TaskContext split, PointSet centers, CenterIndex.Search index, @Nullable CenterCache cache) {
+      TaskContext split,
+      PointSet centers,
+      CenterIndex.Search index,
+      @Nullable CenterCache cache,
+      @Nullable AssignmentTable table) {
     CellTotals totals = new CellTotals(split.getMemory(), format, 0, centers.getCount());
     ExactSum cost = new ExactSum();
     Consumer<PointBatch> accumulator =
@@ -105,6 +121,9 @@ record AssignTask(
         while (reader.readBatch()) {
           index.findNearest(batch);
           accumulator.accept(batch);
+          if (table != null) {
+            table.writeRows(reader.getFirstRow(), batch);
+          }
         }
       }
     }

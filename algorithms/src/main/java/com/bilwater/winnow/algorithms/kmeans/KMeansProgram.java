@@ -13,6 +13,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -72,7 +73,7 @@ final class KMeansProgram implements JobProgram {
                 * (buffers.prefetchRecords() + countBatches(round) * buffers.batchRows()),
             schedule.rowCount());
     List<TaskPlan> tasks = new ArrayList<>();
-    for (List<Run> runs : Runs.splitEvenly(input, layout.taskCount())) {
+    for (List<Run> runs : divideInput()) {
       List<Run> inputs = new ArrayList<>();
       TaskSplits splits = TaskSplits.appendSplits(runs, layout.splitCount(), inputs);
       InputScan scan =
@@ -83,9 +84,13 @@ final class KMeansProgram implements JobProgram {
     return new Step.Round(round.bound().name(), tasks, centers, List.of());
   }
 
-  /** A reader that selects rows holds a second batch, and a cached search holds its misses. */
+  private List<List<Run>> divideInput() {
+    return Runs.splitEvenly(input, rounds.get(roundIndex).mapTasks().taskCount());
+  }
+
+  /** Selected rows, assignments and the misses of a cached search each take another batch. */
   private long countBatches(RoundLayout round) {
-    if (round.phase() == Phase.SEED) {
+    if (round.phase() == Phase.SEED || schedule.listsAssignments(round.phase())) {
       return 2;
     }
     return (getRowStride(round) > 1 ? 2L : 1L)
@@ -106,7 +111,8 @@ final class KMeansProgram implements JobProgram {
         hashKey,
         new AssignTask.CenterSource(
             round.reclusters() ? schedule.parameters().centerCount() : 0,
-            round.reclusters() && isFirstTask));
+            round.reclusters() && isFirstTask),
+        schedule.listsAssignments(round.phase()));
   }
 
   private SampleSpec getSampleSpec(RoundLayout round) {
@@ -155,7 +161,8 @@ final class KMeansProgram implements JobProgram {
               inputs);
       return List.of(planTask(task, inputs, layout, 0));
     }
-    Map<Integer, List<Run>> partitions = Runs.groupByPartition(mapOutput.runs());
+    Map<Integer, List<Run>> partitions =
+        Runs.groupByPartition(mapOutput.getRuns(OutputKind.SHUFFLE_STATE));
     int cellCount = countCells(round);
     int partitionSize = getPartitionSize(round);
     List<TaskPlan> tasks = new ArrayList<>();
@@ -239,8 +246,13 @@ final class KMeansProgram implements JobProgram {
                 ReportTask.countEmptyCenters(reduceOutput.summaries())));
     List<Column> columns =
         ReportTask.getColumns(schedule.getFormat(Phase.MEASURE, 1), inputColumns);
+    List<ResultTable> tables = new ArrayList<>();
+    tables.add(new ResultTable(ResultTable.PRIMARY_NAME, columns, reduceOutput.runs()));
+    if (schedule.parameters().listAssignments()) {
+      tables.add(AssignmentTable.createTable(divideInput(), mapOutput));
+    }
     return new Step.Finish(
-        List.of(new ResultTable(ResultTable.PRIMARY_NAME, columns, reduceOutput.runs())),
+        tables,
         new ResultMetrics(counts, Map.of("cost", Math.min(cost, Double.MAX_VALUE)), labels));
   }
 }

@@ -31,6 +31,9 @@ record ReportTask(CenterRange range, int centerCount) implements KMeansTask {
           new Column(geographic ? "mean_distance_km" : "mean_distance", ColumnType.FLOAT64));
       columns.add(new Column(geographic ? "max_distance_km" : "max_distance", ColumnType.FLOAT64));
     }
+    if (format.space().weighted()) {
+      columns.add(new Column("total_weight", ColumnType.FLOAT64));
+    }
     return columns;
   }
 
@@ -62,6 +65,11 @@ record ReportTask(CenterRange range, int centerCount) implements KMeansTask {
             countColumn + 1, rowCount == 0 ? 0 : space.removeScale(totals.getMean(center, 0)));
         writer.setDouble(
             countColumn + 2, rowCount == 0 ? 0 : space.removeScale(totals.getMaxDistance(center)));
+      }
+      if (space.weighted()) {
+        writer.setDouble(
+            batch.getTypes().size() - 1,
+            rowCount == 0 ? 0 : space.convertWeight(totals.getWeight(center)));
       }
       writer.endRow();
     }

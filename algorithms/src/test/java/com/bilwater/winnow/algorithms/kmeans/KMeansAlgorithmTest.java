@@ -213,7 +213,7 @@ class KMeansAlgorithmTest {
             JobInput.createPoints(new double[][] {{3}}, new double[] {2}, false),
             JobFixtures.createSpec("kmeans", 0, Map.of("k", "1")));
     assertEquals(
-        List.of("center", "x0", "point_count"),
+        List.of("center", "x0", "point_count", "total_weight"),
         outcome.columns().get("result").stream().map(Column::name).toList());
     assertEquals("squared input units", outcome.metrics().labels().get("cost_unit"));
   }

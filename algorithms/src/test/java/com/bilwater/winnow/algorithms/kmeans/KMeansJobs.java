@@ -7,6 +7,7 @@ import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobFixtures;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
+import com.bilwater.winnow.algorithms.testing.RecordTable;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -23,8 +24,20 @@ final class KMeansJobs {
   private KMeansJobs() {}
 
   static JobSpec createSpec(int centerCount, long seed) {
+    return createSpec(centerCount, seed, false);
+  }
+
+  static JobSpec createSpec(int centerCount, long seed, boolean listAssignments) {
     return JobFixtures.createSpec(
-        "kmeans", seed, Map.of("k", Integer.toString(centerCount), "distances", "true"));
+        "kmeans",
+        seed,
+        Map.of(
+            "k",
+            Integer.toString(centerCount),
+            "distances",
+            "true",
+            "list_assignments",
+            Boolean.toString(listAssignments)));
   }
 
   static JobSpec addInitialCenters(JobSpec spec) {
@@ -69,10 +82,16 @@ final class KMeansJobs {
     double[] distanceSums = new double[centerCount];
     double[] maxDistances = new double[centerCount];
     double cost = 0;
+    RecordTable assignments = outcome.tables().get("assignments");
     for (int row = 0; row < points[0].length; row++) {
       int center = SequentialKMeans.findNearest(points, row, centers);
       double square = SequentialKMeans.computeSquaredDistance(points, row, centers, center);
       double weight = weights == null ? 1 : weights[row];
+      if (assignments != null) {
+        assertEquals(row, assignments.getLong(row, 0));
+        assertEquals(center, assignments.getLong(row, 1));
+        assertEquals(Math.sqrt(square), assignments.getDouble(row, 2));
+      }
       counts[center]++;
       totalWeights[center] += weight;
       distanceSums[center] += weight * Math.sqrt(square);
@@ -82,6 +101,12 @@ final class KMeansJobs {
     assertArrayEquals(counts, outcome.getResult().getLongs(points.length + 1));
     assertArrayEquals(maxDistances, outcome.getResult().getDoubles(points.length + 3));
     for (int center = 0; center < centerCount; center++) {
+      if (weights != null) {
+        assertEquals(
+            totalWeights[center],
+            outcome.getResult().getDouble(center, points.length + 4),
+            1e-10 * totalWeights[center]);
+      }
       double mean = totalWeights[center] == 0 ? 0 : distanceSums[center] / totalWeights[center];
       assertEquals(
           mean,

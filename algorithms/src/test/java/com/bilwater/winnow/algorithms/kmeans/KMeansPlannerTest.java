@@ -219,6 +219,7 @@ class KMeansPlannerTest {
     "k,99999999999,k is '99999999999'",
     "k,101,the input has 100 rows",
     "distances,true,k is missing",
+    "list_assignments,1,list_assignments is '1'",
     "distances,yes,distances is 'yes'",
     "edge_order,weight,Parameter 'edge_order'"
   })

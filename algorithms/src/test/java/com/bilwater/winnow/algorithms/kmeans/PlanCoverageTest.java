@@ -57,6 +57,7 @@ class PlanCoverageTest {
     SPLITS_LIMITED_BY_MEMORY,
     SPLITS_LIMITED_BY_INPUT_FRACTION,
     SMALLEST_ACCEPTED_MEMORY,
+    LISTED_ASSIGNMENTS,
     SAMPLED_WEIGHING,
     SAMPLED_LLOYD_PASS
   }
@@ -228,7 +229,7 @@ class PlanCoverageTest {
       SplittableRandom random = new SplittableRandom(seed);
       int rowCount = (int) (100 * StrictMath.pow(200, random.nextDouble()));
       JobSpec spec =
-          KMeansJobs.createSpec((int) StrictMath.pow(100, random.nextDouble()), seed)
+          KMeansJobs.createSpec((int) StrictMath.pow(100, random.nextDouble()), seed, seed % 6 < 2)
               .withMaxRounds(3 + seed % 5);
       ClusterLimits limits =
           JobFixtures.createMulticoreLimits(
@@ -278,7 +279,8 @@ class PlanCoverageTest {
             KMeansJobs.ALGORITHM, spec, input, centers, statistics, ONE_THREAD, 0);
     JobOutcome actual =
         InProcessEngine.runJob(algorithm, spec, input, centers, statistics, limits, seed);
-    assertEquals(expected.getResult(), actual.getResult(), "seed " + seed);
+    assertEquals(expected.tables(), actual.tables(), "seed " + seed);
+    recordFeature(Feature.LISTED_ASSIGNMENTS, actual.tables().containsKey("assignments"));
     assertEquals(expected.metrics(), actual.metrics(), "seed " + seed);
     assertThat(actual.getCount("candidate_count"))
         .isLessThanOrEqualTo(actual.getCount("planned_candidate_count"));

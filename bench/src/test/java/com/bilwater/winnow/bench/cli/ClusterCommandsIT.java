@@ -166,7 +166,7 @@ class ClusterCommandsIT {
 
   @Test
   void uploadGivesSameResultAsSharedFiles() throws Exception {
-    String job = "kmeans --input examples/viewers --k 5";
+    String job = "kmeans --input examples/viewers --k 5 --list-assignments";
     assertThat(
             runJobCommand(0, "run " + job + " --upload --output centers.parquet").result().digest())
         .isEqualTo(runJobCommand(0, "run " + job + " --output centers.csv").result().digest());

@@ -144,6 +144,8 @@ record BatchDirectory(Path path, ResultFormat format) {
 
   private List<Path> listFiles(JobSpec job) {
     return List.of(
-        getResultFile(job), ResultFiles.getTableFile(getResultFile(job), JobOptions.UNMATCHED));
+        getResultFile(job),
+        ResultFiles.getTableFile(getResultFile(job), JobOptions.UNMATCHED),
+        ResultFiles.getTableFile(getResultFile(job), JobOptions.ASSIGNMENTS));
   }
 }

@@ -18,6 +18,9 @@ final class JobOptions {
   /** The table that --list-unmatched adds. */
   static final String UNMATCHED = "unmatched";
 
+  /** The table that --list-assignments adds. */
+  static final String ASSIGNMENTS = "assignments";
+
   @Option(
       names = "--name",
       paramLabel = "NAME",
@@ -77,6 +80,11 @@ final class JobOptions {
   private boolean distances;
 
   @Option(
+      names = "--list-assignments",
+      description = "k-means: also list the nearest center of each row, in NAME.assignments.csv.")
+  private boolean assignments;
+
+  @Option(
       names = "--edge-order",
       paramLabel = "ORDER",
       description = "Matching: weight or random. Default: weight if the input has weights.")
@@ -132,6 +140,7 @@ final class JobOptions {
     Map<String, String> parameters =
         new TreeMap<>(otherParameters == null ? Map.of() : otherParameters);
     putParameter(parameters, "k", centerCount);
+    putParameter(parameters, "list_assignments", assignments ? "true" : null);
     putParameter(parameters, "distances", distances ? "true" : null);
     putParameter(parameters, "edge_order", edgeOrder);
     putParameter(parameters, "list_unmatched", unmatched ? "true" : null);

@@ -31,6 +31,12 @@ record Verification(String name, @Nullable String error, JsonObject statistics) 
         ResultVerifier.verifyUnmatchedList(
             store, job, resultLocation, ResultFiles.getTableFile(resultFile, JobOptions.UNMATCHED));
       }
+      if (job.type().equals("kmeans")
+          && Boolean.parseBoolean(job.parameters().get("list_assignments"))) {
+        Path tableFile = ResultFiles.getTableFile(resultFile, JobOptions.ASSIGNMENTS);
+        ResultVerifier.verifyAssignments(
+            store, job, resultLocation, tableFile.toAbsolutePath().toString());
+      }
       JsonObject statistics = ApiJson.GSON.toJsonTree(report).getAsJsonObject();
       if (job.inputOptions().maxInvalidFraction() != null) {
         statistics.addProperty("skipped_record_count", skippedCount.sum());

@@ -33,6 +33,11 @@ public final class KMeansPlanner {
   /** Covers the alignment of all allocations of a task. */
   private static final int PADDING_BYTES = 32 * TaskMemory.ALIGNMENT_BYTES;
 
+  /** Bounds the slices of the assignment table, which the result's manifest lists. */
+  private static final int MAX_LISTING_TASK_COUNT = 4096;
+
+  private static final int ASSIGNMENT_COLUMN_COUNT = 3;
+
   private final Schedule schedule;
   private final ClusterLimits limits;
   private final CostModel model;
@@ -109,16 +114,20 @@ public final class KMeansPlanner {
 
   public JobPlan planJob() {
     List<RoundBound> bounds = planBounds();
+    long maxPointCount = Math.max(schedule.maxCandidateCount(), centerCount);
     long stateRecords = 0;
     for (RoundBound bound : bounds) {
       // Two replicas of the broadcast, and up to three of the output.
-      stateRecords = Math.max(stateRecords, bound.shuffleRecords() + 5 * bound.outputRecords());
+      long outputRecords = Math.min(bound.outputRecords(), maxPointCount);
+      stateRecords = Math.max(stateRecords, bound.shuffleRecords() + 5 * outputRecords);
     }
-    long storedRecords = 2 * schedule.rowCount();
+    long inputRecords = 2 * schedule.rowCount();
+    long listedRecords = schedule.parameters().listAssignments() ? 3 * schedule.rowCount() : 0;
     long valueCount =
-        storedRecords * inputColumnCount
+        inputRecords * inputColumnCount
+            + listedRecords * ASSIGNMENT_COLUMN_COUNT
             + stateRecords * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
-    return new JobPlan(bounds, storedRecords, valueCount * Long.BYTES);
+    return new JobPlan(bounds, inputRecords + listedRecords, valueCount * Long.BYTES);
   }
 
   private RoundLayout planSeeding(int index) {
@@ -129,8 +138,8 @@ public final class KMeansPlanner {
     MapStage map =
         planMapStage(
             taskCount,
+            model.countMapSplits(previousCount, sampleSize, taskCount),
             previousCount,
-            sampleSize,
             DistinctSample.getRequiredBytes(dimensionCount, Math.min(taskRows, sampleSize)),
             0);
     int bufferBytes = getShuffleBufferBytes(dimensionCount + 1, sampleSize, taskCount);
@@ -166,8 +175,14 @@ public final class KMeansPlanner {
     CellTotals.Format format = schedule.getFormat(phase, 1);
     int cellCount = phase == Phase.WEIGH ? schedule.maxCandidateCount() : centerCount;
     int taskCount = model.countMapTasks(cellCount, cellCount);
+    int mapSplitCount = model.countMapSplits(cellCount, cellCount, taskCount);
+    if (schedule.listsAssignments(phase)) {
+      // A task writes one run at a time, so each thread becomes a task.
+      taskCount *= Math.clamp(MAX_LISTING_TASK_COUNT / taskCount, 1, mapSplitCount);
+      mapSplitCount = 1;
+    }
     MapStage map =
-        planMapStage(taskCount, cellCount, cellCount, 0, format.getRequiredBytes(cellCount));
+        planMapStage(taskCount, mapSplitCount, cellCount, 0, format.getRequiredBytes(cellCount));
     RoundLayout.Tasks mapTasks = mapsRecluster ? addReclustering(map.tasks()) : map.tasks();
 
     int reducerCount = model.countReducers(phase, cellCount, taskCount);
@@ -195,7 +210,8 @@ public final class KMeansPlanner {
             Math.max(mapTasks.memoryBytes(), reduceTasks.memoryBytes()),
             schedule.getMaxShuffledCount(partitionSize, taskCount) * cellRecords + centerRecords,
             schedule.getMaxShuffledCount(cellCount, taskCount) * cellRecords + centerRecords,
-            reducerReclusters ? centerCount : cellCount);
+            (reducerReclusters ? centerCount : cellCount)
+                + (schedule.listsAssignments(phase) ? schedule.rowCount() : 0));
     return new RoundLayout(
         phase,
         index,
@@ -234,16 +250,13 @@ public final class KMeansPlanner {
         Math.max(tasks.memoryBytes(), requiredBytes));
   }
 
-  /**
-   * Plans map tasks that write {@code outputCount} records from one sample, or from split totals.
-   */
+  /** Plans map tasks that hold one shared sample, or totals in each split. */
   private MapStage planMapStage(
-      int taskCount, int searchedCount, int outputCount, long sampleBytes, long totalsBytes) {
+      int taskCount, int usefulSplitCount, int searchedCount, long sampleBytes, long totalsBytes) {
     long bufferedRecords = limits.getRecordCap(schedule.rowCount()).bufferedRecords();
     // The reader of each split needs two pages, and a quarter of the cap is for prefetching.
     long maxSplitCount = bufferedRecords / 4 / (2L * RecordBatch.getMaxCapacity(inputColumnCount));
-    int preferredCount =
-        Math.clamp(maxSplitCount, 1, model.countMapSplits(searchedCount, outputCount, taskCount));
+    int preferredCount = Math.clamp(maxSplitCount, 1, usefulSplitCount);
     PointReader.Buffers buffers = planScan(taskCount, preferredCount);
     long sharedBytes =
         getPointBytes(searchedCount) + CenterIndex.getRequiredBytes(searchedCount) + sampleBytes;

@@ -261,6 +261,11 @@ public record Schedule(
         Math.max(1, ratio < LARGE_INPUT_STRIDE || dense ? ratio : ratio / LARGE_INPUT_ROW_SHARE);
   }
 
+  /** Returns whether a round of {@code phase} writes the nearest center of each row. */
+  public boolean listsAssignments(Phase phase) {
+    return phase == Phase.MEASURE && parameters.listAssignments();
+  }
+
   /** Returns the format of the totals that a round of {@code phase} shuffles. */
   public CellTotals.Format getFormat(Phase phase, int rowStride) {
     // A row's bin follows from the sum of its offsets in all dimensions.

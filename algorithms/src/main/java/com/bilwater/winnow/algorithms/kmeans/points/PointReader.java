@@ -92,6 +92,11 @@ public final class PointReader implements AutoCloseable {
     return points;
   }
 
+  /** Returns the row number of the first row of the batch; the reader must have no selector. */
+  public long getFirstRow() {
+    return reader.getBatchOffset();
+  }
+
   /** Reads the next points, or returns false at the end. */
   public boolean readBatch() {
     if (selector == null) {

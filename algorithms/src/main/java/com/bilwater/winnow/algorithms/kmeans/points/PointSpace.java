@@ -81,6 +81,11 @@ public record PointSpace(
     return Math.scalb(value, -coordinateExponent);
   }
 
+  /** Converts a sum of weights to the unit of the input, or to the largest double if it is more. */
+  public double convertWeight(double weight) {
+    return Math.min(Math.scalb(weight, -weightExponent), Double.MAX_VALUE);
+  }
+
   /** Returns the scaled distance, or the distance along the surface in kilometers. */
   public double convertDistance(double squaredDistance) {
     double distance = Math.sqrt(squaredDistance);

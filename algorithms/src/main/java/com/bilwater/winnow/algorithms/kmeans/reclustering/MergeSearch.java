@@ -8,6 +8,7 @@ import com.bilwater.winnow.algorithms.kmeans.search.ExactScan;
 import com.bilwater.winnow.algorithms.kmeans.search.FloatCenters;
 import com.bilwater.winnow.algorithms.kmeans.search.PointTree;
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.ThreadStates;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,19 +112,15 @@ final class MergeSearch {
     while (chunkSearches.size() < threadCount) {
       chunkSearches.add(new ChunkSearch(maxLength));
     }
-    AtomicInteger nextRow = new AtomicInteger();
     AtomicInteger undecidedCount = new AtomicInteger();
-    context.runInParallel(
-        threadCount,
-        thread -> {
-          for (int start = nextRow.getAndAdd(chunkLength);
-              start < rowCount;
-              start = nextRow.getAndAdd(chunkLength)) {
-            int count = Math.min(chunkLength, rowCount - start);
-            undecidedCount.addAndGet(
-                chunkSearches.get(thread).searchRows(start, count, approximates));
-          }
-        });
+    new ThreadStates<>(context, chunkSearches)
+        .forEachItem(
+            Math.ceilDiv(rowCount, chunkLength),
+            (search, chunk) -> {
+              int start = chunk * chunkLength;
+              int count = Math.min(chunkLength, rowCount - start);
+              undecidedCount.addAndGet(search.searchRows(start, count, approximates));
+            });
     singlePrecision &= !approximates || 2 * undecidedCount.get() <= rowCount;
   }
 

@@ -27,7 +27,7 @@ public final class CellTotals {
   private static final int MAX_RECORD_COMPONENT_COUNT = 2048;
   private static final int COMBINED_CELL_COUNT = 4096;
 
-  /** What is summed besides the row count. */
+  /** What is summed besides the row count and any weights. */
   public enum Kind {
     COUNTS,
     DISTANCES,
@@ -42,10 +42,6 @@ public final class CellTotals {
         case DISTANCES -> 1;
         case CENTROIDS -> space.dimensionCount();
       };
-    }
-
-    private boolean hasWeights() {
-      return space.weighted() && kind != Kind.COUNTS;
     }
 
     /** Returns the number of shuffle records of one cell. */
@@ -63,7 +59,7 @@ public final class CellTotals {
 
     public int getColumnCount() {
       return getWeightColumn()
-          + (hasWeights() ? BinnedSums.getFieldCount(1) : 0)
+          + (space.weighted() ? BinnedSums.getFieldCount(1) : 0)
           + (kind == Kind.DISTANCES ? 1 : 0);
     }
 
@@ -93,7 +89,8 @@ public final class CellTotals {
     this.cellCount = cellCount;
     int componentCount = format.getCellRecordCount() * format.getRecordComponentCount();
     sums = new BinnedSums(memory, cellCount, componentCount, format.binBits());
-    weights = format.hasWeights() ? new BinnedSums(memory, cellCount, 1, format.binBits()) : null;
+    weights =
+        format.space().weighted() ? new BinnedSums(memory, cellCount, 1, format.binBits()) : null;
     maxDistances =
         format.kind() == Kind.DISTANCES
             ? DoubleArray.allocate(memory, "maximum distances", cellCount)
