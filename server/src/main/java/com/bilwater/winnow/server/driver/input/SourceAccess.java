@@ -59,14 +59,14 @@ final class SourceAccess {
     List<WorkerState> holders = task.getRequiredWorkers();
     if (!holders.isEmpty()) {
       return holders.stream()
-          .anyMatch(holder -> !holder.isDown() && !task.failedWorkers.contains(holder));
+          .anyMatch(holder -> !holder.isDown() && !task.getFailedWorkers().contains(holder));
     }
     exclusionEndsByWorker.put(worker, context.getTimeMillis() + EXCLUSION_MILLIS);
     if (workers.getRing().stream().allMatch(other -> !other.isUsable() || isExcluded(other))) {
       exclusionEndsByWorker.clear();
     }
-    return task.failedWorkers.size() < MAX_TRIED_WORKERS
+    return task.getFailedWorkers().size() < MAX_TRIED_WORKERS
         && workers.getRing().stream()
-            .anyMatch(other -> other.isUsable() && !task.failedWorkers.contains(other));
+            .anyMatch(other -> other.isUsable() && !task.getFailedWorkers().contains(other));
   }
 }

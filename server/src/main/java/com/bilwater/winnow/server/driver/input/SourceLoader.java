@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
@@ -41,6 +42,7 @@ public final class SourceLoader {
   private static final long MIN_READER_BYTES = 12 << 20;
 
   private static final int MAX_TASKS_PER_SLOT = 16;
+  private static final int HEAP_BYTES_PER_TASK = 3000;
   private static final long COUNTED_VALUES = 3 << 18;
   private static final long COUNTED_BYTES = 512 << 10;
   private static final int MAX_COUNT_TASKS = 128;
@@ -236,10 +238,7 @@ public final class SourceLoader {
     long maxTaskBytes = hasStringIds ? MAX_STRING_ID_TASK_BYTES : MAX_TASK_BYTES;
     long tasksPerSlot =
         Math.clamp(Math.ceilDiv(byteCount, maxTaskBytes * slotCount), 1, MAX_TASKS_PER_SLOT);
-    groups =
-        getSources()
-            .splitFiles(
-                Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
+    splitSources(Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
     stage = new Stage("counting records", Stage.Output.NONE);
     if (requiresSample()) {
@@ -322,6 +321,34 @@ public final class SourceLoader {
 
   public SourceLocator getLocator() {
     return locator;
+  }
+
+  /** Returns the most load tasks that the heap of this process holds. */
+  public static long getMaxTaskCount() {
+    return Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK;
+  }
+
+  /**
+   * Divides the input into load tasks, and refuses it if those would exhaust the heap of the
+   * driver's host.
+   */
+  private void splitSources(long taskBytes) {
+    long maxTaskCount = getMaxTaskCount();
+    groups = getSources().splitFiles(taskBytes);
+    if (groups.size() > maxTaskCount) {
+      groups = getSources().splitFiles(taskBytes, true);
+    }
+    if (groups.size() > maxTaskCount) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          ("%s needs %d load tasks, but worker %s has memory for %d; combine its parts, put parts"
+                  + " with consecutive names on the same workers, or raise the workers' --memory")
+              .formatted(
+                  locator.getLocation(),
+                  groups.size(),
+                  context.environment.getHost().id(),
+                  maxTaskCount));
+    }
   }
 
   private OutputKind getOutputKind() {

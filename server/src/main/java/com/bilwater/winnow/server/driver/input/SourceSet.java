@@ -73,6 +73,15 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
 
   /** Cuts the input, in order, into groups of about {@code groupBytes} that one worker can read. */
   List<List<FileRange>> splitFiles(long groupBytes) {
+    return splitFiles(groupBytes, false);
+  }
+
+  /**
+   * Cuts the input likewise. With {@code anyCommonHolder} there are fewer groups, which fewer
+   * workers can read.
+   */
+  List<List<FileRange>> splitFiles(long groupBytes, boolean anyCommonHolder) {
+    List<WorkerState> commonHolders = new ArrayList<>();
     List<List<FileRange>> groups = new ArrayList<>();
     long freeBytes = 0;
     for (SourcePart part : parts) {
@@ -84,16 +93,20 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
         if (groups.isEmpty()
             || freeBytes < rangeBytes / 2
             || groups.getLast().size() == MAX_FILES_PER_TASK
-            || !part.holders().equals(groups.getLast().getFirst().part().holders())) {
+            || !(part.holders().equals(commonHolders)
+                || (anyCommonHolder && !Collections.disjoint(part.holders(), commonHolders)))) {
           groups.add(new ArrayList<>());
+          commonHolders = new ArrayList<>(part.holders());
           freeBytes = groupBytes;
         }
         groups
             .getLast()
             .add(new FileRange(part, index * rangeBytes, Math.min(size, (index + 1) * rangeBytes)));
         freeBytes -= rangeBytes;
+        commonHolders.retainAll(part.holders());
       }
     }
+    groups.replaceAll(List::copyOf);
     return groups;
   }
 

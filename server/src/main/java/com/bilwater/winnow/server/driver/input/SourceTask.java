@@ -37,18 +37,20 @@ public final class SourceTask extends Task {
         long maxByteCount,
         @Nullable Upload upload,
         SourceAccess access) {
-      List<WorkerState> holders = new ArrayList<>(ranges.getFirst().part().holders());
+      List<WorkerState> firstHolders = ranges.getFirst().part().holders();
+      List<WorkerState> holders = new ArrayList<>(firstHolders);
       ranges.forEach(range -> holders.retainAll(range.part().holders()));
       return new Source(
           Math.min(SourceSet.countBytes(ranges), maxByteCount),
           ranges,
-          List.copyOf(holders),
+          holders.size() == firstHolders.size() ? firstHolders : List.copyOf(holders),
           upload,
           upload == null ? access : null);
     }
   }
 
   private static final int MIN_TYPICAL_ROW_BYTES = 12;
+  private static final byte[] NO_SUMMARY = {};
   private static final Source NO_SOURCE = new Source(0, List.of(), List.of(), null, null);
 
   private final long minMemoryBytes;
@@ -154,7 +156,8 @@ public final class SourceTask extends Task {
   protected boolean isExcluded(WorkerState worker) {
     SourceAccess access = source.access();
     return access != null
-        && ((triesOtherWorkers && failedWorkers.contains(worker)) || access.isExcluded(worker));
+        && ((triesOtherWorkers && getFailedWorkers().contains(worker))
+            || access.isExcluded(worker));
   }
 
   @Override
@@ -178,11 +181,11 @@ public final class SourceTask extends Task {
     if (!isFinished()) {
       summaryConsumer.accept(attemptOutput.summary());
     }
-    return new TaskOutput(attemptOutput.streams(), new byte[0], attemptOutput.digest());
+    return new TaskOutput(attemptOutput.streams(), NO_SUMMARY, attemptOutput.digest());
   }
 
   @Override
   protected Reason describeFailure(Reason reason) {
-    return SourceAccess.addWorkerIds(reason, failedWorkers);
+    return SourceAccess.addWorkerIds(reason, getFailedWorkers());
   }
 }

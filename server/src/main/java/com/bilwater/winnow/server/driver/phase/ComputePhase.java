@@ -19,6 +19,7 @@ import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
@@ -123,7 +124,8 @@ public final class ComputePhase implements Phase {
   private void assignRowNumbers(OutputKind kind) {
     long rowCount = 0;
     for (Task task : loadStage.tasks) {
-      if (task.streams.containsKey(kind) && (kind.isCapped() || task.streams.size() == 1)) {
+      if (task.getStreams().containsKey(kind)
+          && (kind.isCapped() || task.getStreams().size() == 1)) {
         task.setBaseOffset(rowCount);
         rowCount += Block.countRecords(task.getBlocks(kind));
       }
@@ -156,7 +158,7 @@ public final class ComputePhase implements Phase {
               block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
     }
     while (round == null
-        ? hasCapacityForRound() || commits.isEmpty()
+        ? (hasCapacityForRound() && hasHeapForRound()) || commits.isEmpty()
         : round.getCurrentStage().checkFinished()) {
       if (round == null) {
         if (step instanceof Step.Finish finish) {
@@ -192,6 +194,14 @@ public final class ComputePhase implements Phase {
   /** Returns whether the cap lets the next round start before the earlier commits. */
   private boolean hasCapacityForRound() {
     return writtenRecords + maxRoundRecords <= cap.clusterStoredRecords();
+  }
+
+  /**
+   * Returns false if the heap needs the listing of a large load to be freed first, as its
+   * acceptance does.
+   */
+  private boolean hasHeapForRound() {
+    return roundCount > 0 || loadStage.tasks.size() <= SourceLoader.getMaxTaskCount() / 3;
   }
 
   private void startRound(Step.Round plan) {

@@ -183,7 +183,7 @@ public final class Lineage {
       return false;
     }
     if (producer.rerunDeadlineMillis < 0) {
-      long outputBytes = producer.streams.values().stream().mapToLong(Block::countBytes).sum();
+      long outputBytes = producer.getStreams().values().stream().mapToLong(Block::countBytes).sum();
       long rerunMillis = producer.getWorkBytes() / RERUN_BYTES_PER_MILLI;
       boolean worthwhile =
           rerunMillis <= DEGRADED_READ_MILLIS + outputBytes / DEGRADED_BYTES_PER_MILLI;
@@ -219,7 +219,7 @@ public final class Lineage {
   public boolean ensureReplicated(Stage stage) {
     boolean replicated = true;
     for (Task task : stage.tasks) {
-      for (Map.Entry<OutputKind, List<Block>> stream : task.streams.entrySet()) {
+      for (Map.Entry<OutputKind, List<Block>> stream : task.getStreams().entrySet()) {
         for (Block block : stream.getKey().isShuffle() ? List.<Block>of() : stream.getValue()) {
           if (!replicator.isReplicated(block)) {
             replicated = false;

@@ -20,13 +20,13 @@ final class RetryPolicy {
       task.failureWeight +=
           now - task.firstThrottledMillis >= waitTimeoutMillis ? FAILURE_BUDGET : 0;
     }
-    task.failedWorkers.add(worker);
+    task.addFailedWorker(worker);
     if (task.tryOtherWorker(worker, reason.code())) {
       return;
     }
     int weight = getFailureWeight(reason.code());
     task.failureWeight += weight;
-    task.nextLaunchMillis = now + getBackoffMillis(task.failedWorkers.size());
+    task.nextLaunchMillis = now + getBackoffMillis(task.getFailedWorkers().size());
     if (task.failureWeight >= FAILURE_BUDGET) {
       task.failure =
           weight == FAILURE_BUDGET
@@ -36,7 +36,7 @@ final class RetryPolicy {
                   "%s failed %d times, last on %s: %s"
                       .formatted(
                           task.getLabel(),
-                          task.failedWorkers.size(),
+                          task.getFailedWorkers().size(),
                           worker.getInfo().id(),
                           reason.message()));
     }

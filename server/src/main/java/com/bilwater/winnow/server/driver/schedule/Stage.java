@@ -108,12 +108,13 @@ public final class Stage {
   public List<Block> getBlocks(Predicate<OutputKind> kinds) {
     List<Block> blocks = new ArrayList<>();
     for (Task task : tasks) {
-      task.streams.forEach(
-          (kind, stream) -> {
-            if (kinds.test(kind)) {
-              blocks.addAll(stream);
-            }
-          });
+      task.getStreams()
+          .forEach(
+              (kind, stream) -> {
+                if (kinds.test(kind)) {
+                  blocks.addAll(stream);
+                }
+              });
     }
     return blocks;
   }
@@ -171,10 +172,7 @@ public final class Stage {
       task.output = record.output();
       task.localityGroup = record.localityGroup();
       task.launched = true;
-      for (TaskOutput.Stream stream : record.output().streams()) {
-        task.streams.put(
-            stream.kind(), stream.blocks().stream().map(blocks::registerBlock).toList());
-      }
+      task.setStreams(record.output(), blocks::registerBlock);
     }
   }
 }

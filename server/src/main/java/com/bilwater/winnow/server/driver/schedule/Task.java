@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -14,6 +15,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A unit of work, its attempts, and the output of the one attempt that counts. */
@@ -36,13 +39,15 @@ public abstract class Task {
   public final int index;
 
   /** The attempts that have neither ended nor been cancelled. */
-  public final List<TaskAttempt> attempts = new ArrayList<>(1);
+  public final List<TaskAttempt> attempts = new ArrayList<>(0);
 
-  public final List<WorkerState> failedWorkers = new ArrayList<>();
-  public final Map<OutputKind, List<Block>> streams = new EnumMap<>(OutputKind.class);
+  // A load can have tens of thousands of tasks, so these collections are immutable and usually
+  // empty or shared.
+  private List<WorkerState> failedWorkers = List.of();
+  private Map<OutputKind, List<Block>> streams = Map.of();
 
   /** The unavailable blocks for which the task is being rerun. */
-  final List<Block> missingBlocks = new ArrayList<>();
+  List<Block> missingBlocks = List.of();
 
   @Nullable TaskOutput output;
   @Nullable Reason failure;
@@ -157,6 +162,33 @@ public abstract class Task {
   /** Makes its output irreplaceable, except by an {@link InputRecovery}. */
   public final void forbidReruns() {
     rerunnable = false;
+  }
+
+  /** Returns the worker of each failed attempt. */
+  public final List<WorkerState> getFailedWorkers() {
+    return failedWorkers;
+  }
+
+  final void addFailedWorker(WorkerState worker) {
+    failedWorkers = Stream.concat(failedWorkers.stream(), Stream.of(worker)).toList();
+  }
+
+  /** Returns the blocks of its non-empty streams, in the order of their kinds. */
+  public final Map<OutputKind, List<Block>> getStreams() {
+    return streams;
+  }
+
+  /** Sets the streams to those of {@code newOutput}. */
+  final void setStreams(TaskOutput newOutput, Function<BlockInfo, Block> blockResolver) {
+    Map<OutputKind, List<Block>> blocksByKind = new EnumMap<>(OutputKind.class);
+    newOutput
+        .streams()
+        .forEach(
+            stream ->
+                blocksByKind.put(
+                    stream.kind(),
+                    List.copyOf(stream.blocks().stream().map(blockResolver).toList())));
+    streams = blocksByKind.size() > 1 ? blocksByKind : Map.copyOf(blocksByKind);
   }
 
   public final String getLabel() {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Runs tasks until each has one successful attempt, and retries those that fail. */
 public final class TaskScheduler {
@@ -106,7 +107,8 @@ public final class TaskScheduler {
       throw new WinnowException(task.failure);
     }
     if (!task.missingBlocks.contains(missingBlock)) {
-      task.missingBlocks.add(missingBlock);
+      task.missingBlocks =
+          Stream.concat(task.missingBlocks.stream(), Stream.of(missingBlock)).toList();
     }
     if (activeTasks.add(task)) {
       startedTasks.add(task);
@@ -121,7 +123,7 @@ public final class TaskScheduler {
   public void withdrawTask(Task task) {
     activeTasks.remove(task);
     startedTasks.remove(task);
-    task.missingBlocks.clear();
+    task.missingBlocks = List.of();
     List.copyOf(task.attempts).forEach(attempts::cancelAttempt);
   }
 
@@ -310,16 +312,11 @@ public final class TaskScheduler {
         runMillis,
         context.getTimeMillis() - attempt.launchMillis - runMillis);
     task.output = task.acceptOutput(output);
-    for (List<Block> stream : task.streams.values()) {
+    for (List<Block> stream : task.getStreams().values()) {
       stream.forEach(block -> block.limitReplicas(1));
       supersededBlocks.addAll(stream);
     }
-    task.streams.clear();
-    for (TaskOutput.Stream stream : output.streams()) {
-      task.streams.put(
-          stream.kind(),
-          stream.blocks().stream().map(info -> attempt.output.getBlock(info.blockId())).toList());
-    }
+    task.setStreams(output, info -> attempt.output.getBlock(info.blockId()));
     withdrawTask(task);
     context.recordProgress();
   }
@@ -379,7 +376,7 @@ public final class TaskScheduler {
           attempts.cancelAttempt(attempt);
         }
       }
-      task.streams.values().forEach(stream -> stream.forEach(blocks::retireBlock));
+      task.getStreams().values().forEach(stream -> stream.forEach(blocks::retireBlock));
     }
   }
 }

@@ -332,7 +332,7 @@ final class WorkerSelector {
               - prefetchBonus * placement.getPrefetchShare(worker)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST
-                  * (Collections.frequency(task.failedWorkers, worker)
+                  * (Collections.frequency(task.getFailedWorkers(), worker)
                       + (reachesInput(task, worker) ? 0 : 1));
       if (localBytes.containsKey(worker)) {
         cost -= localityBonus * localBytes.getOrDefault(worker, 0L) / workBytes;
