@@ -26,18 +26,19 @@ public final class ParallelMerge {
   private record MergeThread(
       int index, EdgeBuffer window, IntFunction<EdgeBatch> readEdges, BatchSorter sorter) {}
 
-  /**
-   * Allocates {@link #getRequiredBytes}, for at most {@link EdgeBatch#MAX_CAPACITY} runs.
-   *
-   * @param readerFactory is called once per thread with a number of edges. Its function returns up
-   *     to that many more edges of a run, or none at the run's end.
-   */
+  /** Creates the reader of one thread. */
+  interface ReaderFactory {
+    /** The function returns up to {@code maxEdges} more edges of a run, or none at its end. */
+    IntFunction<EdgeBatch> createReader(int thread, int maxEdges);
+  }
+
+  /** Allocates {@link #getRequiredBytes}, for at most {@link EdgeBatch#MAX_CAPACITY} runs. */
   ParallelMerge(
       TaskContext context,
       VertexDomain domain,
       int runCount,
       int threadCount,
-      IntFunction<IntFunction<EdgeBatch>> readerFactory) {
+      ReaderFactory readerFactory) {
     int slotEdges = getSlotEdges(runCount, threadCount);
     EdgeBuffer window =
         new EdgeBuffer(context.getMemory(), domain, getWindowCapacity(runCount, threadCount));
@@ -51,7 +52,7 @@ public final class ParallelMerge {
                         new MergeThread(
                             index,
                             window.createView(),
-                            readerFactory.apply(BlockMerge.getReadEdges(slotEdges)),
+                            readerFactory.createReader(index, BlockMerge.getReadEdges(slotEdges)),
                             new BatchSorter(EdgeBatch.MAX_CAPACITY)))
                 .toList());
     this.runCount = runCount;
@@ -61,8 +62,8 @@ public final class ParallelMerge {
   public static void mergeBuffers(
       TaskContext context, VertexDomain domain, List<EdgeBuffer> buffers, ParallelEdgeSink sink) {
     long[] positions = new long[buffers.size()];
-    IntFunction<IntFunction<EdgeBatch>> readerFactory =
-        capacity -> {
+    ReaderFactory readerFactory =
+        (_, capacity) -> {
           EdgeBatch edges = new EdgeBatch(capacity);
           return run -> {
             EdgeBuffer buffer = buffers.get(run);

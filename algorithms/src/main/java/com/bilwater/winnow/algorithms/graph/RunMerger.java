@@ -6,7 +6,7 @@ import com.bilwater.winnow.core.round.TaskMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Merges sorted runs of edges as streams, with a {@link BlockMerge}.
@@ -54,56 +54,58 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
    * Merges {@code runCount} inputs of a task, from {@code firstInput} on, into {@code sink}.
    *
    * @param weighted whether the runs have a weight column
-   * @param assignKeys sets the keys of each batch read, if the runs are not sorted by weight
+   * @param prepareEdges sees each batch read. It may remove edges, and sets the keys if the runs
+   *     are not sorted by weight.
    */
   public void mergeRuns(
       TaskContext context,
       int firstInput,
       VertexDomain domain,
       boolean weighted,
-      Consumer<EdgeBatch> assignKeys,
+      Consumer<EdgeBatch> prepareEdges,
       SortedEdgeSink sink) {
     readRuns(
         context,
         firstInput,
         weighted,
-        assignKeys,
+        (edges, _) -> prepareEdges.accept(edges),
         readerFactory -> {
           EdgeBuffer window = new EdgeBuffer(context.getMemory(), domain, getWindowCapacity());
           new BlockMerge(window, runCount, getSlotEdges())
-              .mergeEdges(readerFactory.apply(BlockMerge.getReadEdges(getSlotEdges())), sink);
+              .mergeEdges(
+                  readerFactory.createReader(0, BlockMerge.getReadEdges(getSlotEdges())), sink);
         });
   }
 
   /**
    * Like {@link #mergeRuns}, with the additional memory and records of a {@link ParallelMerge}.
-   * Threads call {@code assignKeys} concurrently.
+   * Threads call {@code prepareEdges} concurrently, each with its index.
    */
   public void mergeRunsInParallel(
       TaskContext context,
       int firstInput,
       VertexDomain domain,
       boolean weighted,
-      Consumer<EdgeBatch> assignKeys,
+      ObjIntConsumer<EdgeBatch> prepareEdges,
       int threadCount,
       ParallelEdgeSink sink) {
     readRuns(
         context,
         firstInput,
         weighted,
-        assignKeys,
+        prepareEdges,
         readerFactory ->
             new ParallelMerge(context, domain, runCount, threadCount, readerFactory)
                 .mergeEdges(sink));
   }
 
-  /** Opens the runs, and gives {@code merge} the reader factory of a {@link ParallelMerge}. */
+  /** Opens the runs, and gives {@code merge} a factory of their readers. */
   private void readRuns(
       TaskContext context,
       int firstInput,
       boolean weighted,
-      Consumer<EdgeBatch> assignKeys,
-      Consumer<IntFunction<IntFunction<EdgeBatch>>> merge) {
+      ObjIntConsumer<EdgeBatch> prepareEdges,
+      Consumer<ParallelMerge.ReaderFactory> merge) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     List<RecordReader> readers = new ArrayList<>();
     try {
@@ -113,15 +115,15 @@ public record RunMerger(int runCount, int pageRows, int prefetchPages) {
                 input, input + 1, getReaderBytes(), (long) prefetchPages * pageRows));
       }
       merge.accept(
-          capacity -> {
+          (thread, capacity) -> {
             EdgeReader edgeReader = new EdgeReader(weighted, capacity);
             return run -> {
-              if (edgeReader.readEdges(readers.get(run))) {
-                assignKeys.accept(edgeReader.getEdges());
-              } else {
-                edgeReader.getEdges().setSize(0);
+              EdgeBatch edges = edgeReader.getEdges();
+              edges.setSize(0);
+              while (edges.getSize() == 0 && edgeReader.readEdges(readers.get(run))) {
+                prepareEdges.accept(edges, thread);
               }
-              return edgeReader.getEdges();
+              return edges;
             };
           });
     } finally {

@@ -58,7 +58,13 @@ record WindowMerge(MatchingGraph graph, RunMerger merger, int threadCount) {
       merger.mergeRuns(context, 0, domain, graph.weighted(), assignKeys, adapter);
     } else {
       merger.mergeRunsInParallel(
-          context, 0, domain, graph.weighted(), assignKeys, threadCount, adapter);
+          context,
+          0,
+          domain,
+          graph.weighted(),
+          (edges, _) -> assignKeys.accept(edges),
+          threadCount,
+          adapter);
     }
   }
 

@@ -73,7 +73,7 @@ final class CostModel {
   /** The time of a range that reads {@linkplain JoinRuns join runs}, relative to that without. */
   private static final double JOIN_RUN_FRACTION = 0.85;
 
-  private static final int MAX_RANGE_COUNT = 16;
+  private static final int MAX_RANGE_COUNT = 32;
   private static final long MIN_RANGE_RECORDS = 8192;
 
   /** Above the time of a commit, so that a round is added only for a clear gain. */
@@ -174,7 +174,8 @@ final class CostModel {
         // The highest range still reads every edge, which a single thread does from few machines.
         double minNanos = stage.operation().threadCount() == 1 ? readNanos : 0;
         double rangeNanos =
-            joinFraction * Math.max(minNanos, taskNanos * TaskInput.estimateTimeFraction(count));
+            joinFraction
+                * Math.max(minNanos, taskNanos * TaskInput.estimateTimeFraction(count, runCount));
         double splitCost =
             estimateStage(pass.scope(), stage.operation(), groups, count, rangeNanos, records)
                 + (count - 1) * (RANGE_NANOS + servingNanos);

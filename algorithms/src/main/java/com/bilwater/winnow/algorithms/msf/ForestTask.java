@@ -65,20 +65,32 @@ final class ForestTask {
    */
   byte[] mergeInputs(Operation.Merge merge) {
     VertexDomain domain = task.groups().domain();
+    RangeFilter range = new RangeFilter(task);
     List<UnionFind> components;
     if (merge.threadCount() == 1) {
       components = List.of(new UnionFind(createVertices()));
       SpanningForestFilter forest =
           new SpanningForestFilter(task, components.getFirst(), labels, this::writeEdges);
       joinSplits(merge.joinScanner(), (edges, _) -> forest.joinEdges(edges));
-      merge.merger().mergeRuns(context, 0, domain, true, _ -> {}, forest);
+      merge
+          .merger()
+          .mergeRuns(
+              context, 0, domain, true, edges -> range.keepRange(edges, forest::joinEdges), forest);
     } else {
       ParallelForestFilter forest = createParallelFilter(merge.threadCount());
       components = forest.getComponents();
       joinSplits(merge.joinScanner(), (edges, split) -> forest.joinEdges(split, edges));
       merge
           .merger()
-          .mergeRunsInParallel(context, 0, domain, true, _ -> {}, merge.threadCount(), forest);
+          .mergeRunsInParallel(
+              context,
+              0,
+              domain,
+              true,
+              (edges, thread) ->
+                  range.keepRange(edges, preceding -> forest.joinEdges(thread, preceding)),
+              merge.threadCount(),
+              forest);
     }
     output.endRun();
     return finishTask(components);

@@ -60,7 +60,10 @@ final class ParallelForestFilter implements ParallelEdgeSink {
     return List.copyOf(components);
   }
 
-  /** Joins edges in no particular order. Threads may call this at once, but not during a merge. */
+  /**
+   * Joins edges in no particular order. Threads may call this at once, but only before the first
+   * wave.
+   */
   void joinEdges(int thread, EdgeBatch edges) {
     filters.get(thread).joinEdges(edges);
   }

@@ -88,6 +88,41 @@ final class SortedRuns {
             summaries, sliceRange(Edge.MIN, limits.get(low)), joinRuns, limits.subList(0, low + 1));
   }
 
+  /**
+   * Returns a position, up to {@link #getEnd}, that about {@code edgeCount} edges precede. Runs of
+   * one distribution have nearly the same quantiles, so it interpolates between those.
+   */
+  Edge estimatePosition(long edgeCount) {
+    long stepRecords = runs.stream().mapToLong(run -> summaries.get(run.task()).step()).sum();
+    long wholeStepRecords = edgeCount - edgeCount % Math.max(1, stepRecords);
+    SortedRuns lower = selectPrefix(wholeStepRecords);
+    SortedRuns upper = selectPrefix(wholeStepRecords + stepRecords);
+    long lowerCount = Runs.countRecords(lower.runs);
+    long upperCount = Runs.countRecords(upper.runs);
+    Edge low = lower.getEnd();
+    Edge high = upper.getEnd();
+    if (upperCount <= edgeCount) {
+      return high;
+    }
+    if (low.equals(Edge.MIN) || high.key() == Edge.MAX.key()) {
+      return low;
+    }
+    double fraction = (double) (edgeCount - lowerCount) / (double) (upperCount - lowerCount);
+    Edge position =
+        low.key() == high.key()
+            ? new Edge(
+                low.key(),
+                interpolateValue(low.lowerId(), high.lowerId(), fraction),
+                Long.MIN_VALUE)
+            : new Edge(
+                interpolateValue(low.key(), high.key(), fraction), Long.MIN_VALUE, Long.MIN_VALUE);
+    return Collections.max(List.of(low, position));
+  }
+
+  private static long interpolateValue(long low, long high, double fraction) {
+    return Math.clamp((long) ((double) low * (1 - fraction) + (double) high * fraction), low, high);
+  }
+
   /** Returns slices with all edges from {@code start} to {@code end}, exclusive, and few others. */
   List<Run> sliceRange(Edge start, Edge end) {
     List<Run> slices = new ArrayList<>();

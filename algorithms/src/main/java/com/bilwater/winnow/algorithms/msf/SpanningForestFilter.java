@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.msf;
 
-import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.SortedEdgeSink;
 import java.util.function.Consumer;
@@ -65,9 +64,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
 
   @Override
   public void pruneEdges(EdgeBatch edges) {
-    if (task.end().key() < Edge.MAX.key()) {
-      edges.keepEdgesBefore(task.end(), candidates);
-    }
+
     if (rejectionBalance > 0) {
       int candidateCount = findCandidates(edges);
       recordRejections(edges.getSize() - candidateCount, 0);

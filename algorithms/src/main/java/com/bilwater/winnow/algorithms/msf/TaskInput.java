@@ -19,17 +19,24 @@ record TaskInput(List<Run> runs, List<Run> precedingRuns, Edge start, Edge end) 
   /** The time to join a preceding edge, relative to that of merging and writing it. */
   private static final double JOIN_TIME_FRACTION = 0.35;
 
+  /** Each further this many runs make merging an edge slower by the time to join it. */
+  private static final double RUNS_PER_JOIN_TIME = 95;
+
+  private static final int BASE_RUN_COUNT = 16;
+
   /** Splits a merge into at most {@code rangeCount} ascending ranges that take equally long. */
   static List<TaskInput> splitRanges(SortedRuns runs, int rangeCount) {
     List<TaskInput> inputs = new ArrayList<>();
     long recordCount = Runs.countRecords(runs.getRuns());
+    int runCount = runs.getRuns().size();
     Edge start = Edge.MIN;
     for (int count = 1; count <= rangeCount; count++) {
-      double fraction = estimateTimeFraction(rangeCount) / estimateTimeFraction(count);
+      double fraction =
+          estimateTimeFraction(rangeCount, runCount) / estimateTimeFraction(count, runCount);
       Edge end =
           count == rangeCount
               ? runs.getEnd()
-              : runs.selectPrefix((long) (fraction * recordCount)).getEnd();
+              : runs.estimatePosition((long) (fraction * recordCount));
       List<Run> slices = runs.sliceRange(start, end);
       if (start.compareTo(end) < 0 && !slices.isEmpty()) {
         inputs.add(new TaskInput(slices, runs.sliceBefore(start), start, end));
@@ -39,8 +46,12 @@ record TaskInput(List<Run> runs, List<Run> precedingRuns, Edge start, Edge end) 
     return inputs;
   }
 
-  /** Returns the time of each of {@code rangeCount} ranges, relative to that of a single merge. */
-  static double estimateTimeFraction(int rangeCount) {
-    return JOIN_TIME_FRACTION / (1 - StrictMath.pow(1 - JOIN_TIME_FRACTION, rangeCount));
+  /**
+   * Returns the time of each of {@code rangeCount} ranges, relative to a whole merge of few runs.
+   */
+  static double estimateTimeFraction(int rangeCount, double runCount) {
+    double mergeTime =
+        1 / JOIN_TIME_FRACTION + Math.max(0, runCount - BASE_RUN_COUNT) / RUNS_PER_JOIN_TIME;
+    return JOIN_TIME_FRACTION / (1 - StrictMath.pow(1 - 1 / mergeTime, rangeCount));
   }
 }

@@ -33,26 +33,13 @@ final class TaskOutput {
       run = context.startRun(task.outputKind(), partition);
     }
     if (task.isLastStage()) {
-      removeEdgesBeforeStart(edges);
+
       removeExcludedSuffix(edges);
       addWeights(edges.getKeys(), edges.getSize());
     } else if (task.reportsQuantiles()) {
       quantiles.addEdges(edges);
     }
     writer.writeEdges(edges, run);
-  }
-
-  private void removeEdgesBeforeStart(EdgeBatch edges) {
-    int low = 0;
-    for (int high = edges.getSize(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (edges.getEdge(middle).compareTo(task.start()) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    edges.removeFirstEdges(low);
   }
 
   private void removeExcludedSuffix(EdgeBatch edges) {
