@@ -73,3 +73,17 @@ rows of the profile. The largest parts are the client's HTTPS in a new JVM, the 
 - **One key share in the client** (`jdk.tls.namedGroups=x25519`) gave 6.09-6.55 s, which is no gain.
 - **Low thresholds for the client's intrinsics** gave 5.79-6.41 s alone, and 4.85-4.98 s with the other two client options. They would repeat
   `CipherCompilerOptions` in the launcher for under 1% of a night, and were left out.
+
+## Back to the library's record encoder
+
+`RecordCipher` built each record's header and associated data itself, which is protocol code that the library already has. Commit 283902b removed it and left only
+the adapter to the JDK's cipher. Bouncy Castle allocates an array per record, which is then copied to the output buffer.
+
+`TransportBenchmark` with both ends on one core of an idle machine, second GB, three alternating runs, in GB/s:
+
+| Young generation | `RecordCipher` | Library |
+|---|---|---|
+| 128 MiB, as on a worker of 6 GiB | 0.619, 0.785, 0.773 | 0.602, 0.609, 0.588 |
+| 9 MiB, as on a worker of 256 MiB | 0.522, 0.616, 0.701 | 0.418, 0.628, 0.628 |
+
+By the medians of the first row it costs 0.37 CPU-s per GB sent. That is 0.7 of a production machine's 46 CPU-s, mostly in copies that wait for idle cores (derived).
