@@ -39,6 +39,7 @@ final class KMeansProgram implements JobProgram {
   private int roundIndex;
   private int candidateCount;
   private CostEstimate costEstimate = CostEstimate.UNKNOWN;
+  private double remainingCost;
 
   /** The lowest estimate of any seeding round. */
   private double effectiveRowCount = Double.POSITIVE_INFINITY;
@@ -116,7 +117,7 @@ final class KMeansProgram implements JobProgram {
   }
 
   private SampleSpec getSampleSpec(RoundLayout round) {
-    return schedule.getSampleSpec(round.index(), candidateCount, costEstimate);
+    return schedule.getSampleSpec(round.index(), candidateCount, remainingCost);
   }
 
   private int getRowStride(RoundLayout round) {
@@ -208,7 +209,12 @@ final class KMeansProgram implements JobProgram {
       candidateCount = (int) Runs.countRecords(centers);
       SelectTask.Estimates estimates =
           RecordCodec.decode(SelectTask.Estimates.class, reduceOutput.summaries().getFirst());
-      costEstimate = round.index() == 0 ? estimates.cost() : costEstimate;
+      if (round.index() == 0) {
+        costEstimate = estimates.cost();
+        remainingCost = costEstimate.computeTotalCost();
+      } else {
+        remainingCost = costEstimate.computeRemainingCost(estimates.threshold());
+      }
       effectiveRowCount = Math.min(effectiveRowCount, estimates.effectiveRowCount());
       if (estimates.endsSeeding()) {
         KMeansPlanner remaining = planner.endSeedingEarly();

@@ -53,10 +53,12 @@ record SelectTask(
    * The task's summary. The estimates apply only to unweighted input.
    *
    * @param cost unknown unless this is a first round that dropped points
+   * @param threshold about the lowest priority that the round kept or would have kept
    * @param effectiveRowCount the estimate of {@link CostConcentration}, or infinity without one
    * @param endsSeeding whether the round kept a sample that makes the next one unnecessary
    */
-  record Estimates(CostEstimate cost, double effectiveRowCount, boolean endsSeeding) {}
+  record Estimates(
+      CostEstimate cost, double threshold, double effectiveRowCount, boolean endsSeeding) {}
 
   /** Creates the task for the output of {@link SampleTask}s, and appends its {@code inputs}. */
   static SelectTask create(
@@ -124,6 +126,10 @@ record SelectTask(
             && SampleSufficiency.isSufficient(candidates, sample.getPoints(), order);
     int keptCount =
         Math.min(sample.getPoints().getCount(), endsSeeding ? spec.size() : spec.keptCount());
+    double keptThreshold =
+        keptCount < spec.keptCount()
+            ? spec.minPriority()
+            : sample.getPoints().getWeight(order.getIndex(keptCount - 1));
     for (int position = 0; position < keptCount; position++) {
       candidates.addPoint(sample.getPoints().getPoint(order.getIndex(position), point), 1);
     }
@@ -133,8 +139,9 @@ record SelectTask(
     CostEstimate cost =
         rowsPerPoint < MIN_ROWS_PER_POINT
             ? CostEstimate.UNKNOWN
-            : CostEstimate.create(candidates, tree, rowsPerPoint * candidates.getCount());
-    return RecordCodec.encode(Estimates.class, new Estimates(cost, effectiveRowCount, endsSeeding));
+            : CostEstimate.create(candidates, tree, rowsPerPoint);
+    return RecordCodec.encode(
+        Estimates.class, new Estimates(cost, keptThreshold, effectiveRowCount, endsSeeding));
   }
 
   private void readTier(TaskContext context, int tier, DistinctSample sample, double[] point) {

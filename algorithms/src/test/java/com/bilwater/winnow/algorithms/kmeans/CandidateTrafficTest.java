@@ -26,7 +26,7 @@ class CandidateTrafficTest {
     JobOutcome large = runJob(8_800_000, 48);
     assertTrue(large.taskCount() > 3 * small.taskCount(), "task count " + large.taskCount());
     assertEquals(small.getCount("candidate_count"), large.getCount("candidate_count"));
-    for (int round = 0; round < 2; round++) {
+    for (int round = 0; round < 3; round++) {
       StateTraffic expected = small.stateTraffic().get(round);
       StateTraffic actual = large.stateTraffic().get(round);
       String label = "seed %d: %s against %s".formatted(round + 1, actual, expected);

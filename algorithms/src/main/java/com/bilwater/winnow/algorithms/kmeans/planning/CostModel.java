@@ -38,6 +38,9 @@ public class CostModel {
   /** Reclustering takes about as long as this many searches per candidate. */
   private static final double RECLUSTER_SEARCH_COUNT = 4;
 
+  /** Reclustering in every map task takes cores from other jobs, so it counts this many times. */
+  private static final double REPEATED_RECLUSTER_FACTOR = 4;
+
   /** The time of a search in a k-d tree during reclustering. */
   private static final double TREE_SEARCH_NANOS = 1500;
 
@@ -105,7 +108,7 @@ public class CostModel {
         estimateMergeNanos(
             schedule.getFormat(phase, 1), schedule.getMaxShuffledCount(cellCount, taskCount));
     // After several reducers, every map task of the next round repeats the reclustering.
-    if (phase == Phase.WEIGH && mergeNanos < estimateReclusterNanos()) {
+    if (phase == Phase.WEIGH && mergeNanos < REPEATED_RECLUSTER_FACTOR * estimateReclusterNanos()) {
       return 1;
     }
     int maxCount =

@@ -66,11 +66,8 @@ public record Schedule(
   /** The rows that the first seeding round considers per candidate; the surplus covers repeats. */
   private static final double UNIFORM_OVERSAMPLING = 4;
 
-  /** The same for the second round; the surplus covers the error of the {@link CostEstimate}. */
+  /** The same for later rounds; the surplus covers the error of the {@link CostEstimate}. */
   private static final double COST_OVERSAMPLING = 1.4;
-
-  /** The same for the third round; the surplus also covers the cost that the second removes. */
-  private static final double BULK_OVERSAMPLING = 2.2;
 
   /** The precision of a sampled offset, whose rounding error is far below the sampling error. */
   private static final int SAMPLED_BIN_BITS = 6;
@@ -217,16 +214,12 @@ public record Schedule(
    * minimum priority depends on the sample size and the distribution, but not on the row count.
    *
    * @param candidateCount the candidates of the earlier rounds
-   * @param cost the estimate of the first round
+   * @param cost a low estimate of the cost against those candidates, or 0
    */
-  public SampleSpec getSampleSpec(int index, int candidateCount, CostEstimate cost) {
+  public SampleSpec getSampleSpec(int index, int candidateCount, double cost) {
     int size = Math.min(getMaxSampleSize(index), maxCandidateCount - candidateCount);
     double totalPriority =
-        switch (index) {
-          case 0 -> (double) rowCount / UNIFORM_OVERSAMPLING;
-          case 1 -> cost.totalCost() / COST_OVERSAMPLING;
-          default -> cost.bulkCost() / BULK_OVERSAMPLING;
-        };
+        index == 0 ? (double) rowCount / UNIFORM_OVERSAMPLING : cost / COST_OVERSAMPLING;
     return new SampleSpec(
         size,
         Math.min(size, sampleSizes.get(index)),
