@@ -31,3 +31,14 @@ Because a wrong skip now costs only time, the listing also skips workers that ar
 A task that fails with `INPUT_NOT_FOUND`, `INPUT_NOT_ALLOWED` or `INPUT_UNREADABLE` tries up to 8 workers, and the job avoids each for 10 s.
 The first version also did this for a listing whose client had offered an upload. The simulation reported 7 wasted attempts for every
 upload, so such a listing still fails at once, and the upload is its fallback.
+
+## Many small parts
+
+A load task's rows are consecutive, and a task ran only where all of its parts were. So 20,000 small parts that alternate between workers
+needed 20,000 tasks, whose 1.2 KB each exhausted the 36 MiB heap of a driver's host.
+
+| Option | Outcome |
+|---|---|
+| Group the parts by holder | Rejected: row numbers, and so samples, would depend on which copies exist |
+| Combine neighbors with a common holder, and refuse beyond 12,000 tasks | Built in 0eb725c. One of four runs near that limit still ran out of heap, and it refused inputs within the documented file limit |
+| Beyond about 4,000 tasks, read the other workers' parts over the network | Kept. A reload uses the same reads when no worker has all of its parts |

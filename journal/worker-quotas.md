@@ -57,5 +57,4 @@ sixteenth of a slot's free share unless one block needs more. The writer enforce
   scan and delay it by as much. It needs a plan that leaves one worker free. The digest takes 0.5-0.9 s for 25M edges.
 - **Durability in inventories.** A successor driver confirms each input replica with a request of its own, in the background.
 - **Deletion with the next assignment**, and one network cost model for the planners and the driver.
-- **A bound on reruns after a stall.** If a writer is overdue when its load ends, every load task whose output has no second replica yet is rerun. Near the
-  limit on load tasks those reruns can still exhaust the host's heap: `reproduce_listing_out_of_memory.py` did so in one of four runs with 20,000 to 24,600 parts.
+- **A bound on reruns after a stall.** If a writer is overdue when its load ends, every load task whose output has no second replica yet is rerun. worker-parts.md says how the task count is bounded now.

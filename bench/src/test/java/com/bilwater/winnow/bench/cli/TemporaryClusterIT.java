@@ -3,6 +3,7 @@ package com.bilwater.winnow.bench.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.bench.cli.CommandRunner.Execution;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,6 +78,30 @@ class TemporaryClusterIT {
     assertThat(batch.readStdout() + batch.readStderr())
         .contains("1 of 3 jobs succeeded", "has 2 records in 1 files", "open.csv");
     assertThat(directory.resolve("results/each.csv")).content().contains("187.25");
+  }
+
+  /** Distinct parts alternate between the two workers, so most are read over the network. */
+  @Test
+  void loadsMoreAlternatingPartsThanTheDriverHasTasksFor() throws Exception {
+    Path partDirectory = Files.createDirectory(directory.resolve("parts"));
+    for (int index = 0; index < 3_000; index++) {
+      Files.writeString(partDirectory.resolve(index + ".csv"), index + "," + (index + 1) + ",2\n");
+    }
+    String largePart = "0,1,3\n".repeat(100_000) + "0,1,1\n";
+    Files.writeString(partDirectory.resolve("large.csv"), largePart);
+
+    JobStatus job =
+        CommandRunner.create(directory)
+            .runWinnow(
+                0,
+                "run msf --worker-parts distinct --output forest.csv --workers 2 --json --input"
+                    + " worker://"
+                    + partDirectory)
+            .readJson(JobStatus.class);
+
+    assertThat(job.input().recordCount()).isEqualTo(2 * 103_001);
+    assertThat(job.result().metrics().values()).containsEntry("total_weight", 5999.0);
+    assertThat(job.taskCount()).isLessThan(100);
   }
 
   /** SIGTERM runs the same shutdown hook as SIGINT, which a background build's children ignore. */

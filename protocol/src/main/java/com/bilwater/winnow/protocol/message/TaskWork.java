@@ -28,8 +28,16 @@ public sealed interface TaskWork {
    *
    * @param workerPart whether it is on the worker's own disk, where a program may still be writing
    *     it
+   * @param remoteCopies set if the part is only on other workers
    */
-  record SourceFile(InputFile file, @Nullable List<StoredChunk> chunks, boolean workerPart) {}
+  record SourceFile(
+      InputFile file,
+      @Nullable List<StoredChunk> chunks,
+      boolean workerPart,
+      @Nullable List<PartCopy> remoteCopies) {}
+
+  /** A worker's copy of a part, with the version that it listed. */
+  record PartCopy(String address, String version) {}
 
   /** A raw block that holds a byte range of an uploaded file. */
   record StoredChunk(long offset, long length, long blockId, String address) {}

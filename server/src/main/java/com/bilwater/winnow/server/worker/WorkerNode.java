@@ -33,6 +33,7 @@ import com.bilwater.winnow.server.worker.health.HealthAgent;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
+import com.bilwater.winnow.server.worker.task.RemotePartSource;
 import com.bilwater.winnow.server.worker.task.TaskService;
 import com.bilwater.winnow.server.worker.task.WorkExecutor;
 import java.io.IOException;
@@ -121,7 +122,7 @@ public final class WorkerNode implements AutoCloseable {
         new InputStores(
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
     partLister = new PartLister(inputs, client);
-    WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, budget);
+    WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, client, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
       tasks.populateMemory();
@@ -254,6 +255,8 @@ public final class WorkerNode implements AutoCloseable {
         }
         case TaskMessage.GetSaturation _ -> Reply.of(new TaskMessage.Saturation(isSaturated()));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
+        case TaskMessage.ReadPart read ->
+            Reply.of(RemotePartSource.readPart(partLister.inputs(), read));
         case TaskMessage.CollectPartLists group -> Reply.of(partLister.collectPartLists(group));
         case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));
         case Message.Probe probe -> HealthAgent.answerProbe(probe);

@@ -90,6 +90,12 @@ final class WorkEvaluator {
 
   private RecordRange readSplits(List<TaskWork.SourceSplit> splits) {
     for (TaskWork.SourceSplit split : splits) {
+      if (split.source().remoteCopies() != null) {
+        if (split.source().remoteCopies().isEmpty()) {
+          throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, "No holder answers");
+        }
+        continue;
+      }
       if (split.source().chunks() == null) {
         job.input.requireVisible(split.source().file(), worker.address);
         continue;

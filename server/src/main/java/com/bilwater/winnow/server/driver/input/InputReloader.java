@@ -178,11 +178,6 @@ public final class InputReloader implements InputRecovery {
     }
     SourceTask.Source readSource =
         SourceTask.Source.describeRanges(ranges, Long.MAX_VALUE, null, access);
-    if (readSource.holders().isEmpty() && !ranges.getFirst().part().holders().isEmpty()) {
-      // No worker has all of the task's parts any more.
-      abandonedTasks.add(task);
-      return;
-    }
     context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
     Stage stage = new Stage("reloading", Stage.Output.RECOMPUTABLE);
     Task reload =

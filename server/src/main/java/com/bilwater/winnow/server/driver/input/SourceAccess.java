@@ -52,6 +52,25 @@ final class SourceAccess {
   }
 
   /**
+   * Returns whether each worker part in {@code ranges} can be read, and otherwise reports a wait.
+   */
+  boolean checkHolders(List<SourceSet.FileRange> ranges) {
+    for (SourceSet.FileRange range : ranges) {
+      List<WorkerState> holders = range.part().holders();
+      if (!holders.isEmpty() && holders.stream().noneMatch(WorkerState::isResponsive)) {
+        context.reportWait(
+            ErrorCode.INSUFFICIENT_WORKERS,
+            "one of the workers %s, which hold %s"
+                .formatted(
+                    holders.stream().map(holder -> holder.getInfo().id()).toList(),
+                    range.part().file().location()));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
    * Records that {@code task} failed on {@code worker}, and returns whether another worker remains
    * to be tried.
    */

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
@@ -329,25 +328,17 @@ public final class SourceLoader {
   }
 
   /**
-   * Divides the input into load tasks, and refuses it if those would exhaust the heap of the
-   * driver's host.
+   * Keeps the task count within the driver's heap, first with larger tasks. If consecutive parts
+   * are on different workers, tasks then read them over the network, because a task's rows are
+   * consecutive.
    */
   private void splitSources(long taskBytes) {
-    long maxTaskCount = getMaxTaskCount();
-    groups = getSources().splitFiles(taskBytes);
+    // The margin is for reruns and for the other drivers of this worker.
+    long maxTaskCount = getMaxTaskCount() / 3;
+    long groupBytes = Math.max(taskBytes, 2 * getSources().countBytes() / maxTaskCount);
+    groups = getSources().splitFiles(groupBytes);
     if (groups.size() > maxTaskCount) {
-      groups = getSources().splitFiles(taskBytes, true);
-    }
-    if (groups.size() > maxTaskCount) {
-      throw new WinnowException(
-          ErrorCode.INPUT_LIMIT_EXCEEDED,
-          ("%s needs %d load tasks, but worker %s has memory for %d; combine its parts, put parts"
-                  + " with consecutive names on the same workers, or raise the workers' --memory")
-              .formatted(
-                  locator.getLocation(),
-                  groups.size(),
-                  context.environment.getHost().id(),
-                  maxTaskCount));
+      groups = getSources().splitFiles(groupBytes, true);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,13 @@ record SourcePart(InputFile file, List<WorkerState> holders) {
   /** Returns the file with the version that {@code worker} must find when it reads the part. */
   InputFile getFile(WorkerState worker) {
     return holders.size() < 2 ? file : withVersion(getVersions().get(holders.indexOf(worker)));
+  }
+
+  List<TaskWork.PartCopy> listResponsiveCopies() {
+    return holders.stream()
+        .filter(WorkerState::isResponsive)
+        .map(holder -> new TaskWork.PartCopy(holder.getInfo().address(), getFile(holder).version()))
+        .toList();
   }
 
   /** Adds a copy. Holders stay in index order, so parts with the same holders have equal lists. */

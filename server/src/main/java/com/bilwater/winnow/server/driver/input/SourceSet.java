@@ -51,10 +51,12 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
 
   static TaskWork.SourceFile locateFile(
       SourcePart part, WorkerState reader, @Nullable Upload upload) {
+    boolean remote = !part.holders().isEmpty() && !part.holders().contains(reader);
     return new TaskWork.SourceFile(
-        part.getFile(reader),
+        remote ? part.file() : part.getFile(reader),
         upload == null ? null : upload.locateChunks(part.file()),
-        !part.holders().isEmpty());
+        !part.holders().isEmpty(),
+        remote ? part.listResponsiveCopies() : null);
   }
 
   static List<TaskWork.SourceSplit> locateSplits(
@@ -76,12 +78,8 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
     return splitFiles(groupBytes, false);
   }
 
-  /**
-   * Cuts the input likewise. With {@code anyCommonHolder} there are fewer groups, which fewer
-   * workers can read.
-   */
-  List<List<FileRange>> splitFiles(long groupBytes, boolean anyCommonHolder) {
-    List<WorkerState> commonHolders = new ArrayList<>();
+  /** Cuts the input likewise. With {@code holdersIgnored}, a task may read other workers' parts. */
+  List<List<FileRange>> splitFiles(long groupBytes, boolean holdersIgnored) {
     List<List<FileRange>> groups = new ArrayList<>();
     long freeBytes = 0;
     for (SourcePart part : parts) {
@@ -93,17 +91,15 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
         if (groups.isEmpty()
             || freeBytes < rangeBytes / 2
             || groups.getLast().size() == MAX_FILES_PER_TASK
-            || !(part.holders().equals(commonHolders)
-                || (anyCommonHolder && !Collections.disjoint(part.holders(), commonHolders)))) {
+            || !(holdersIgnored
+                || part.holders().equals(groups.getLast().getFirst().part().holders()))) {
           groups.add(new ArrayList<>());
-          commonHolders = new ArrayList<>(part.holders());
           freeBytes = groupBytes;
         }
         groups
             .getLast()
             .add(new FileRange(part, index * rangeBytes, Math.min(size, (index + 1) * rangeBytes)));
         freeBytes -= rangeBytes;
-        commonHolders.retainAll(part.holders());
       }
     }
     groups.replaceAll(List::copyOf);

@@ -21,7 +21,7 @@ public final class SourceTask extends Task {
   /**
    * What the task reads.
    *
-   * @param holders the only workers that see the files, or empty if all do
+   * @param holders the only workers that see the files, or empty if any worker can read them
    * @param upload the upload that provides the files, if any
    * @param access null if a failure on one worker ends the task
    */
@@ -131,7 +131,12 @@ public final class SourceTask extends Task {
 
   @Override
   protected boolean prepareInputs() {
-    return source.upload() == null || source.upload().isComplete();
+    if (source.upload() != null) {
+      return source.upload().isComplete();
+    }
+    return !source.holders().isEmpty()
+        || source.access() == null
+        || source.access().checkHolders(source.ranges());
   }
 
   @Override

@@ -13,7 +13,9 @@ import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.InputSampler;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.storage.TaskOutputWriter;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +32,23 @@ import org.jspecify.annotations.Nullable;
 final class InputTask {
   private final AttemptContext context;
   private final InputStore store;
+  private final RpcClient<Message> client;
   private final ReadSession session;
   private final MemoryReservation memory;
   private final InputReader reader;
 
-  /** The chunks of the uploaded files that are being read, by location. */
-  private final Map<String, List<TaskWork.StoredChunk>> chunksByLocation = new HashMap<>();
+  /** The files that are being read, by location. */
+  private final Map<String, TaskWork.SourceFile> sourcesByLocation = new HashMap<>();
 
   private @Nullable MemorySegment uploadBuffer;
 
   InputTask(
-      AttemptContext context, InputStore store, ReadSession session, MemoryReservation memory) {
+      AttemptContext context,
+      InputStore store,
+      RpcClient<Message> client,
+      ReadSession session,
+      MemoryReservation memory) {
+    this.client = client;
     this.context = context;
     this.store = store;
     this.session = session;
@@ -155,16 +164,17 @@ final class InputTask {
   }
 
   private InputFile registerFile(TaskWork.SourceFile source) {
-    List<TaskWork.StoredChunk> chunks = source.chunks();
-    if (chunks != null) {
-      chunksByLocation.put(source.file().location(), chunks);
-    }
+    sourcesByLocation.put(source.file().location(), source);
     return source.file();
   }
 
   private ByteSource openFile(InputFile file) throws IOException {
     context.checkCancellation();
-    List<TaskWork.StoredChunk> chunks = chunksByLocation.get(file.location());
+    TaskWork.SourceFile source = Objects.requireNonNull(sourcesByLocation.get(file.location()));
+    if (source.remoteCopies() != null) {
+      return new RemotePartSource(file, source.remoteCopies(), client);
+    }
+    List<TaskWork.StoredChunk> chunks = source.chunks();
     if (chunks == null) {
       return store.openFile(file);
     }

@@ -9,9 +9,11 @@ import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.TaskOutputWriter;
@@ -26,6 +28,7 @@ public final class WorkExecutor implements AttemptExecutor {
   private final AlgorithmRegistry algorithms;
   private final StorageService storage;
   private final InputStore inputStore;
+  private final RpcClient<Message> client;
   private final ParallelLoops loops;
   private final MemoryBudget budget;
   private final AtomicInteger roundTaskCount = new AtomicInteger();
@@ -34,7 +37,9 @@ public final class WorkExecutor implements AttemptExecutor {
       AlgorithmRegistry algorithms,
       StorageService storage,
       InputStore inputStore,
+      RpcClient<Message> client,
       MemoryBudget budget) {
+    this.client = client;
     this.budget = budget;
     this.algorithms = algorithms;
     this.storage = storage;
@@ -125,13 +130,13 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.ChecksumSplits work ->
           new ChecksumTask(context, inputStore, memory).checksumSplits(work);
       case TaskWork.InspectInput work ->
-          new InputTask(context, inputStore, session, memory).inspectInput(work);
+          new InputTask(context, inputStore, client, session, memory).inspectInput(work);
       case TaskWork.CountRecords work ->
-          new InputTask(context, inputStore, session, memory).countRecords(work);
+          new InputTask(context, inputStore, client, session, memory).countRecords(work);
       case TaskWork.SampleFile work ->
-          new InputTask(context, inputStore, session, memory).sampleFile(work);
+          new InputTask(context, inputStore, client, session, memory).sampleFile(work);
       case TaskWork.LoadInput work ->
-          new InputTask(context, inputStore, session, memory).loadInput(work, output);
+          new InputTask(context, inputStore, client, session, memory).loadInput(work, output);
       case TaskWork.DigestTable work ->
           RecordCodec.encode(
               TaskWork.TableDigest.class,

@@ -16,7 +16,6 @@ class SourceSetTest {
   private final WorkerState second = createWorker("b");
   private final WorkerState third = createWorker("c");
 
-  // Each part shares a holder with the next, but the first four have none in common.
   private final SourceSet sources =
       new SourceSet(
           List.of(
@@ -43,7 +42,7 @@ class SourceSetTest {
   }
 
   @Test
-  void splitFilesByAnyCommonHolderStartsAGroupWhereNoWorkerHoldsEveryPart() {
-    assertThat(sources.splitFiles(GROUP_BYTES, true)).map(List::size).containsExactly(3, 2);
+  void splitFilesCanIgnoreTheHolders() {
+    assertThat(sources.splitFiles(GROUP_BYTES, true)).map(List::size).containsExactly(5);
   }
 }
