@@ -36,8 +36,10 @@ still leaves the sample short. The first round's costs, clamped at their median,
 wrote 380,000 points for a sample of 15,500. Discounting each of those costs by the chance that the
 second round missed its group gives 60,000, and the same final costs.
 
-Sampling in the pass that weighs would keep a round free. I did not build it: its points get only
-estimated weights, and in the table above the last sample is half of the candidates.
+Sampling in the pass that weighs keeps a round free for a second Lloyd pass, but its points get only estimated
+weights. I compared it in a NumPy prototype that reclusters with scikit-learn, over 3 seeds and four inputs. Its medians
+were 1.007, 0.996, 0.960 and 1.010, against 1.005, 0.984, 0.955 and 1.006 for a third round with one pass. That is close,
+so it could give large inputs their fifth round back. I did not build it, because `weigh` would then have to filter every row.
 
 ## Keeping six rounds
 
