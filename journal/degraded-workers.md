@@ -36,7 +36,7 @@ A degraded worker is not treated as suspect by readers. Suspects get short timeo
 For two racks that are cut, drivers avoid both. Avoiding one is not enough, because its `worker://` parts are still loaded there, and tasks on the
 other could not read that output.
 
-## Measurements
+## Local measurements
 
 All on one shared 32-core machine with a load average of 20 to 80, one run each, so the times are only indications.
 
@@ -48,4 +48,39 @@ All on one shared 32-core machine with a load average of 20 to 80, one run each,
 | Simulation: 20 of 2,000 workers, six kinds of fault | Exactly those are excluded within 15 s. A job then takes 3,389 ms against 3,256 ms |
 | Simulation: 1,000 seeds of the degraded scenario | No invariant fails, and every job succeeds |
 
-This kernel has no `netem`, so real packet loss was not injected, nor was a disk with a capped rate.
+## On 32 real machines
+
+Commit d0a0b79, 3 cores and one 6 GiB worker per machine, 8 racks, TLS, a tunnelled network. The night is the 46 GB `fleet` night (seed 90217) as
+384 `worker://` parts with two copies, timed from the start of `winnow batch`. A fault in the middle starts 4 s in; the next night runs with it in place.
+All 17 nights had identical digests, and every job succeeded. The first two nights took 24.8 and 19.6 s; ratios are to the median of the later healthy ones.
+
+| Fault | Seconds | Worst ratio | Target | At 8a89c63, before submission |
+|---|---|---|---|---|
+| None | 15.6, 15.3, 17.5 | | | |
+| A 5 MiB/s disk, a 100 Mbit/s link and 10% loss, before | 19.5, 20.8, 18.7 | 1.33 | 1.25 | 4.7-12 |
+| The same in the middle | 23.5, 27.3, 21.0 | 1.75 | 1.5 | |
+| Two racks cut, before | 21.0, 23.3 | 1.49 | 1.5 | 5 or more, with refusals |
+| Two racks cut, in the middle | 26.4, 29.6 | 1.90 | 1.5 | |
+| 10% loss alone, before; in the middle | 20.7; 17.4 | 1.33 | 1.25 | 1.3-1.5 |
+
+So most targets are missed, and only the three faults together have three runs. A slow disk or link alone was not measured. In the second night with
+cut racks in the middle, two workers of the previous row were still excluded at its start. No healthy worker was excluded.
+
+| Fault | Seconds until it was reported |
+|---|---|
+| Slow disk | 2.2, 3.1, 3.0 |
+| Cut racks | 4.8, 4.4 |
+| 100 Mbit/s link | 16, 20, 19 |
+| 10% loss | Never |
+
+The link was found only near the end of the night, and once readmitted during the next. Its peers carried more than 20 MB/s, which excused its slow
+transfers too. Now a transfer of 0.5 s counts against the end that has little traffic, and a transfer below the rate is no sign of recovery. After a cut ended, the
+probes still in flight were reported as broken pairs for 0.3 s, which is now suppressed. These changes are tested in the simulation, but not measured on real machines.
+
+The lossy machine retransmitted 0.3% to 0.6% of its segments, and a healthy one up to 0.3%: the counter includes the tunnel's own segments, which are far more. Per-connection
+counters would separate them, but Java does not expose those.
+
+With cut racks, a quarter of the fleet is unused, which alone explains 1.33. In the middle, a moved driver also loads its input again.
+
+On 160 machines, one worker without an injected fault was excluded for transfers of 129 ms. It sent about 10 MB/s while tasks waited for its blocks, so the finding was probably right.
+It still cost 13 s, because its blocks were then read over that link, and not scanned in place.

@@ -48,6 +48,31 @@ class HealthDetectionTest {
   }
 
   @Test
+  void findsACongestedLinkWhileItsPeersAreBusy() {
+    startCluster(8, 0);
+    cluster
+        .getWorkers()
+        .forEach(
+            worker -> worker.health.load = new HealthReport.Load(true, 100 << 20, 100 << 20, 0));
+    getHealth(3).load = new HealthReport.Load(true, 12 << 20, 12 << 20, 0);
+    getHealth(3).linkBytesPerMilli = 2_000;
+    expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @Test
+  void keepsASlowLinkExcludedWhileTheFleetIsBusy() {
+    startCluster(8, 0);
+    loop.advanceTime(10_000);
+    getHealth(3).linkBytesPerMilli = 12_500;
+    expectDegradedWorkers(Set.of("worker-3"));
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      worker.health.linkBytesPerMilli = Math.min(worker.health.linkBytesPerMilli, 25_000);
+    }
+    loop.advanceTime(30_000);
+    assertThat(getDegradedIds()).containsExactly("worker-3");
+  }
+
+  @Test
   void excusesBusyDisksAndLinks() {
     startCluster(8, 0);
     getHealth(1).delayDisk(4_000);
@@ -124,6 +149,7 @@ class HealthDetectionTest {
 
     cluster.network.partitions.clear();
     assertThat(loop.runUntil(() -> getFleet().getBrokenPaths().isEmpty(), 5_000)).isTrue();
+    expectDegradedWorkers(Set.of());
   }
 
   @Test

@@ -21,6 +21,7 @@ final class LinkAssessment {
   private static final int WINDOW_SAMPLE_COUNT = 4;
   private static final int MIN_SLOW_SAMPLE_COUNT = 3;
   private static final int MAX_SAMPLE_AGE_INTERVALS = 12;
+  private static final int MAX_FAULT_SAMPLE_AGE_INTERVALS = 40;
 
   /** A link that carries this much is busy, and one that carries less while idle is slow. */
   private static final long HEALTHY_BYTES_PER_SECOND = 20_000_000;
@@ -56,20 +57,36 @@ final class LinkAssessment {
             : ProbePlan.SLOW_PROBE_MILLIS;
     boolean strict = idle || sender.finding != null || receiver.finding != null;
     double slowdown = (double) millis / typicalMillis;
+    boolean verySlow =
+        millis >= ProbePlan.SLOW_PROBE_MILLIS && slowdown >= MIN_LONG_TRANSFER_SLOWDOWN;
+    boolean belowRate = (double) millis >= minRateMillis;
     boolean slow =
-        (millis >= ProbePlan.SLOW_PROBE_MILLIS && slowdown >= MIN_LONG_TRANSFER_SLOWDOWN)
+        verySlow
             || (warmedUp
-                && (double) millis >= minRateMillis
+                && belowRate
                 && slowdown >= (strict ? MIN_IDLE_SLOWDOWN : MIN_BUSY_SLOWDOWN));
-    boolean explained =
-        sender.isExcused(nowMillis)
-            || receiver.isExcused(nowMillis)
-            || Math.max(senderLoad.sentBytesPerSecond(), receiverLoad.receivedBytesPerSecond())
-                >= HEALTHY_BYTES_PER_SECOND;
-    if (!(slow && explained)) {
-      addSample(sender.sentSamples, new Sample(receiver, nowMillis, millis, slow));
-      addSample(receiver.receivedSamples, new Sample(sender, nowMillis, millis, slow));
+    boolean excused = sender.isExcused(nowMillis) || receiver.isExcused(nowMillis);
+    boolean explainedByPeer =
+        !verySlow && (isCarryingTraffic(sender) || isCarryingTraffic(receiver));
+    for (ObservedWorker end : List.of(sender, receiver)) {
+      // While the whole fleet is busy, a transfer below the rate shows no recovery.
+      boolean inconclusive =
+          slow
+              ? excused || explainedByPeer || isCarryingTraffic(end)
+              : belowRate && end.finding != null && !isCarryingTraffic(end);
+      if (!inconclusive) {
+        boolean sent = end.equals(sender);
+        addSample(
+            sent ? end.sentSamples : end.receivedSamples,
+            new Sample(sent ? receiver : sender, nowMillis, millis, slow));
+      }
     }
+  }
+
+  private static boolean isCarryingTraffic(ObservedWorker worker) {
+    HealthReport.Load load = worker.report.load();
+    return Math.max(load.sentBytesPerSecond(), load.receivedBytesPerSecond())
+        >= HEALTHY_BYTES_PER_SECOND;
   }
 
   private static void addSample(Deque<Sample> samples, Sample sample) {
@@ -101,7 +118,11 @@ final class LinkAssessment {
               !findings.containsKey(sample.peer())
                   && sample.peer().finding == null
                   && nowMillis - sample.timeMillis()
-                      <= (long) MAX_SAMPLE_AGE_INTERVALS * worker.plan.intervalMillis();
+                      <= (long)
+                              (worker.finding == null
+                                  ? MAX_SAMPLE_AGE_INTERVALS
+                                  : MAX_FAULT_SAMPLE_AGE_INTERVALS)
+                          * worker.plan.intervalMillis();
       long millis =
           Math.max(
               measureSlowness(worker.sentSamples, evidence),

@@ -28,6 +28,7 @@ final class PathAssessment {
     }
   }
 
+  private final Map<BrokenPath, Long> cutMillisByRacks = new HashMap<>();
   private Map<BrokenPath, Long> firstFailureMillisByPair = Map.of();
 
   /** Returns the broken paths, and adds the unreachable workers to {@code findings}. */
@@ -39,6 +40,7 @@ final class PathAssessment {
     Set<BrokenPath> paths = new LinkedHashSet<>();
     if (workers.stream().allMatch(worker -> worker.report.unreachableAddresses().isEmpty())) {
       firstFailureMillisByPair = Map.of();
+      cutMillisByRacks.clear();
       return paths;
     }
     List<Edge> edges = listEdges(workers, workersByAddress);
@@ -50,12 +52,20 @@ final class PathAssessment {
         (path, rackEdges) -> {
           if (!path.first().isEmpty() && !path.first().equals(path.second()) && isCut(rackEdges)) {
             paths.add(path);
+            cutMillisByRacks.put(path, nowMillis);
           }
         });
     edges.removeIf(edge -> !BrokenPath.isReachable(paths, edge.prober().info, edge.peer().info));
     findIsolatedWorkers(groupEdges(edges, Edge::peer), "cannot reach it", findings);
     findIsolatedWorkers(groupEdges(edges, Edge::prober), "do not answer it", findings);
     removeEdgesOfFaultyWorkers(edges, findings);
+    // After two racks are joined again, some of their probes are still waiting for a timeout.
+    edges.removeIf(
+        edge ->
+            nowMillis - 2L * edge.prober().plan.getTimeoutMillis()
+                < cutMillisByRacks.getOrDefault(
+                    BrokenPath.createForRacks(edge.prober().info, edge.peer().info),
+                    Long.MIN_VALUE));
     addBrokenPairs(edges, paths, nowMillis);
     return paths.stream()
         .limit(MAX_PATH_COUNT)
