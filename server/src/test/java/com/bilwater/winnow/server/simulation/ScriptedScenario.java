@@ -81,7 +81,7 @@ abstract class ScriptedScenario {
   }
 
   JobEntry getEntry() {
-    return cluster.catalog.getJob(1);
+    return cluster.catalog.getJob(Math.max(1, cluster.catalog.getLastJobId()));
   }
 
   SimulatedWorker getDriverHost() {

@@ -7,8 +7,13 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.output.StoreLatency;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A worker slows down in the middle of a job. */
 class SlowWorkerTest extends ScriptedScenario {
@@ -135,6 +140,73 @@ class SlowWorkerTest extends ScriptedScenario {
                 .orElseThrow()));
 
     assertThat(getStartedAttempts(task -> !task.isReduceTask())).hasSize(8);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void runsEveryTaskOfANarrowStageTwiceAndFirstOnTheFastestWorkers() {
+    startCluster(32, 1, LARGE_DISK_BYTES);
+    List<String> slowAddresses =
+        IntStream.range(0, 16).mapToObj(index -> "worker-" + 2 * index).toList();
+    slowAddresses.forEach(address -> cluster.getWorker(address).slowdownFactor = 2);
+    delayTasks(SyntheticTask::isReduceTask, 5000);
+    submitJob(new JobShape(1, 32, 6, 100, false, 8), 240_000_000, 1);
+    waitUntil(
+        "each reduce task has a duplicate",
+        () -> listTargets(SyntheticTask::isReduceTask).size() == 12);
+
+    assertThat(listTargets(SyntheticTask::isReduceTask))
+        .doesNotHaveDuplicates()
+        .doesNotContainAnyElementsOf(slowAddresses);
+    assertJobSucceeds();
+  }
+
+  /** Returns the worker of each started attempt of the tasks that match {@code filter}. */
+  private List<String> listTargets(Predicate<SyntheticTask> filter) {
+    return sentMessages.stream()
+        .flatMap(
+            sent ->
+                sent.message() instanceof TaskMessage.UpdateAttempts update
+                    ? update.started().stream()
+                        .map(SyntheticTask::findTask)
+                        .filter(task -> task != null && filter.test(task))
+                        .map(_ -> sent.target())
+                    : Stream.<String>empty())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW_LINK", "TRICKLING_LINK", "HUNG_DISK", "DISK_ERRORS"})
+  void duplicatesAScanOnItsDegradedHolderWithoutWaitingForIt(WorkerFault fault) {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(SyntheticTask::isReduceTask, 20_000);
+    // The first job's driver keeps the second's away from the worker that becomes degraded.
+    submitJob(new JobShape(1, 1, 1, 1, false, 8), 1000, 1);
+    waitUntil("the first job reduces", () -> !listTargets(SyntheticTask::isReduceTask).isEmpty());
+    sentMessages.clear();
+    submitJob(new JobShape(2, 16, 1, 1, true, 8), 80_000_000, 1);
+    waitUntil("the first round reduces", () -> !listTargets(SyntheticTask::isReduceTask).isEmpty());
+    // The synthetic algorithm gives every run the locality group of the first worker.
+    SimulatedWorker holder = cluster.getWorker("worker-0");
+
+    assertThat(getDriverHost()).isNotEqualTo(holder);
+    loop.advanceTime(5000);
+    fault.injectInto(holder.health);
+    waitUntil(
+        "the worker is degraded",
+        () -> getDriverHost().view.cluster().degradedWorkerIds().contains(holder.address));
+    sentMessages.clear();
+    delayTasks(_ -> false, 0);
+    waitUntil(
+        "the input is scanned again", () -> !listTargets(task -> !task.isReduceTask()).isEmpty());
+    long scanStartMillis = loop.getTimeMillis();
+    waitUntil("the job has finished", () -> getEntry().isFinished());
+
+    assertThat(listTargets(task -> !task.isReduceTask()))
+        .hasSizeGreaterThan(16)
+        .contains(holder.address);
+    assertThat(loop.getTimeMillis() - scanStartMillis).isLessThan(10_000);
+    holder.health.removeFaults();
     assertJobSucceeds();
   }
 

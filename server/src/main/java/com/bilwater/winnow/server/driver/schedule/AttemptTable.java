@@ -160,7 +160,7 @@ final class AttemptTable {
       if (attempt.worker.isLost()) {
         context.recordRerunCause(attempt.worker);
         cancelAttempt(attempt);
-      } else if (responsive == null && attempt.worker.isResponsive()) {
+      } else if (responsive == null && attempt.worker.isResponsive() && !attempt.optional) {
         responsive = attempt;
       }
     }

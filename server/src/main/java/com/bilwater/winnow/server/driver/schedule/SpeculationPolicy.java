@@ -31,6 +31,8 @@ final class SpeculationPolicy {
 
   private static final int MAX_CRITICAL_TASKS = 2;
 
+  private static final long MIN_LOCAL_SCAN_BYTES = 32 << 20;
+
   private static final double CRITICAL_TASK_FACTOR = 1.5;
 
   private final DriverContext context;
@@ -91,14 +93,42 @@ final class SpeculationPolicy {
     return timesByStage.computeIfAbsent(stage, _ -> new StageTimes(loads));
   }
 
-  /** Marks the first of {@code tasksBySize} if most workers will wait for them. */
+  /** Marks those of {@code tasksBySize} that most workers will wait for. */
   void markCriticalTasks(List<Task> tasksBySize) {
+    if (tasksBySize.isEmpty() || tasksBySize.getFirst().getWorkBytes() < MIN_CRITICAL_TASK_BYTES) {
+      return;
+    }
+    if (workers.isNarrowStage(tasksBySize.size())) {
+      // The planner balances these tasks by time, so the smallest input may take as long as the
+      // largest.
+      tasksBySize.forEach(task -> task.critical = true);
+      return;
+    }
     double meanBytes = tasksBySize.stream().mapToLong(Task::getWorkBytes).average().orElse(0);
-    boolean narrow = workers.isNarrowStage(tasksBySize.size());
     for (Task task : tasksBySize.subList(0, Math.min(MAX_CRITICAL_TASKS, tasksBySize.size()))) {
       task.critical =
           task.getWorkBytes()
-              >= Math.max(MIN_CRITICAL_TASK_BYTES, narrow ? 0 : CRITICAL_TASK_FACTOR * meanBytes);
+              >= Math.max(MIN_CRITICAL_TASK_BYTES, CRITICAL_TASK_FACTOR * meanBytes);
+    }
+  }
+
+  /**
+   * Duplicates a task's first attempt on the degraded worker that holds its input. If only that
+   * worker's link is slow, its local scan ends before the remote one.
+   */
+  void duplicateOnDegradedHolder(Task task) {
+    if (task.getWorkBytes() < MIN_LOCAL_SCAN_BYTES
+        || context.getTimeMillis() < nextSpeculationMillis) {
+      return;
+    }
+    WorkerState holder = selector.findDegradedHolder(task);
+    if (holder != null && attempts.launchAttempt(task, List.of(holder))) {
+      // Duplicates and moves are decided by the last attempt, which remains the one on a healthy
+      // worker.
+      task.attempts.addFirst(task.attempts.removeLast());
+      task.attempts.getFirst().optional = true;
+      context.countRerun(true);
+      context.recordRerunCause(holder);
     }
   }
 
@@ -109,7 +139,8 @@ final class SpeculationPolicy {
     if (attempt.state == AttemptStatus.State.QUEUED) {
       moveAttempt(attempt, now);
     } else if (now >= nextSpeculationMillis
-        && task.attempts.size() < (suspect ? MAX_CONCURRENT_ATTEMPTS : 2)
+        && task.attempts.size()
+            < (suspect || task.attempts.getFirst().optional ? MAX_CONCURRENT_ATTEMPTS : 2)
         && (suspect || task.critical || getTimes(task.stage).isStraggler(attempt, now))
         && attempts.launchAttempt(
             task,

@@ -43,6 +43,12 @@ public final class TaskAttempt {
   long statusMillis;
   boolean cancelled;
 
+  /**
+   * Whether it was started on a degraded worker, so that its task neither waits for it nor fails
+   * with it.
+   */
+  boolean optional;
+
   /** Whether it was given an input that only a degraded worker holds. */
   boolean readsFromDegradedWorker;
 

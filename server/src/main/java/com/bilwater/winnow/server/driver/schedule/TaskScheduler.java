@@ -210,6 +210,8 @@ public final class TaskScheduler {
       } else if (attempts.launchAttempt(task, freeWorkers)) {
         if (task.launched) {
           context.countRerun(false);
+        } else {
+          speculation.duplicateOnDegradedHolder(task);
         }
         task.launched = true;
       }
@@ -262,7 +264,7 @@ public final class TaskScheduler {
     }
     if (!attempt.cancelled && moveTarget != null && status.runMillis() < 0) {
       speculation.finishMove(attempt.task, moveTarget);
-    } else if (!attempt.cancelled) {
+    } else if (!attempt.cancelled && !attempt.optional) {
       unreachableSources.forEach(workers::markUnreadable);
       recordFailure(
           attempt,
@@ -288,11 +290,13 @@ public final class TaskScheduler {
     attempt.progress = status.progress();
     if (!attempt.cancelled && now - attempt.progressMillis > context.settings.waitTimeoutMillis()) {
       attempts.cancelAttempt(attempt);
-      recordFailure(
-          attempt,
-          new Reason(
-              ErrorCode.TASK_FAILED, "No progress for " + (now - attempt.progressMillis) + " ms"),
-          List.of());
+      if (!attempt.optional) {
+        recordFailure(
+            attempt,
+            new Reason(
+                ErrorCode.TASK_FAILED, "No progress for " + (now - attempt.progressMillis) + " ms"),
+            List.of());
+      }
     }
   }
 

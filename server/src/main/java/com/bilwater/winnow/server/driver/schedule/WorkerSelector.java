@@ -44,6 +44,10 @@ final class WorkerSelector {
   /** The cost of waiting for one task, to which the other costs are relative. */
   private static final double BUSY_COST = 2;
 
+  /** A critical task prefers a fast worker to one that is sampled as idle or has connections. */
+  private static final double CRITICAL_SLOWDOWN_WEIGHT = 2;
+
+  private static final double MIN_HELD_INPUT_SHARE = 0.75;
   private static final double IDLE_BONUS = 0.4;
   private static final double PREFETCH_BONUS = 1;
   private static final double CONNECTED_BONUS = 0.5;
@@ -156,6 +160,32 @@ final class WorkerSelector {
         || (!worker.isHealthy()
             && context.getTimeMillis() - worker.getLastHealthyMillis()
                 >= worker.estimateTransferMillis(localBytes) / SUSPECT_GRACE_DIVISOR);
+  }
+
+  /**
+   * Returns the writer of the input of {@code task} if it is degraded, still holds that input and
+   * has a free slot.
+   */
+  @Nullable WorkerState findDegradedHolder(Task task) {
+    WorkerState writer = workers.findByIndex(task.inputLocalityGroup);
+    if (writer == null
+        || !writer.isDegraded()
+        || !writer.isInventoried()
+        || !writer.isRetainingReplicas()
+        || !hasFreeSlot(writer)
+        || !hasResources(task, writer)) {
+      return null;
+    }
+    return getLocalBytes(task).getOrDefault(writer, 0L)
+            >= MIN_HELD_INPUT_SHARE * task.getWorkBytes()
+        ? writer
+        : null;
+  }
+
+  private boolean hasResources(Task task, WorkerState worker) {
+    Task.Resources resources = task.getResources(placement.getCap());
+    return resources.memoryBytes() <= worker.getInfo().taskMemoryBytes()
+        && placement.canBuffer(worker, resources.bufferedRecords());
   }
 
   private List<WorkerState> getCandidates(Task task) {
@@ -329,6 +359,9 @@ final class WorkerSelector {
       WorkerState worker = candidates.get((start + step) % candidates.size());
       double cost =
           getLoadCost(worker, wideStage)
+              + (task.critical
+                  ? CRITICAL_SLOWDOWN_WEIGHT * loads.getValue(worker).getSlowdown()
+                  : 0)
               - prefetchBonus * placement.getPrefetchShare(worker)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST
