@@ -29,7 +29,6 @@ import picocli.CommandLine.Option;
     description = "Run seeded fault schedules on a local cluster, and check every promise.",
     showDefaultValues = true)
 final class CampaignCommand implements Callable<Integer> {
-  private static final long MEMORY_BYTES = 256L << 20;
   private static final int RACK_COUNT = 3;
 
   @Mixin FaultsMain.CommonOptions options = new FaultsMain.CommonOptions();
@@ -67,8 +66,22 @@ final class CampaignCommand implements Callable<Integer> {
   @Option(names = "--jobs", description = "The number of jobs that a schedule draws.")
   int jobCount = 12;
 
-  @Option(names = "--workers", description = "The number of workers of 256 MiB, in 3 racks.")
+  @Option(names = "--workers", description = "The number of workers, in 3 racks.")
   int workerCount = 6;
+
+  @Option(names = "--cores", description = "The cores of each worker.")
+  int coreCount = 1;
+
+  @Option(
+      names = "--memory",
+      converter = Units.SizeConverter.class,
+      description = "The memory budget of each node.")
+  long memoryBytes = 256L << 20;
+
+  @Option(
+      names = "--worker-parts",
+      description = "Submit the schedules' inputs as worker:// parts with exact record counts.")
+  boolean workerParts;
 
   @Option(names = "--coordinators", description = "3 or 5.")
   int coordinatorCount = 3;
@@ -102,8 +115,9 @@ final class CampaignCommand implements Callable<Integer> {
           || !FaultsMain.printViolations(expected.verifyResults(jobs))) {
         return 1;
       }
+      List<JobSpec> scheduledJobs = workerParts ? Workload.convertToWorkerParts(jobs) : jobs;
       for (long seed = firstSeed; seed < firstSeed + scheduleCount; seed++) {
-        List<JobSpec> drawnJobs = new ArrayList<>(jobs);
+        List<JobSpec> drawnJobs = new ArrayList<>(scheduledJobs);
         Collections.shuffle(drawnJobs, new SplittableRandom(seed));
         Path runDirectory = directory.resolve("seed-" + seed);
         cluster.getLog().appendNote("starting the schedule with seed " + seed);
@@ -141,8 +155,8 @@ final class CampaignCommand implements Callable<Integer> {
     return new ClusterSettings(
         workerCount,
         coordinatorCount,
-        MEMORY_BYTES,
-        1,
+        memoryBytes,
+        coreCount,
         maxInputFraction,
         RACK_COUNT,
         tls,

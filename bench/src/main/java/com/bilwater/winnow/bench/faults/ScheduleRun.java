@@ -110,11 +110,12 @@ final class ScheduleRun {
       throws IOException, InterruptedException {
     RecordedJob job = night.addJob(spec);
     Thread.sleep(plan.delayMillis());
-    if (plan.dies()) {
+    boolean upload = plan.upload() && !Workload.hasWorkerParts(spec);
+    if (upload && plan.dies()) {
       job.abandonUpload();
     }
-    job.submitJob(plan.upload());
-    Files.delete(Path.of(spec.input()));
+    job.submitJob(upload);
+    Files.delete(Workload.getInputFile(spec));
     JobStatus status = job.waitForJob(jobTimeout);
     if (status.state() != JobState.SUCCEEDED) {
       throw new IOException(

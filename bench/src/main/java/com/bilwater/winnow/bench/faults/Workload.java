@@ -6,6 +6,8 @@ import com.bilwater.winnow.generator.DatasetWriter;
 import com.bilwater.winnow.generator.NightJob;
 import com.bilwater.winnow.generator.NightSpec;
 import com.bilwater.winnow.generator.PartSelection;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The generated jobs that the harness runs. */
 enum Workload {
@@ -20,6 +23,8 @@ enum Workload {
   NIGHT,
   /** Skewed and degenerate inputs; at scale 1 the hub has 50M edges and 4M ids are sparse. */
   SHAPES;
+
+  private static final String WORKER_SCHEME = "worker://";
 
   List<NightJob> createJobs(long seed, double scale) {
     return this == SHAPES
@@ -50,11 +55,38 @@ enum Workload {
     return specs;
   }
 
+  /**
+   * Returns {@code jobs} with inputs of which every worker has a copy. The exact {@code minRecords}
+   * lets a job skip a worker that is down.
+   */
+  static List<JobSpec> convertToWorkerParts(List<JobSpec> jobs) throws IOException {
+    List<JobSpec> specs = new ArrayList<>();
+    for (JobSpec job : jobs) {
+      try (Stream<String> lines = Files.lines(getInputFile(job))) {
+        specs.add(replaceInput(job, WORKER_SCHEME + job.input(), lines.skip(1).count()));
+      }
+    }
+    return specs;
+  }
+
+  static boolean hasWorkerParts(JobSpec job) {
+    return job.input().startsWith(WORKER_SCHEME);
+  }
+
+  static Path getInputFile(JobSpec job) {
+    return Path.of(job.input().substring(hasWorkerParts(job) ? WORKER_SCHEME.length() : 0));
+  }
+
   /** Returns {@code job} with a new hard link as its input, which the caller may delete. */
   static JobSpec linkInput(JobSpec job, Path directory) throws IOException {
-    Path link =
-        Files.createLink(directory.resolve(job.name() + "-input.csv"), Path.of(job.input()));
-    return JobSpec.createWithDefaults(
-        job.name(), job.type(), link.toString(), job.seed(), job.parameters());
+    Path link = Files.createLink(directory.resolve(job.name() + "-input.csv"), getInputFile(job));
+    return replaceInput(job, (hasWorkerParts(job) ? WORKER_SCHEME : "") + link, job.minRecords());
+  }
+
+  private static JobSpec replaceInput(JobSpec job, String input, long minRecords) {
+    JsonObject fields = ApiJson.GSON.toJsonTree(job).getAsJsonObject();
+    fields.addProperty("input", input);
+    fields.addProperty("min_records", minRecords);
+    return ApiJson.GSON.fromJson(fields, JobSpec.class);
   }
 }
