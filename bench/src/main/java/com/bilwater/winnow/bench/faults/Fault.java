@@ -45,8 +45,13 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
       return this == UNREADABLE_DISK || this == HUNG_DISK || this == SLOW_DISK;
     }
 
+    /** Returns whether damage remains after the fault, until a read finds it. */
+    boolean damagesFiles() {
+      return this == CORRUPT_BLOCKS || this == TRUNCATE_BLOCKS;
+    }
+
     boolean damagesBlocks() {
-      return this == CORRUPT_BLOCKS || this == TRUNCATE_BLOCKS || this == UNREADABLE_DISK;
+      return damagesFiles() || this == UNREADABLE_DISK;
     }
 
     boolean destroysData() {

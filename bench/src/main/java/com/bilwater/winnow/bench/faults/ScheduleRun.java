@@ -85,7 +85,7 @@ final class ScheduleRun {
         makespanSeconds = night.getHistory().getTimeMicros() / 1e6;
         injectedFaults = injector.finishFaults();
         try {
-          checkRecovery(auditor, faults.stream().anyMatch(fault -> fault.kind().damagesBlocks()));
+          checkRecovery(auditor, faults.stream().anyMatch(fault -> fault.kind().damagesFiles()));
         } catch (IOException | WinnowException e) {
           violations.add("liveness: " + e.getMessage());
         }

@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.output.StoreLatency;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -51,6 +52,40 @@ class SlowWorkerTest extends ScriptedScenario {
     assertThat(getMessages(DriverMessage.QuotaReplicated.class))
         .anyMatch(report -> report.slowAddresses().contains("worker-3"));
     assertThat(getEntry().getResult().holderIds()).doesNotContain("worker-3");
+    cluster.network.delayRule = (_, _, _) -> 0;
+    assertJobSucceeds();
+  }
+
+  @Test
+  void replacesARepairCopyThatItsTargetNeverConfirms() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 50_000);
+    submitJob(new JobShape(1, 1, 1, 10, false, 8), 300_000, 1);
+    waitForAcceptance();
+    assertThat(job.essentialBlocks).hasSize(1);
+    SimulatedBlock block = job.essentialBlocks.iterator().next();
+    List<String> targets = new ArrayList<>();
+    cluster.network.delayRule =
+        (_, target, message) -> {
+          if (message instanceof BlockMessage.StoreBlock) {
+            targets.add(target);
+            return target.equals(targets.getFirst()) ? HANG_MILLIS : 0;
+          }
+          return 0;
+        };
+    faults.destroyWorker(
+        getHolders(block).stream()
+            .filter(holder -> !holder.equals(getDriverHost()))
+            .findFirst()
+            .orElseThrow());
+    waitUntil("the driver orders a copy", () -> !targets.isEmpty());
+    assertThat(getHolders(block)).hasSize(1);
+
+    loop.advanceTime(StoreLatency.REQUEST_TIMEOUT_MILLIS / 10);
+    assertThat(getHolders(block))
+        .extracting(holder -> holder.address)
+        .hasSize(2)
+        .doesNotContain(targets.getFirst());
     cluster.network.delayRule = (_, _, _) -> 0;
     assertJobSucceeds();
   }

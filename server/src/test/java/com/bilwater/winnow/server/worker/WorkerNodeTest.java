@@ -14,6 +14,7 @@ import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
@@ -231,15 +232,33 @@ class WorkerNodeTest {
 
   private List<Integer> collectPartCounts(Path path) throws IOException {
     List<String> addresses = cluster.getWorkers().stream().map(WorkerInfo::address).toList();
+    Message reply = callFirstWorker(new TaskMessage.CollectPartLists(path.toString(), addresses));
+    return ((TaskMessage.PartLists) reply)
+        .listsByAddress().values().stream().map(list -> list.files().size()).toList();
+  }
+
+  @Test
+  void rejectsAttemptsAndCopiesThatWereMeantForAnotherProcess() throws IOException {
+    long incarnation = cluster.getWorkers().getFirst().incarnation() - 1;
+    JobLease lease = new JobLease(0, 1);
+    for (Message request :
+        List.of(
+            new TaskMessage.UpdateAttempts(
+                lease, incarnation, "", List.of(), List.of(1L), List.of(), List.of()),
+            new TaskMessage.StoreOutput(
+                incarnation, new BlockMessage.StoreBlock(lease, 1, List.of(), true, 1)))) {
+      assertThat(callFirstWorker(request))
+          .isInstanceOfSatisfying(
+              Message.Failure.class,
+              failure -> assertThat(failure.reason().code()).isEqualTo(ErrorCode.CANCELLED));
+    }
+  }
+
+  private Message callFirstWorker(Message request) throws IOException {
     try (RpcClient<Message> client =
         RpcClient.create(Message.class, credentials, TransportOptions.createDefault(tlsEnabled))) {
-      Message reply =
-          client.call(
-              addresses.getFirst(),
-              new TaskMessage.CollectPartLists(path.toString(), addresses),
-              Duration.ofSeconds(60));
-      return ((TaskMessage.PartLists) reply)
-          .listsByAddress().values().stream().map(list -> list.files().size()).toList();
+      return client.call(
+          cluster.getWorkers().getFirst().address(), request, Duration.ofSeconds(60));
     }
   }
 

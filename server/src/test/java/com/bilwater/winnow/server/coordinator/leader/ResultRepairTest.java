@@ -163,6 +163,33 @@ class ResultRepairTest {
   }
 
   @Test
+  void repairsAResultWhoseDriverMissedAWorkerThatJoinedJustBeforeAcceptance() {
+    JobLease lease = cluster.getLease(cluster.submitJob(""));
+    cluster.startWorker("d");
+    cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
+    cluster.sendAcknowledged(CoordinatorFixtures.createPublication(lease, "b", "c"));
+    cluster.advanceTime(100);
+
+    assertEquals(3, cluster.catalog.getResult(lease.jobId()).minReplicaCount());
+  }
+
+  @Test
+  void repeatsARepairWhoseNewHolderRestartedJustBeforeItsCommit() {
+    JobLease lease = new JobLease(jobId, 2);
+    cluster.commitRecord(new CatalogRecord.StartRepair(lease));
+    cluster.startWorker("d");
+    ResultManifest manifest =
+        CoordinatorFixtures.createPublication(lease, "b", "c", "d").manifest();
+    getStore("a").blocksByJobId.clear();
+    cluster.commitRecord(new CatalogRecord.FinishRepair(lease, manifest.blocks(), null));
+    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
+    assertEquals(List.of("b", "c"), listIntactHolders());
+
+    cluster.advanceTime(100);
+    assertReplicaCount(3);
+  }
+
+  @Test
   void repeatsARepairThatFoundNoTarget() {
     cluster.workers.get("d").unreachable = true;
     killWorkers("a");
