@@ -30,4 +30,29 @@ class DownloadRoutingTest {
         .extracting(WorkerInfo::machineId)
         .containsExactlyInAnyOrder("machine-0", "machine-1", "machine-2");
   }
+
+  /** A worker of a cut rack cannot read a block whose replicas are all in the other one. */
+  @Test
+  void servesAResultFromTheRackThatReachesAllOthers() {
+    EventLoop loop = new EventLoop(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(loop, new SimulatedCluster.Topology(15, 1, 3, 1, 1L << 40));
+    cluster.submitJob(
+        new JobShape(1, 12, 12, 100, false, 8),
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 1_000_000, 4),
+        1,
+        0);
+    cluster.checker.checkTermination();
+    StoredResult result = cluster.catalog.getResult(1);
+    FleetView fleet = cluster.coordinator.leader.getFleet();
+    assertThat(fleet.listDownloadWorkers(result))
+        .extracting(WorkerInfo::rack)
+        .contains("rack-0", "rack-1");
+
+    new FaultInjector(cluster).separateRacks("rack-0", "rack-1", Integer.MAX_VALUE);
+    loop.advanceTime(20_000);
+    assertThat(fleet.listDownloadWorkers(result))
+        .extracting(WorkerInfo::rack)
+        .containsOnly("rack-2");
+  }
 }

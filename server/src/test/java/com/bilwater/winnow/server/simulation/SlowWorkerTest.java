@@ -57,19 +57,20 @@ class SlowWorkerTest extends ScriptedScenario {
   }
 
   @Test
-  void replacesARepairCopyThatItsTargetNeverConfirms() {
+  void replacesRepairCopiesThatTheirTargetsNeverConfirm() {
     startCluster(8, 1, LARGE_DISK_BYTES);
     delayTasks(_ -> true, 50_000);
     submitJob(new JobShape(1, 1, 1, 10, false, 8), 300_000, 1);
     waitForAcceptance();
     assertThat(job.essentialBlocks).hasSize(1);
     SimulatedBlock block = job.essentialBlocks.iterator().next();
-    List<String> targets = new ArrayList<>();
+    // The driver orders the second and the third replica together.
+    List<String> hungTargets = new ArrayList<>();
     cluster.network.delayRule =
         (_, target, message) -> {
-          if (message instanceof BlockMessage.StoreBlock) {
-            targets.add(target);
-            return target.equals(targets.getFirst()) ? HANG_MILLIS : 0;
+          if (message instanceof BlockMessage.StoreBlock && hungTargets.size() < 2) {
+            hungTargets.add(target);
+            return HANG_MILLIS;
           }
           return 0;
         };
@@ -78,14 +79,14 @@ class SlowWorkerTest extends ScriptedScenario {
             .filter(holder -> !holder.equals(getDriverHost()))
             .findFirst()
             .orElseThrow());
-    waitUntil("the driver orders a copy", () -> !targets.isEmpty());
+    waitUntil("the driver orders two copies", () -> hungTargets.size() == 2);
     assertThat(getHolders(block)).hasSize(1);
 
     loop.advanceTime(StoreLatency.REQUEST_TIMEOUT_MILLIS / 10);
     assertThat(getHolders(block))
         .extracting(holder -> holder.address)
-        .hasSize(2)
-        .doesNotContain(targets.getFirst());
+        .hasSizeGreaterThanOrEqualTo(2)
+        .doesNotContainAnyElementsOf(hungTargets);
     cluster.network.delayRule = (_, _, _) -> 0;
     assertJobSucceeds();
   }

@@ -255,7 +255,7 @@ public final class FleetHealth {
     return paths.listUnreachableAddresses(worker);
   }
 
-  /** Returns why {@code worker} should host no driver, or null. */
+  /** Returns why {@code worker} should host no driver or download, or null. */
   public @Nullable String findHostingProblem(WorkerInfo worker) {
     if (isDegraded(worker)) {
       return worker.id() + " is degraded: " + findReason(worker);

@@ -115,8 +115,9 @@ public final class FleetView {
   }
 
   /**
-   * Returns the workers to serve {@code result}, responsive holders if possible. Each call rotates
-   * them. There is only one per machine, which limits the records that its downloads buffer.
+   * Returns the workers to serve {@code result}, if possible healthy holders that reach their
+   * peers. Each call rotates them. There is only one per machine, which limits the records that its
+   * downloads buffer.
    */
   public List<WorkerInfo> listDownloadWorkers(StoredResult result) {
     TreeMap<Integer, List<WorkerEntry>> workersByCost =
@@ -126,7 +127,8 @@ public final class FleetView {
                 Collectors.groupingBy(
                     worker ->
                         (detector.isSuspect(worker)
-                                    || detector.getHealth().isDegraded(worker.getInfo())
+                                    || detector.getHealth().findHostingProblem(worker.getInfo())
+                                        != null
                                 ? 2
                                 : 0)
                             + (result.isHeldBy(worker.getId()) ? 0 : 1),
