@@ -27,7 +27,7 @@ Wrong guess: that starting from the greedy pairs would be enough to keep the wei
 long unweighted paths cross the grid's heavy links. A weight class of 8 bits fits beside a 23-bit vertex number, so limits
 on a path's added weight cost no memory.
 
-The first version spent half of its search time on the last 1% of the gain, and its search took 1.4 s on a loaded host. The search now
+The first version spent over a third of its search time on the last 1.4% of the gain, and its search took 1.4 s on a loaded host. The search now
 stops once it has reached a twelfth and made n visits. Small graphs get 1M more visits, so they come close to the maximum.
 
 Other graphs of 1M sites, with the final version:
@@ -46,7 +46,8 @@ the greedy order, in which the unmatched vertices have few early edges.
 
 ## Remaining gaps
 
-- The task is mostly serial, and 40% of its profile is cache misses on the table.
+- The task is mostly serial, and 40% of its profile is cache misses on the table. On a loaded host with 4 one-core workers,
+  loading and computing took about 2.4 times as long as greedy on the neighbor graph, and 3 to 4 times on the grid. An idle host was not measured.
 - A uniform sample of a dense graph has few edges of the low-degree vertices. Preferring the edges of unmatched vertices needs
   their count after the greedy rounds, which would take one more round.
 - Sparse ids take 32 bytes per vertex, so 4M of them do not fit a 256 MiB worker.

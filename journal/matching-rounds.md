@@ -121,13 +121,14 @@ therefore load with two sketches, and other jobs with one. `ReleasedResultsTest`
 
 With 1 MiB, 4M weighted edges on 1M sites took 7.2-7.9 s against 0.36-0.39 s with full memory (4 workers, shared host). The merge read
 about 200 runs in pages of a few dozen edges, one request each. The request estimate had counted only the input fraction, so the two-level
-merge was not chosen, and that merge had kept the one-level page size. With both corrected the job took 0.71-0.77 s.
+merge was not chosen, and that merge had kept the one-level page size. With both corrected the job took 0.71-0.77 s, and 1.02 s in its first run.
 
 ## Multithreaded tasks
 
 One task per core limited a job to 4,096 cores, loaded the matched set once per core, and wrote one unmatched set and one run per core.
 Now a worker's splits share both sets, and their buffers are merged into one run. Threads search the unmatched set without a lock, because
 a racing search can only miss a member, and lock it once per batch for the ids that they did not find.
+The gain in time was not measured on an idle host.
 
 ## Remaining gaps
 
