@@ -73,6 +73,21 @@ The cost of a fresh page is hard to measure at run time, because the source's re
 the read of one evicted block, under the present load, and evicts only above 400 MB/s. The read that sends the deferred copy fills the cache again while the
 cores are idle, so only the first scan reads from the disk.
 
+## At full scale
+
+The production night on 160 machines, one run each, on different machines and with other changes between the commits:
+
+| Commit | Loading ends: median, slowest machine | Acceptance | Night |
+|---|---|---|---|
+| 596541e, before these changes | 22 s, 38 s | | 106.7 s |
+| 48acfb04 | about 14 s, 18.0 s | 44.9 s | 69.5 s |
+
+Acceptance misses its target of 20 s by far, but came 17 s before the result needed it. Most copies had ended after 33 s; I did not find what the last ones waited for.
+
+The 16 merge machines still sent about 130 MB/s and wrote up to 100 MB/s during the first 6 to 9 s of the merge, because their deferral ended then. That probably costs the merge
+a few seconds. A longer deferral would move those copies into the filter round. I left it: it could not be measured in time, and until acceptance a lost machine loses
+its single-copy parts.
+
 ## Not adopted
 
 - **Sorting edges by their first id.** A radix sort and gather took 6.4, 7.3 and 17.5 ns of CPU per row for 4,096, 65,536 and 917,504 rows, and left 19, 14.6 and 10.9 of
