@@ -53,6 +53,7 @@ final class CostModel {
   private static final double SORTED_EDGES_PER_LABEL = 8;
 
   private static final double RUN_NANOS = 2e5;
+  private static final double SPLIT_SCAN_NANOS = 5e7;
   private static final double TASK_NANOS = 5e6;
 
   /** The driver's time per task, which is sequential. */
@@ -116,7 +117,7 @@ final class CostModel {
     double cost =
         estimateBroadcast(pass.scope(), taskCount)
             + estimateStage(
-                pass.scope(),
+                pass,
                 map.operation(),
                 map.groups(),
                 taskCount,
@@ -156,8 +157,7 @@ final class CostModel {
           estimateTask(pass.scope(), stage.operation(), groups, records / taskCount)
               + transferNanos / taskCount;
       double stageCost =
-          estimateStage(
-              pass.scope(), stage.operation(), groups, taskCount, taskNanos, records / taskCount);
+          estimateStage(pass, stage.operation(), groups, taskCount, taskNanos, records / taskCount);
       long maxRangeCount =
           taskCount == 1 && stage.operation() instanceof Operation.Merge
               ? Math.min(MAX_RANGE_COUNT, pass.recordCount() / MIN_RANGE_RECORDS)
@@ -172,12 +172,17 @@ final class CostModel {
               : 1;
       for (int count = 2; count <= maxRangeCount; count *= 2) {
         // The highest range still reads every edge, which a single thread does from few machines.
-        double minNanos = stage.operation().threadCount() == 1 ? readNanos : 0;
+        double minNanos =
+            pass.limitThreads(stage.operation(), limits.slotCount(), count, (long) records)
+                        .threadCount()
+                    == 1
+                ? readNanos
+                : 0;
         double rangeNanos =
             joinFraction
                 * Math.max(minNanos, taskNanos * TaskInput.estimateTimeFraction(count, runCount));
         double splitCost =
-            estimateStage(pass.scope(), stage.operation(), groups, count, rangeNanos, records)
+            estimateStage(pass, stage.operation(), groups, count, rangeNanos, records)
                 + (count - 1) * (RANGE_NANOS + servingNanos);
         if (splitCost < stageCost) {
           stageCost = splitCost;
@@ -219,16 +224,15 @@ final class CostModel {
   }
 
   private double estimateStage(
-      Scope scope,
+      Pass pass,
       Operation maxOperation,
       VertexGroups groups,
       double taskCount,
       double taskNanos,
       double taskRecords) {
+    Scope scope = pass.scope();
     Operation operation =
-        maxOperation instanceof Operation.Merge merge
-            ? merge.limitThreads((long) (limits.slotCount() / taskCount), (long) taskRecords)
-            : maxOperation;
+        pass.limitThreads(maxOperation, limits.slotCount(), taskCount, (long) taskRecords);
     double speedup =
         operation instanceof Operation.Merge
             ? Math.min(maxMergeSpeedup, 1 + (operation.threadCount() - 1) * MERGE_THREAD_EFFICIENCY)
@@ -244,7 +248,10 @@ final class CostModel {
       slotCount = Math.min(slotCount, memorySlots);
     }
     double waveCount = taskCount / slotCount;
-    return (estimateLabelTable(scope) + taskNanos / speedup + TASK_NANOS)
+    return (estimateLabelTable(scope)
+                + taskNanos / speedup
+                + estimateCombination(scope, operation)
+                + TASK_NANOS)
             * (Math.ceil(waveCount) + waveCount)
         + taskCount * DISPATCH_NANOS;
   }
@@ -254,6 +261,14 @@ final class CostModel {
     return scope instanceof Scope.Contraction contraction
         ? estimateContracted(contraction, operation, taskRecords)
         : estimateComputation(operation, groups, taskRecords);
+  }
+
+  /** Returns the time to build and merge the forests of a task's splits. */
+  private static double estimateCombination(Scope scope, Operation operation) {
+    return operation instanceof Operation.SplitScan
+            && scope instanceof Scope.Contraction contraction
+        ? SPLIT_SCAN_NANOS + contraction.getMaxLabel() * FOREST_EDGE_NANOS
+        : 0;
   }
 
   private static double estimateLabelTable(Scope scope) {

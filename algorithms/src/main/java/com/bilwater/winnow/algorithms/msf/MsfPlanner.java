@@ -28,6 +28,8 @@ final class MsfPlanner {
   /** Each edge per vertex of a prefix is expected to divide the component count by this. */
   private static final double EXPECTED_CONTRACTION = 5;
 
+  private static final long MIN_VERTICES_OF_SMALLER_PREFIX = 4_000_000;
+
   private static final double SKETCH_MARGIN = 1.06;
 
   private final JobSpec spec;
@@ -60,7 +62,7 @@ final class MsfPlanner {
     Pass wholeGraph = wholeGraphPlanner.choosePass(spec.maxRounds());
     Stream<MsfPlan> prefixPlans =
         listPrefixes()
-            .filter(prefix -> recordCount >= 2 * prefix.edgeCount())
+            .filter(this::isWorthPlanning)
             .flatMap(prefix -> listPrefixPlans(prefix).stream());
     return Stream.concat(Stream.of(createPlan(null, wholeGraph)), prefixPlans)
         .map(plan -> Map.entry(plan, estimateCost(plan)))
@@ -72,6 +74,13 @@ final class MsfPlanner {
   /** Returns the plans of one pass, whatever their round count and storage. */
   List<MsfPlan> listSinglePassPlans() {
     return wholeGraphPlanner.listPasses().stream().map(pass -> createPlan(null, pass)).toList();
+  }
+
+  /** Fewer vertices contract less, and their largest prefix is merged quickly. */
+  private boolean isWorthPlanning(Scope.Prefix prefix) {
+    return recordCount >= 2 * prefix.edgeCount()
+        && (domain.maxVertexCount() >= MIN_VERTICES_OF_SMALLER_PREFIX
+            || prefix.edgeCount() == PREFIX_DEGREES.getLast() * domain.maxVertexCount());
   }
 
   private Stream<Scope.Prefix> listPrefixes() {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  *
  * @param maxPageRows the rows of the largest page that any task writes
  * @param rangeCount the most tasks that share the last merge; see {@link TaskInput}
+ * @param minParallelRecords a merge of fewer edges has one thread
  * @param cost the estimate of the {@link CostModel}
  */
 record Pass(
@@ -24,13 +25,30 @@ record Pass(
     List<Stage> stages,
     int maxPageRows,
     int rangeCount,
+    long minParallelRecords,
     double cost) {
+  /** Smaller merges stay in one core's cache, and sharing their tables costs more than it gains. */
+  static final long DEFAULT_MIN_PARALLEL_RECORDS = 10_000_000;
+
+  Pass withMinParallelRecords(long count) {
+    return new Pass(scope, recordCount, stages, maxPageRows, rangeCount, count, cost);
+  }
+
+  /** Returns {@code operation}, if a merge, with the threads for one of {@code taskCount} tasks. */
+  Operation limitThreads(Operation operation, long slotCount, double taskCount, long taskRecords) {
+    return operation instanceof Operation.Merge merge
+        ? merge.limitThreads(
+            taskRecords < minParallelRecords ? 1 : (long) (slotCount / taskCount), taskRecords)
+        : operation;
+  }
+
   Pass withRangeCount(int count) {
-    return new Pass(scope, recordCount, stages, maxPageRows, count, cost);
+    return new Pass(scope, recordCount, stages, maxPageRows, count, minParallelRecords, cost);
   }
 
   Pass withCost(double newCost) {
-    return new Pass(scope, recordCount, stages, maxPageRows, rangeCount, newCost);
+    return new Pass(
+        scope, recordCount, stages, maxPageRows, rangeCount, minParallelRecords, newCost);
   }
 
   VertexDomain getDomain() {

@@ -309,7 +309,14 @@ final class PassPlanner {
   }
 
   private Pass createPass(List<Stage> stages) {
-    return new Pass(scope, recordCount, stages, sizer.getMaxPageRows(), 1, 0);
+    return new Pass(
+        scope,
+        recordCount,
+        stages,
+        sizer.getMaxPageRows(),
+        1,
+        Pass.DEFAULT_MIN_PARALLEL_RECORDS,
+        0);
   }
 
   private Stage planMerge(Stage previous, VertexGroups groups, long load) {

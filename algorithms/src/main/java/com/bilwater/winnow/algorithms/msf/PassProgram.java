@@ -31,6 +31,10 @@ final class PassProgram {
   private final int slotCount;
   private Edge end = Edge.MAX;
   private int stageIndex;
+
+  /** The input of the latest stage. All of its ranges have the threads of the highest. */
+  private long stageRecords;
+
   private boolean lastStage;
 
   /** Whether the tasks of the latest stage report quantiles. */
@@ -88,7 +92,8 @@ final class PassProgram {
       end = sortedRuns.getEnd();
     }
     Stage stage = pass.stages().get(++stageIndex);
-    lastStage = stage.canFinishEarly(Runs.countRecords(runs), runs.size());
+    stageRecords = Runs.countRecords(runs);
+    lastStage = stage.canFinishEarly(stageRecords, runs.size());
     VertexGroups groups = lastStage ? stage.groups().withGroupCount(1) : stage.groups();
     if (lastStage && sortedRuns != null) {
       return createTasks(groups, TaskInput.splitRanges(sortedRuns, pass.rangeCount()));
@@ -147,11 +152,9 @@ final class PassProgram {
   /** Gives a merge the cores that the stage's other tasks leave free. */
   private Operation sizeOperation(TaskInput input, int taskCount) {
     Operation operation = pass.stages().get(stageIndex).operation().shrinkToInputs(input.runs());
-    return operation instanceof Operation.Merge merge
-        ? merge.limitThreads(
-            slotCount / taskCount,
-            Runs.countRecords(input.runs()) + Runs.countRecords(input.precedingRuns()))
-        : operation;
+    long recordCount = Runs.countRecords(input.runs()) + Runs.countRecords(input.precedingRuns());
+    return pass.limitThreads(
+        operation, slotCount, taskCount, lastStage ? stageRecords : recordCount);
   }
 
   private List<TaskPlan> createTasks(VertexGroups groups, List<TaskInput> taskInputs) {

@@ -107,7 +107,13 @@ class MsfAlgorithmTest {
   void mergesLongChainsOnSeveralThreads(GraphShape shape, Weights weights) {
     JobInput input = shape.createGraph(300_000, 200_000, weights, Ids.DENSE, 10);
     ExpectedForest.computeForest(input)
-        .assertMatches(runJob(input, createMulticoreLimits(2, 4, WORKER_TASK_BYTES, 1), Map.of()));
+        .assertMatches(
+            InProcessEngine.runJob(
+                new MsfAlgorithm(planner -> MsfPlanCoverageTest.allowThreads(planner.choosePlan())),
+                createSpec("msf", 1, Map.of()),
+                input,
+                createMulticoreLimits(2, 4, WORKER_TASK_BYTES, 1),
+                1));
   }
 
   @Test

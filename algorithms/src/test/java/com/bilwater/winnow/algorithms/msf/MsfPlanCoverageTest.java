@@ -170,6 +170,15 @@ class MsfPlanCoverageTest {
         passes -> drawSecondPass(new SplittableRandom(seed), passes));
   }
 
+  /** Lets even small merges have several threads. */
+  static MsfPlan allowThreads(MsfPlan plan) {
+    return new MsfPlan(
+        plan.prefix() == null ? null : plan.prefix().withMinParallelRecords(0),
+        plan.wholeGraph().withMinParallelRecords(0),
+        plan.limits(),
+        plan.loadLimit());
+  }
+
   private static MsfPlan findPlanOfFewerGroups(MsfPlanner planner) {
     return planner.listSinglePassPlans().stream()
         .filter(
@@ -202,13 +211,18 @@ class MsfPlanCoverageTest {
       Function<MsfPlanner, MsfPlan> planSelector,
       Function<List<Pass>, Pass> secondPassSelector) {
     JobSpec spec = createSpec("msf", seed, Map.of()).withMaxRounds(64);
-    MsfPlan plan = planSelector.apply(new MsfPlanner(spec, input.computeStatistics(), limits));
+    MsfPlan plan =
+        allowThreads(planSelector.apply(new MsfPlanner(spec, input.computeStatistics(), limits)));
     List<MsfTask> tasks = new ArrayList<>();
 
     ExpectedForest.computeForest(input)
         .assertMatches(
             InProcessEngine.runJob(
-                new RecordingAlgorithm(new MsfAlgorithm(_ -> plan, secondPassSelector), tasks),
+                new RecordingAlgorithm(
+                    new MsfAlgorithm(
+                        _ -> plan,
+                        secondPassSelector.andThen(pass -> pass.withMinParallelRecords(0))),
+                    tasks),
                 spec,
                 input,
                 limits,
