@@ -136,11 +136,13 @@ final class SpeculationPolicy {
     Task task = attempt.task;
     boolean suspect =
         attempt.inputsReplaced || selector.isSuspect(attempt.worker, task.getWorkBytes());
+    // A second remote reader of a degraded worker would only take link capacity from its local
+    // attempt.
+    boolean ignoresOptional = task.attempts.getFirst().optional && !attempt.readsFromDegradedWorker;
     if (attempt.state == AttemptStatus.State.QUEUED) {
       moveAttempt(attempt, now);
     } else if (now >= nextSpeculationMillis
-        && task.attempts.size()
-            < (suspect || task.attempts.getFirst().optional ? MAX_CONCURRENT_ATTEMPTS : 2)
+        && task.attempts.size() < (suspect || ignoresOptional ? MAX_CONCURRENT_ATTEMPTS : 2)
         && (suspect || task.critical || getTimes(task.stage).isStraggler(attempt, now))
         && attempts.launchAttempt(
             task,
