@@ -309,6 +309,9 @@ public final class TaskScheduler {
           .getTimes(task.stage)
           .recordSuccess(
               attempt, runMillis, context.getTimeMillis(), task.isTimeRepresentative(output));
+    } else if (task.rerunDeadlineMillis > 0) {
+      // If the cap has put the output on a degraded worker again, another rerun would do the same.
+      task.rerunDeadlineMillis = 0;
     }
     context.logAttempt(
         task.getLabel(),

@@ -47,6 +47,7 @@ final class WorkerSelector {
   /** A critical task prefers a fast worker to one that is sampled as idle or has connections. */
   private static final double CRITICAL_SLOWDOWN_WEIGHT = 2;
 
+  private static final long MIN_LONG_DIGEST_BYTES = 64 << 20;
   private static final double MIN_HELD_INPUT_SHARE = 0.75;
   private static final double IDLE_BONUS = 0.4;
   private static final double PREFETCH_BONUS = 1;
@@ -352,6 +353,9 @@ final class WorkerSelector {
     WorkerState connected = wideFanIn ? fanInWorkers.get(task.index) : null;
     double prefetchBonus =
         placement.canExtendPrefetch(task.cappedInputRecords) ? PREFETCH_BONUS : 0;
+    // The job waits for a result's digest as for a critical task.
+    boolean longDigest = !task.stage.writesBlocks && task.getWorkBytes() >= MIN_LONG_DIGEST_BYTES;
+    double slowdownWeight = task.critical || longDigest ? CRITICAL_SLOWDOWN_WEIGHT : 0;
     int start = context.random.nextInt(candidates.size());
     WorkerState best = candidates.get(start);
     double bestCost = Double.POSITIVE_INFINITY;
@@ -359,9 +363,7 @@ final class WorkerSelector {
       WorkerState worker = candidates.get((start + step) % candidates.size());
       double cost =
           getLoadCost(worker, wideStage)
-              + (task.critical
-                  ? CRITICAL_SLOWDOWN_WEIGHT * loads.getValue(worker).getSlowdown()
-                  : 0)
+              + slowdownWeight * loads.getValue(worker).getSlowdown()
               - prefetchBonus * placement.getPrefetchShare(worker)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST
