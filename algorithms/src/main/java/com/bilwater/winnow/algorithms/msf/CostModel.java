@@ -265,10 +265,15 @@ final class CostModel {
 
   /** Returns the time to build and merge the forests of a task's splits. */
   private static double estimateCombination(Scope scope, Operation operation) {
-    return operation instanceof Operation.SplitScan
-            && scope instanceof Scope.Contraction contraction
-        ? SPLIT_SCAN_NANOS + contraction.getMaxLabel() * FOREST_EDGE_NANOS
-        : 0;
+    if (!(operation instanceof Operation.SplitScan
+        && scope instanceof Scope.Contraction contraction)) {
+      return 0;
+    }
+    // The less a prefix contracts, the more of the labels are in the forest of every split.
+    double labelCount = (double) contraction.getMaxLabel();
+    double forestCount =
+        1 + operation.threadCount() * labelCount / (double) contraction.domain().maxVertexCount();
+    return SPLIT_SCAN_NANOS + forestCount * labelCount * FOREST_EDGE_NANOS;
   }
 
   private static double estimateLabelTable(Scope scope) {
