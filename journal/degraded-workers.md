@@ -82,5 +82,7 @@ counters would separate them, but Java does not expose those.
 
 With cut racks, a quarter of the fleet is unused, which alone explains 1.33. In the middle, a moved driver also loads its input again.
 
-On 160 machines, one worker without an injected fault was excluded for transfers of 129 ms. It sent about 10 MB/s while tasks waited for its blocks, so the finding was probably right.
-It still cost 13 s, because its blocks were then read over that link, and not scanned in place.
+In two healthy nights on 160 machines, one and three workers were excluded for transfers of 98 to 170 ms, against about 30 ms. The three were idle, near the end of a heavy night, so
+these were probably wrong findings. A worker that has carried 20 MB/s within 5 minutes is now judged only by transfers of 0.5 s; this too is tested only in the simulation.
+The first one sent about 10 MB/s while tasks waited for its blocks, so it may really have been slow.
+Its exclusion cost 13 s, because its blocks were then read over that link, and not scanned in place.

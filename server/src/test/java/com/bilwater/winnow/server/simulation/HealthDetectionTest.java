@@ -73,6 +73,19 @@ class HealthDetectionTest {
   }
 
   @Test
+  void excusesModeratelySlowTransfersAfterHeavyTraffic() {
+    startCluster(8, 0);
+    getHealth(3).load = new HealthReport.Load(true, 100 << 20, 100 << 20, 0);
+    loop.advanceTime(10_000);
+    getHealth(3).removeFaults();
+    getHealth(3).linkBytesPerMilli = 12_500;
+    expectDegradedWorkers(Set.of());
+
+    getHealth(3).linkBytesPerMilli = 2_000;
+    expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @Test
   void excusesBusyDisksAndLinks() {
     startCluster(8, 0);
     getHealth(1).delayDisk(4_000);

@@ -33,6 +33,11 @@ final class LinkAssessment {
   /** The time until the JIT compiler has compiled a new process's transport. */
   private static final long WARM_UP_MILLIS = 20_000;
 
+  /**
+   * For this long after heavy traffic, only very slow transfers count: healthy machines lag then.
+   */
+  private static final long PROVEN_RATE_MILLIS = 300_000;
+
   private static final double MIN_LOSSY_SHARE = 0.05;
   private static final double MIN_LOSS_RATIO = 5;
   private static final long LOSS_PERSISTENCE_MILLIS = 5_000;
@@ -72,7 +77,10 @@ final class LinkAssessment {
       // While the whole fleet is busy, a transfer below the rate shows no recovery.
       boolean inconclusive =
           slow
-              ? excused || explainedByPeer || isCarryingTraffic(end)
+              ? excused
+                  || explainedByPeer
+                  || isCarryingTraffic(end)
+                  || (!verySlow && end.finding == null && nowMillis < end.provenRateUntilMillis)
               : belowRate && end.finding != null && !isCarryingTraffic(end);
       if (!inconclusive) {
         boolean sent = end.equals(sender);
@@ -138,6 +146,9 @@ final class LinkAssessment {
     }
     Set<ObservedWorker> congestedSenders = new HashSet<>();
     for (ObservedWorker worker : workers) {
+      if (isCarryingTraffic(worker)) {
+        worker.provenRateUntilMillis = nowMillis + PROVEN_RATE_MILLIS;
+      }
       if (worker.receivedSamples.stream().filter(Sample::slow).map(Sample::peer).distinct().count()
           > 1) {
         congestedSenders.addAll(worker.plannedPeers);

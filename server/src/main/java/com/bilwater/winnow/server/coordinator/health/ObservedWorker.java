@@ -33,6 +33,9 @@ final class ObservedWorker {
   /** Until when failed and slow probes are explained by a stall of the process. */
   long excusedUntilMillis = Long.MIN_VALUE;
 
+  /** Until when its recent traffic shows that its link has a healthy rate. */
+  long provenRateUntilMillis = Long.MIN_VALUE;
+
   /** Since when the disk has been slow, and the network lossy, without interruption. */
   long slowDiskSinceMillis = Long.MAX_VALUE;
 
