@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The log requests a repair when a holder restarts, drains, goes down or reports damage, and
  * keeps the lease of an unfinished one, so a new leader repeats it. The leader also repeats
- * repairs, at growing intervals, while a result lacks replicas or a heartbeat contradicts its
+ * repairs, at growing intervals, while a result lacks replicas or a second rack, or a heartbeat contradicts its
  * manifest.
  */
 final class RepairSupervisor {
@@ -58,6 +58,7 @@ final class RepairSupervisor {
   private final RepairThrottle throttle;
   private final Map<Long, RepairState> statesByJobId = new HashMap<>();
   private int runningCount;
+  private boolean racksAvailable;
   private long nextScanMillis = Long.MIN_VALUE;
 
   RepairSupervisor(
@@ -107,6 +108,7 @@ final class RepairSupervisor {
       int surplusCount = heldJob.blockCount() - census.countReplicas(job, workerId);
       if (surplusCount < 0
           || census.hasSurplusReplicas(job)
+          || (racksAvailable && census.hasSingleRackBlock(job))
           || (surplusCount > 0 && (targets.isRetaining(workerId) || job.getReason() != null))) {
         RepairState state = getState(job.id());
         state.retryRequired = true;
@@ -139,6 +141,7 @@ final class RepairSupervisor {
                     && !state.retryRequired
                     && nowMillis - MAX_RETRY_DELAY_MILLIS > state.nextRetryMillis);
     int replicaCount = targets.getReachableReplicaCount();
+    racksAvailable = targets.canSpanRacks();
     for (JobEntry job : catalog.getJobs()) {
       StoredResult result = job.getResult();
       if (result != null

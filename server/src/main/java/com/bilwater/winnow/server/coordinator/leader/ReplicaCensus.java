@@ -17,6 +17,7 @@ final class ReplicaCensus {
     final StoredResult result;
     final int blockCount;
     final boolean surplus;
+    final boolean singleRackBlock;
 
     /** Parallel to {@link StoredResult#holderIds}. */
     final int[] replicaCounts;
@@ -27,13 +28,14 @@ final class ReplicaCensus {
     int fullReplicaCount = -1;
     long underReplicatedBlockCount;
 
-    Counts(StoredResult result) {
+    Counts(StoredResult result, ReplicaTargets targets) {
       this.result = result;
       List<ResultManifest.Replicas> blocks = result.decodeManifest().blocks();
       blockCount = blocks.size();
       surplus =
           blocks.stream()
               .anyMatch(block -> block.workerIds().size() > StoredResult.TARGET_REPLICA_COUNT);
+      singleRackBlock = blocks.stream().anyMatch(block -> targets.isInOneRack(block.workerIds()));
       replicaCounts = new int[result.holderIds().size()];
       for (ResultManifest.Replicas block : blocks) {
         block
@@ -61,6 +63,11 @@ final class ReplicaCensus {
   /** Returns whether the job's manifest lists more replicas of some block than it needs. */
   boolean hasSurplusReplicas(JobEntry job) {
     return getCounts(job).surplus;
+  }
+
+  /** Returns whether the job's manifest lists all replicas of some block in one rack. */
+  boolean hasSingleRackBlock(JobEntry job) {
+    return getCounts(job).singleRackBlock;
   }
 
   /** Returns the number of replicas that the job's manifest lists on {@code workerId}. */
@@ -106,6 +113,6 @@ final class ReplicaCensus {
     StoredResult result = Objects.requireNonNull(job.getResult());
     return countsByJobId.compute(
         job.id(),
-        (_, counts) -> counts != null && counts.result == result ? counts : new Counts(result));
+        (_, counts) -> counts != null && counts.result == result ? counts : new Counts(result, targets));
   }
 }

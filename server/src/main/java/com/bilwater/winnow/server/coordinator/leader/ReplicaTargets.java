@@ -77,6 +77,29 @@ final class ReplicaTargets {
     return countMachines(_ -> true);
   }
 
+  /** Returns whether workers of several racks retain replicas, and no path is broken. */
+  boolean canSpanRacks() {
+    return detector.getHealth().getBrokenPaths().isEmpty()
+        && getRing().stream()
+                .filter(worker -> !worker.rack().isEmpty() && isRetaining(worker.id()))
+                .map(WorkerInfo::rack)
+                .distinct()
+                .limit(2)
+                .count()
+            == 2;
+  }
+
+  /** Returns whether all of {@code workerIds} are in one named rack. */
+  boolean isInOneRack(List<String> workerIds) {
+    List<String> racks =
+        workerIds.stream()
+            .map(workers::findWorker)
+            .map(worker -> worker == null ? "" : worker.getInfo().rack())
+            .distinct()
+            .toList();
+    return racks.size() == 1 && !racks.getFirst().isEmpty();
+  }
+
   private int countMachines(Predicate<WorkerInfo> filter) {
     return (int)
         getRing().stream()

@@ -71,6 +71,7 @@ final class ResultRepair {
   private final ResultManifest manifest;
   private final boolean verifyingAll;
   private final boolean trustingManifest;
+  private final boolean racksAvailable;
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
   private final Consumer<Outcome> onOutcome;
@@ -106,6 +107,7 @@ final class ResultRepair {
     this.environment = environment;
     this.targets = targets;
     this.onOutcome = onOutcome;
+    racksAvailable = targets.canSpanRacks();
     repairedBlocks = new ArrayList<>(manifest.blocks());
     lastSequence = (long) lease.epoch() << Integer.SIZE;
   }
@@ -214,6 +216,9 @@ final class ResultRepair {
     private final List<Holder> deletedHolders = new ArrayList<>();
     private final Set<String> triedTargetIds = new HashSet<>();
 
+    /** Whether the last replica must be outside the rack of the others, until no target remains. */
+    private boolean secondRackRequired = racksAvailable;
+
     BlockRepair(int blockIndex) {
       this.blockIndex = blockIndex;
       block = manifest.blocks().get(blockIndex).block();
@@ -251,7 +256,15 @@ final class ResultRepair {
     private boolean canKeep(WorkerInfo worker) {
       return keptHolders.size() < StoredResult.TARGET_REPLICA_COUNT
           && keptHolders.stream()
-              .noneMatch(kept -> kept.info.machineId().equals(worker.machineId()));
+              .noneMatch(kept -> kept.info.machineId().equals(worker.machineId()))
+          && !(secondRackRequired && completesOneRack(worker));
+    }
+
+    /** Returns whether a replica on {@code worker} would be the last one, in the others' rack. */
+    private boolean completesOneRack(WorkerInfo worker) {
+      return keptHolders.size() == StoredResult.TARGET_REPLICA_COUNT - 1
+          && !worker.rack().isEmpty()
+          && keptHolders.stream().allMatch(kept -> kept.info.rack().equals(worker.rack()));
     }
 
     private void keepReplica(Holder holder) {
@@ -289,6 +302,11 @@ final class ResultRepair {
               : selectTarget(sources);
       if (target != null) {
         copyReplica(target, sources);
+        return;
+      }
+      if (secondRackRequired) {
+        secondRackRequired = false;
+        advanceRepair();
         return;
       }
       for (Holder holder : sources) {
