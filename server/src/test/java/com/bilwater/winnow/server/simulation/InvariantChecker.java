@@ -205,6 +205,14 @@ final class InvariantChecker {
 
   private void checkPublication(SimulatedJob job, ResultManifest manifest) {
     job.essentialBlocks.clear();
+    for (ResultManifest.Replicas replicas : manifest.blocks()) {
+      List<String> racks =
+          replicas.workerIds().stream()
+              .map(id -> cluster.getWorker(id).info.rack())
+              .distinct()
+              .toList();
+      job.publishedInOneRack |= racks.size() == 1 && !racks.getFirst().isEmpty();
+    }
     long checksum = 0;
     ResultManifest.Table table = manifest.tables().getFirst();
     for (BlockSlice slice : table.slices()) {

@@ -36,6 +36,9 @@ final class SimulatedJob {
   long quotaRequestCount;
   long maxPrefetchRecords;
 
+  /** Whether the driver published a block whose replicas were all in one named rack. */
+  boolean publishedInOneRack;
+
   SimulatedJob(String name, JobShape shape, SimulatedInput input, double fraction) {
     this.shape = shape;
     this.input = input;

@@ -125,14 +125,21 @@ final class Simulation {
     for (JobEntry entry : cluster.catalog.getJobs()) {
       JobCounters counters = entry.execution().counters();
       long attemptCount = cluster.getJob(entry.id()).executedAttemptCount;
+      // The repair that moves a replica to a second rack takes an epoch, but is not a driver.
+      long driverCount =
+          cluster.getJob(entry.id()).publishedInOneRack
+              ? entry.events().stream()
+                  .filter(event -> event.type().equals("DRIVER_ASSIGNED"))
+                  .count()
+              : entry.driver().epoch();
       InvariantChecker.checkInvariant(
-          entry.driver().epoch() == 1
+          driverCount == 1
               && counters.rerunTaskCount() == 0
               && attemptCount <= counters.taskCount(),
           "Waste: job %d ran %d attempts under %d drivers without a fault: %s",
           entry.id(),
           attemptCount,
-          entry.driver().epoch(),
+          driverCount,
           counters);
     }
   }

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The log requests a repair when a holder restarts, drains, goes down or reports damage, and
  * keeps the lease of an unfinished one, so a new leader repeats it. The leader also repeats
- * repairs, at growing intervals, while a result lacks replicas or a second rack, or a heartbeat contradicts its
- * manifest.
+ * repairs, at growing intervals, while a result lacks replicas or a second rack, or a heartbeat
+ * contradicts its manifest.
  */
 final class RepairSupervisor {
   /** How long the holders of a block may be silent, as during a restart, before it is lost. */

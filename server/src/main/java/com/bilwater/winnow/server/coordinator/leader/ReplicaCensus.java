@@ -113,6 +113,7 @@ final class ReplicaCensus {
     StoredResult result = Objects.requireNonNull(job.getResult());
     return countsByJobId.compute(
         job.id(),
-        (_, counts) -> counts != null && counts.result == result ? counts : new Counts(result, targets));
+        (_, counts) ->
+            counts != null && counts.result == result ? counts : new Counts(result, targets));
   }
 }
