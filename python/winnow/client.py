@@ -67,7 +67,7 @@ class Client:
         }
         if max_invalid_fraction is not None:
             input_options = cast(Mapping[str, object], spec.get("input_options") or {})
-            spec["input_options"] = {**input_options, "max_invalid_fraction": max_invalid_fraction}
+            spec["input_options"] = dict(input_options, max_invalid_fraction=max_invalid_fraction)
         return self._submit_request({"job": spec}, request_id, Upload.from_locations(Path("/"), location, spec.get("side_input")))
 
     def submit_manifest_entry(
