@@ -182,14 +182,27 @@ final class CoordinatorCluster implements AutoCloseable {
     }
   }
 
-  /** Sends a request to the leader, and checks the response against the OpenAPI description. */
+  /**
+   * Sends a request to the leader, and checks the response against the OpenAPI description. Like a
+   * client, it retries after a change of leader: a leader that has seen a member restart abandons
+   * its term at its next append, which can follow {@link #waitForLeader}.
+   */
   HttpResponse<String> callApi(String method, String path, String body, int expectedStatus)
       throws Exception {
-    HttpResponse<String> response =
-        sendRequest(waitForLeader(), method, path, body, credentials.getClientToken());
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    HttpResponse<String> response;
+    do {
+      response = sendRequest(waitForLeader(), method, path, body, credentials.getClientToken());
+    } while (response.statusCode() != expectedStatus
+        && isFromNonLeader(response)
+        && System.nanoTime() < deadlineNanos);
     assertEquals(expectedStatus, response.statusCode(), response.body());
     openApi.checkResponse(response);
     return response;
+  }
+
+  private static boolean isFromNonLeader(HttpResponse<String> response) {
+    return response.statusCode() == 307 || response.body().contains("CLUSTER_UNAVAILABLE");
   }
 
   <T> T callApi(String method, String path, String body, Class<T> type) throws Exception {

@@ -30,7 +30,9 @@ class ManifestFormatTest {
     var schema = new InputSchema(List.of(new Column("x", ColumnType.FLOAT64)), true, false, 9);
     var input =
         new Manifest.Input(
-            new InputStatistics(schema, 10, 11, 12, 13, 14, List.of(-0.5), List.of(1.5)),
+            // Version 1 has no bindings, and its omitted rows are unknown rather than 0.
+            new InputStatistics(
+                schema, 10, 11, 12, 13, 14, List.of(-0.5), List.of(1.5), 0, null, null),
             new ClusterLimits(15, 16, 17, 19, 18, 0.25),
             tasks,
             List.of());
