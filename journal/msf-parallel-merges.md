@@ -80,7 +80,7 @@ The planner now chooses between 2n and 3n. Join runs gain nothing measurable on 
 
 ## Ranges on 160 machines
 
-With 8 ranges, the high ranges ended after about 15 s, and the two lowest after 28 and 31 s. A high range used 2 cores in user mode and
+With 8 ranges, the high ranges ended after about 15 s, and two others, by their traffic the lowest, after 28 and 31 s. A high range used 2 cores in user mode and
 most of the third in the kernel. It joined the first 1.25n edges, which are mostly links, at half the rate of the others.
 
 - Wrong guess: that joining an edge costs 0.35 of merging it for any run count. In a local loop a merge of 480 runs cost 277-288 ns of CPU per
