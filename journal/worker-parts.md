@@ -14,6 +14,9 @@ Any `--min-records` let the listing skip a down worker, and a loose value then d
 | Compare while loading | Rejected: if a holder fails meanwhile, tasks may already have read its unverified copy |
 | A step between listing and loading, only for parts with several holders | Kept. It also brings the parts into the page cache |
 
+With 8 workers per machine, the first version read each part 16 times, and the 1,000-worker night spent 7 to 12 s on it. A part's version now includes
+its inode, and workers of one host with equal versions share one checksum.
+
 The sampled fingerprint is gone, so a listing opens no file. Each copy keeps its own modification time, which its reader checks.
 
 ## Proving that an input is complete

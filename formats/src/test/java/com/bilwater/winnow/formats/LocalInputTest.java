@@ -12,6 +12,7 @@ import com.bilwater.winnow.formats.source.InputStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +167,27 @@ class LocalInputTest {
     InputFile file = store.listFiles(root + "/a.csv").getFirst();
     MemoryInput.assertRefused(
         () -> store.openFile(file), ErrorCode.INPUT_NOT_ALLOWED, "credential");
+  }
+
+  @Test
+  void tellsWorkerPartsApartByTheirInodes() throws IOException {
+    Path path = root.resolve("a.csv");
+    Path copy = Files.copy(path, root.resolve("copy"));
+    Files.setLastModifiedTime(copy, Files.getLastModifiedTime(path));
+    List<InputFile> files = store.listFiles("worker://" + path);
+    assertThat(
+            store
+                .listFiles("worker://" + Files.createLink(root.resolve("link"), path))
+                .getFirst()
+                .version())
+        .isEqualTo(files.getFirst().version());
+    InputReader reader = new InputReader(store);
+    InputLayout layout = reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS);
+
+    Files.move(copy, path, StandardCopyOption.REPLACE_EXISTING);
+
+    MemoryInput.assertRefused(
+        () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_CHANGED, "a.csv");
   }
 
   @Test

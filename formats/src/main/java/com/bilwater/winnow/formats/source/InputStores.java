@@ -51,12 +51,13 @@ public final class InputStores implements InputStore {
 
   @Override
   public List<InputFile> listFiles(String location, long maxListingBytes) {
-    return getStore(location)
-        .listFiles(
-            location.startsWith(WORKER_SCHEME)
-                ? location.substring(WORKER_SCHEME.length())
-                : location,
-            maxListingBytes);
+    InputStore store = getStore(location);
+    if (!location.startsWith(WORKER_SCHEME)) {
+      return store.listFiles(location, maxListingBytes);
+    }
+    return store.listFiles(location.substring(WORKER_SCHEME.length()), maxListingBytes).stream()
+        .map(LocalFileSource::addInode)
+        .toList();
   }
 
   @Override

@@ -6,10 +6,13 @@ import com.bilwater.winnow.core.system.PageCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ final class LocalFileSource implements ByteSource {
   private static final long EVICTION_BYTES = 4 << 20;
 
   private static final int PROBE_COUNT = 4;
+  private static final String INODE_SEPARATOR = "@";
 
   private final InputFile file;
   private final Path path;
@@ -40,6 +44,24 @@ final class LocalFileSource implements ByteSource {
     this.file = file;
     this.path = path;
     channel = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+  }
+
+  /**
+   * Appends a hash of the device and inode to the version. That identifies a file among the workers
+   * of one host, but may differ between the hosts that share a file system.
+   */
+  static InputFile addInode(InputFile file) {
+    try {
+      Object key =
+          Files.readAttributes(Path.of(file.location()), BasicFileAttributes.class).fileKey();
+      String hash = Integer.toUnsignedString(Objects.hashCode(key), Character.MAX_RADIX);
+      return new InputFile(
+          file.location(), file.sizeBytes(), file.version() + INODE_SEPARATOR + hash);
+    } catch (NoSuchFileException _) {
+      throw InputErrors.createChanged(file);
+    } catch (IOException e) {
+      throw InputErrors.createUnreadable(file.location(), e);
+    }
   }
 
   @Override
@@ -73,6 +95,7 @@ final class LocalFileSource implements ByteSource {
   public void checkUnchanged() throws IOException {
     try {
       InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
+      current = file.version().contains(INODE_SEPARATOR) ? addInode(current) : current;
       if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {
         throw InputErrors.createChanged(file);
       }

@@ -7,20 +7,29 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checksums every copy of the parts that several workers hold, and refuses copies that differ. */
 final class CopyComparison {
   private static final long TASK_BYTES = 256 << 20;
 
-  /** Ranges that the same workers hold, and one task per holder. */
+  /** Ranges that the same workers hold, and one task per distinct file. */
   private record Group(List<SourceSet.FileRange> ranges, List<Task> tasks) {}
 
   private final TaskScheduler scheduler;
   private final List<Group> pendingGroups = new ArrayList<>();
+
+  /**
+   * The workers whose files each task checksums: its holder, and others that see the same files.
+   */
+  private final Map<Task, List<WorkerState>> coveredWorkersByTask = new HashMap<>();
 
   /** Starts the comparison; {@code progressStage} receives its tasks. */
   CopyComparison(TaskScheduler scheduler, Stage progressStage, SourceSet sources) {
@@ -36,14 +45,38 @@ final class CopyComparison {
         (holders, parts) -> {
           SourceSet copies = new SourceSet(parts, sources.distinct(), null);
           for (List<SourceSet.FileRange> ranges : copies.splitFiles(TASK_BYTES)) {
-            List<Task> tasks = holders.stream().map(holder -> submitTask(ranges, holder)).toList();
-            progressStage.tasks.addAll(tasks);
-            pendingGroups.add(new Group(ranges, tasks));
+            Collection<List<WorkerState>> sharers = groupBySharedFiles(holders, ranges);
+            if (sharers.size() > 1) {
+              List<Task> tasks =
+                  sharers.stream().map(workers -> submitTask(ranges, workers)).toList();
+              progressStage.tasks.addAll(tasks);
+              pendingGroups.add(new Group(ranges, tasks));
+            }
           }
         });
   }
 
-  private Task submitTask(List<SourceSet.FileRange> ranges, WorkerState holder) {
+  /** A version includes the inode, so equal versions on one host are the same file. */
+  private static Collection<List<WorkerState>> groupBySharedFiles(
+      List<WorkerState> holders, List<SourceSet.FileRange> ranges) {
+    return holders.stream()
+        .collect(
+            Collectors.groupingBy(
+                holder ->
+                    Map.entry(
+                        holder.getInfo().getHostName(),
+                        ranges.stream()
+                            .map(range -> range.part().getFile(holder).version())
+                            .toList()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .values();
+  }
+
+  private Task submitTask(List<SourceSet.FileRange> ranges, List<WorkerState> workers) {
+    List<WorkerState> healthyWorkers = workers.stream().filter(WorkerState::isHealthy).toList();
+    List<WorkerState> candidates = healthyWorkers.isEmpty() ? workers : healthyWorkers;
+    WorkerState holder = candidates.get(pendingGroups.size() % candidates.size());
     // A stage per task, because the failure of one copy must not withdraw the other tasks.
     Stage stage = new Stage("comparing copies", Stage.Output.NONE);
     Task task =
@@ -55,6 +88,7 @@ final class CopyComparison {
             null);
     stage.tasks.add(task);
     scheduler.submitStage(stage);
+    coveredWorkersByTask.put(task, workers);
     return task;
   }
 
@@ -71,8 +105,20 @@ final class CopyComparison {
         .toList();
   }
 
-  /** Returns whether each part has a copy that was read, on a worker outside {@code workers}. */
-  boolean hasCopiesWithout(Set<WorkerState> workers) {
+  /** Returns the workers with a copy that has not been compared. */
+  Set<WorkerState> findUncomparedWorkers() {
+    return pendingGroups.stream()
+        .flatMap(group -> group.tasks().stream())
+        .filter(task -> !task.isFinished())
+        .flatMap(task -> coveredWorkersByTask.getOrDefault(task, List.of()).stream())
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /**
+   * Returns whether each pending part has a copy that was read, on a worker with no pending copy.
+   */
+  boolean hasComparedCopies() {
+    Set<WorkerState> workers = findUncomparedWorkers();
     return pendingGroups.stream()
         .allMatch(
             group ->

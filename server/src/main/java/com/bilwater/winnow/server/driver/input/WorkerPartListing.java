@@ -16,7 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +102,7 @@ final class WorkerPartListing {
 
   private boolean finishListing() {
     List<Task> pendingTasks = collector.findPendingTasks();
-    if (pendingTasks == null || !skipWorkers(pendingTasks, _ -> true)) {
+    if (pendingTasks == null || !skipWorkers(pendingTasks, () -> true)) {
       return false;
     }
     SourceSet sources = table.getSources();
@@ -127,15 +127,15 @@ final class WorkerPartListing {
       return true;
     }
     List<Task> pendingTasks = comparison.findPendingTasks();
-    if (!skipWorkers(pendingTasks, comparison::hasCopiesWithout)) {
+    if (!skipWorkers(pendingTasks, comparison::hasComparedCopies)) {
       return false;
     }
-    getHolders(pendingTasks).forEach(table::removeCopies);
+    comparison.findUncomparedWorkers().forEach(table::removeCopies);
     return true;
   }
 
   /** Ends the current step if the workers of all {@code pendingTasks} can be skipped. */
-  private boolean skipWorkers(List<Task> pendingTasks, Predicate<Set<WorkerState>> isRedundant) {
+  private boolean skipWorkers(List<Task> pendingTasks, BooleanSupplier isRedundant) {
     Set<WorkerState> holders = getHolders(pendingTasks);
     long elapsedMillis = context.getTimeMillis() - stepStartMillis;
     if (stepTimeoutMillis == Long.MAX_VALUE
@@ -154,7 +154,7 @@ final class WorkerPartListing {
     if (!skippable) {
       return false;
     }
-    if (!isRedundant.test(holders)) {
+    if (!isRedundant.getAsBoolean()) {
       pendingTasks.forEach(this::reportPendingTask);
       return false;
     }
