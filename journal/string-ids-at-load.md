@@ -39,6 +39,22 @@ With 6.25M rows per task, 8% of the names are stored.
 
 ## Measurements
 
+`bench/string-ids --seed 7411` on an otherwise idle machine, three clusters of each commit in turn, with every result verified.
+Seconds are the median of the clusters' medians. The commits also differ in other work, which the dense column shows.
+
+| cd114ef → 81dfe0b | Dense | IPv4 | Host names |
+|---|---|---|---|
+| Loading, without storing the text | 1.12 → 0.67 | 2.21 → 1.09 | 4.06 → 2.47 |
+| `index names`, now removed or beside the first round | | 4.27 → 0 | 4.64 → 0 |
+| `select prefix`, without hashing | 0.37 → 0.35 | 1.08 → 0.58 | 1.04 → 0.95, with the dictionary |
+| `filter`, without hashing | 0.42 → 0.33 | 1.17 → 0.71 | 1.30 → 0.78 |
+| `resolve names` | | 0.46 → 0 | 0.40 → 0.21 |
+| Submission to result file | 1.78 → 1.57 | 9.70 → 2.93 | 10.79 → 5.20 |
+| Against dense ids | | 5.4x → 1.9x | 6.1x → 3.3x |
+
+The target of 1.75x is missed, for names by far. Dense ids had become faster since the 3.1x and 3.2x were measured, and string ids had not.
+For names, the two scans of sparse ids and the last round alone take 1.9 s of the 2.75 s that the target allows, and the file is three times as large.
+
 Single changes were timed with `LoadingBenchmark` on 6.25M rows, on a host whose load was 25 to 45 on 32 cores. Dense ids gave
 37 to 44M records/s in the same minutes, so these figures only show directions.
 
