@@ -196,6 +196,25 @@ class RpcTest {
     }
   }
 
+  @Test
+  void fullPoolClosesSurplusConnectionBeforeOnlyConnection() throws Exception {
+    RpcClient<String> limitedClient =
+        fixture.createClient(credentials, options.withConnectionLimits(2, 4));
+    String idleAddress = getAddress(startServer(this::echoRequest));
+    String busyAddress = getAddress(startServer(this::echoRequest));
+    limitedClient.call(idleAddress, "first", TIMEOUT);
+    List<CompletableFuture<String>> replies =
+        IntStream.range(0, 3)
+            .mapToObj(_ -> limitedClient.callAsync(busyAddress, "block", TIMEOUT))
+            .toList();
+    blockedRequests.acquire(replies.size());
+    release.countDown();
+    replies.forEach(CompletableFuture::join);
+
+    assertThat(limitedClient.hasIdleConnection(idleAddress)).isTrue();
+    assertThat(limitedClient.hasIdleConnection(busyAddress)).isTrue();
+  }
+
   private RpcServer<String> startServer(RequestHandler<String> handler) throws IOException {
     return fixture.startServer("127.0.0.1:0", credentials, options, handler);
   }
