@@ -220,6 +220,12 @@ public final class JobDriver {
     return phase instanceof LoadPhase load ? load.getActiveUploads() : List.of();
   }
 
+  /** Asks for the status of an attempt whose notification the host has dropped. */
+  public void pollAttempt(long attemptId) {
+    scheduler.pollAttempt(attemptId);
+    context.requestAdvance();
+  }
+
   /** Returns the reply to a request that carries this driver's lease. */
   public Message handleRequest(DriverMessage.Request request) {
     context.requestAdvance();

@@ -12,7 +12,7 @@ import java.time.Duration;
 
 /** Asks the job's driver for more quota. */
 final class QuotaClient {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAX_DRIVER_OUTAGE = Duration.ofSeconds(20);
   private static final int MAX_REFUSED_CONNECTIONS = 3;
   private static final long MAX_RETRY_DELAY_MILLIS = 32;

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.driver.JobDriver;
@@ -32,6 +33,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class DriverHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriverHost.class);
   private static final long REQUEST_TIMEOUT_SECONDS = 20;
+  private static final long MAX_QUEUED_SUMMARY_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final WorkerInfo host;
   private final AlgorithmRegistry algorithms;
@@ -50,6 +53,7 @@ final class DriverHost implements AutoCloseable {
   private final MembershipAgent membership;
   private final EpochFences fences;
   private final Map<JobLease, HostedDriver> drivers = new ConcurrentHashMap<>();
+  private final AtomicLong queuedSummaryBytes = new AtomicLong();
   private final ListingBudget listingBudget =
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   private final ScheduledThreadPoolExecutor eventLoop =
@@ -93,9 +97,17 @@ final class DriverHost implements AutoCloseable {
     return new Message.Ack();
   }
 
-  /** Passes {@code request} to its driver and waits for the reply. */
+  /** Passes {@code request} to its driver, and waits unless the reply is an acknowledgement. */
   Message handleRequest(DriverMessage.Request request)
       throws InterruptedException, ExecutionException, TimeoutException {
+    HostedDriver hosted = drivers.get(request.lease());
+    if (hosted != null && request instanceof DriverMessage.AttemptFinished notification) {
+      return postNotification(hosted, notification);
+    }
+    if (hosted != null && request instanceof DriverMessage.QuotaReplicated) {
+      eventLoop.execute(() -> dispatchRequest(request));
+      return new Message.Ack();
+    }
     return eventLoop
         .submit(() -> dispatchRequest(request))
         .get(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -122,6 +134,30 @@ final class DriverHost implements AutoCloseable {
   @Override
   public void close() {
     eventLoop.shutdownNow();
+  }
+
+  /**
+   * Queues {@code notification} or, if the queued summaries take too much heap, has the driver poll
+   * the attempt. A driver limits its concurrent polls, whereas all workers may notify it at once.
+   */
+  private Message postNotification(
+      HostedDriver hosted, DriverMessage.AttemptFinished notification) {
+    TaskOutput output = notification.status().output();
+    int byteCount = output == null ? 0 : output.summary().length;
+    if (queuedSummaryBytes.getAndAdd(byteCount) > MAX_QUEUED_SUMMARY_BYTES) {
+      queuedSummaryBytes.addAndGet(-byteCount);
+      long attemptId = notification.status().attemptId();
+      hosted.postEvent(() -> hosted.pollAttempt(attemptId));
+      return new Message.Failure(
+          new Reason(
+              ErrorCode.CLUSTER_UNAVAILABLE, "The driver is busy and will poll " + attemptId));
+    }
+    eventLoop.execute(
+        () -> {
+          queuedSummaryBytes.addAndGet(-byteCount);
+          dispatchRequest(notification);
+        });
+    return new Message.Ack();
   }
 
   private Message dispatchRequest(DriverMessage.Request request) {
@@ -228,6 +264,12 @@ final class DriverHost implements AutoCloseable {
 
     void postEvent(Runnable event) {
       eventLoop.execute(() -> runEvent(event));
+    }
+
+    void pollAttempt(long attemptId) {
+      if (driver != null) {
+        driver.pollAttempt(attemptId);
+      }
     }
 
     private void createDriver(JobAssignment assignmentWithUpload) {

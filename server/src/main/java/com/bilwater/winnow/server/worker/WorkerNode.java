@@ -96,7 +96,7 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.coordinatorAddresses()));
     membership = resources.add(new MembershipAgent(coordinators));
     health = resources.add(new HealthAgent(transport, membership::requestHeartbeat));
-    RpcClient<Message> client = health.createObservingClient();
+    RpcClient<Message> client = new DriverCallLimiter(health.createObservingClient(), coreCount);
     storage =
         resources.add(
             new StorageService(

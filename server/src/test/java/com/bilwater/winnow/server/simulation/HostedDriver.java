@@ -69,6 +69,10 @@ final class HostedDriver implements DriverEnvironment {
     };
   }
 
+  void pollAttempt(long attemptId) {
+    driver.pollAttempt(attemptId);
+  }
+
   @Override
   public long getTimeMillis() {
     return host.loop.getTimeMillis();

@@ -231,6 +231,14 @@ public final class TaskScheduler {
     }
   }
 
+  /** Sends the worker of the attempt an update in the next pass. */
+  public void pollAttempt(long attemptId) {
+    TaskAttempt attempt = attempts.findAttempt(attemptId);
+    if (attempt != null) {
+      loads.getValue(attempt.worker).updateRequired = true;
+    }
+  }
+
   public void applyNotification(DriverMessage.AttemptFinished notification) {
     TaskAttempt attempt = attempts.findAttempt(notification.status().attemptId());
     if (attempt != null && notification.workerIdle()) {

@@ -38,7 +38,11 @@ final class CopyQueue {
   /** A block whose requests are all slow is left to the driver after this many hedge timeouts. */
   private static final int MAX_HEDGE_TIMEOUTS = 3;
 
-  private static final long REPORT_TIMEOUT_MILLIS = 2000;
+  private static final long QUERY_TIMEOUT_MILLIS = 2000;
+
+  /** A timeout closes the connection, so a short one adds handshakes to an overloaded driver. */
+  private static final long REPORT_TIMEOUT_MILLIS = 10_000;
+
   private static final int MAX_REPORT_ATTEMPTS = 30;
 
   private static final class Peer {
@@ -239,7 +243,7 @@ final class CopyQueue {
       environment.callNode(
           holder.address(),
           new TaskMessage.GetSaturation(),
-          REPORT_TIMEOUT_MILLIS,
+          QUERY_TIMEOUT_MILLIS,
           reply -> {
             peer.queryPending = false;
             peer.nextQueryMillis = environment.getTimeMillis() + CHECK_INTERVAL_MILLIS;

@@ -42,7 +42,7 @@ public final class TaskService implements AutoCloseable {
   /** Room for the compiler memory that the warm-up has not yet returned to the kernel. */
   private static final long UNPOPULATED_BYTES = 16 << 20;
 
-  private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STATUS_RETENTION = Duration.ofMinutes(3);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
