@@ -119,6 +119,11 @@ public final class InputPattern {
         heapBytes / HEAP_BYTES_PER_LISTING_BYTE, MIN_LISTING_BYTES, MAX_LISTING_BYTES);
   }
 
+  /** Returns how many listings of the maximum size {@code heapBytes} can build at once. */
+  public static int getMaxConcurrentListings(long heapBytes) {
+    return (int) Math.max(1, heapBytes / HEAP_BYTES_PER_LISTING_BYTE / MAX_LISTING_BYTES);
+  }
+
   /** Returns an upper bound on the encoded size of {@code files}. */
   public static long getListingBytes(List<InputFile> files) {
     return files.stream().mapToLong(InputPattern::getListingBytes).sum();

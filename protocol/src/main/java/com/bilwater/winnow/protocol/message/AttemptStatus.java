@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runMillis the time since the attempt left the queue, until it ended; -1 if it never did
  * @param progress a counter that grows whenever the attempt reads, writes or checks cancellation
+ * @param output that of a SUCCEEDED attempt, until its driver has acknowledged {@link
+ *     DriverMessage.AttemptFinished}
  * @param replicaFailures replicas that it could not read, even if another one served it
  */
 public record AttemptStatus(
@@ -26,5 +28,9 @@ public record AttemptStatus(
     RUNNING,
     SUCCEEDED,
     FAILED
+  }
+
+  public AttemptStatus withoutOutput() {
+    return new AttemptStatus(attemptId, state, runMillis, progress, null, failure, replicaFailures);
   }
 }

@@ -15,13 +15,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface TaskWork {
   /**
-   * Lists the files at a path or object URI. The summary is a {@link Listing}. One of more than
+   * Lists the files at a path or object URI. The summary is a {@link FileListing}. One of more than
    * {@code maxListingBytes} fails the task with {@code INPUT_LIMIT_EXCEEDED}.
    */
   record ListInput(String location, long maxListingBytes) implements TaskWork {}
-
-  /** The files of an input, in name order. */
-  record Listing(List<InputFile> files) {}
 
   /**
    * A file, read from {@code chunks} if it was uploaded, and otherwise from its location.

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.nio.ByteBuffer;
@@ -39,8 +40,8 @@ final class WorkEvaluator {
     return switch (work) {
       case TaskWork.ListInput _ ->
           TaskResult.createSummary(
-              TaskWork.Listing.class,
-              new TaskWork.Listing(job.input.listVisibleFiles(worker.address)));
+              FileListing.class,
+              FileListing.compressFiles(job.input.listVisibleFiles(worker.address)));
       case TaskWork.ChecksumSplits checksum -> {
         checksum
             .splits()

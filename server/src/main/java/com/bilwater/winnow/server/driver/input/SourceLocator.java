@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
@@ -198,7 +199,7 @@ public final class SourceLocator {
     List<InputFile> files =
         stage.tasks.isEmpty()
             ? List.of()
-            : stage.tasks.getFirst().decodeSummary(TaskWork.Listing.class).files();
+            : stage.tasks.getFirst().decodeSummary(FileListing.class).decompressFiles();
     return clientFiles.isEmpty() || clientFiles.equals(files)
         ? SourceSet.createShared(files, null)
         : startUpload();

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -111,7 +112,7 @@ final class WorkerPartCollector {
             _ -> new TaskWork.ListInput(location, maxListingBytes),
             summary ->
                 table.addFiles(
-                    worker, RecordCodec.decode(TaskWork.Listing.class, summary).files()));
+                    worker, RecordCodec.decode(FileListing.class, summary).decompressFiles()));
     workerStage.tasks.add(task);
     scheduler.submitStage(workerStage);
     stage.tasks.add(task);

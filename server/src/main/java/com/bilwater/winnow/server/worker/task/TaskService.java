@@ -271,7 +271,17 @@ public final class TaskService implements AutoCloseable {
       Message notification =
           new DriverMessage.AttemptFinished(
               finished.getLease(), requireNonNull(finalStatus), getLoad().isIdle(coreCount));
-      var _ = client.callAsync(finished.getDriverAddress(), notification, NOTIFICATION_TIMEOUT);
+      var _ =
+          client
+              .callAsync(finished.getDriverAddress(), notification, NOTIFICATION_TIMEOUT)
+              .thenAccept(this::releaseOutput);
+    }
+
+    /** A driver that has acknowledged the final status ignores all later ones. */
+    private synchronized void releaseOutput(Message notificationReply) {
+      if (notificationReply instanceof Message.Ack) {
+        finalStatus = requireNonNull(finalStatus).withoutOutput();
+      }
     }
 
     private synchronized AttemptContext markRunning() {

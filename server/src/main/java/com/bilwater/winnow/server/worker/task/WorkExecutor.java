@@ -28,6 +28,7 @@ public final class WorkExecutor implements AttemptExecutor {
   private final AlgorithmRegistry algorithms;
   private final StorageService storage;
   private final InputStore inputStore;
+  private final InputLister lister;
   private final RpcClient<Message> client;
   private final ParallelLoops loops;
   private final MemoryBudget budget;
@@ -44,6 +45,7 @@ public final class WorkExecutor implements AttemptExecutor {
     this.algorithms = algorithms;
     this.storage = storage;
     this.inputStore = inputStore;
+    this.lister = new InputLister(inputStore, budget.heapBytes());
     this.loops = new ParallelLoops(budget.coreCount());
   }
 
@@ -126,7 +128,7 @@ public final class WorkExecutor implements AttemptExecutor {
                       loops,
                       getRuns(work.inputs()),
                       getRuns(work.broadcast())));
-      case TaskWork.ListInput work -> listInput(work);
+      case TaskWork.ListInput work -> lister.listInput(work);
       case TaskWork.ChecksumSplits work ->
           new ChecksumTask(context, inputStore, memory).checksumSplits(work);
       case TaskWork.InspectInput work ->
@@ -149,12 +151,6 @@ public final class WorkExecutor implements AttemptExecutor {
   private long getReadMemoryBytes(
       TaskWork.Inspection inspection, List<TaskWork.SourceSplit> splits) {
     return Math.min(budget.taskMemoryBytes(), InputTask.getReadMemoryBytes(inspection, splits));
-  }
-
-  private byte[] listInput(TaskWork.ListInput work) {
-    var listing =
-        new TaskWork.Listing(inputStore.listFiles(work.location(), work.maxListingBytes()));
-    return RecordCodec.encode(TaskWork.Listing.class, listing);
   }
 
   private Algorithm findAlgorithm(TaskWork.Compute work) {

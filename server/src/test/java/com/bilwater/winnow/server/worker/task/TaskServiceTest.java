@@ -38,6 +38,7 @@ class TaskServiceTest {
   private final BlockingQueue<Long> startedIds = new LinkedBlockingQueue<>();
   private final BlockingQueue<AttemptStatus> notifications = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
+  private volatile Message notificationReply = new Message.Failure(AttemptContext.CANCELLATION);
   private RpcServer<Message> driver;
   private RpcClient<Message> client;
   private TaskService service;
@@ -51,7 +52,7 @@ class TaskServiceTest {
     driver.start(
         (request, _) -> {
           notifications.add(((DriverMessage.AttemptFinished) request).status());
-          return Reply.of(new Message.Ack());
+          return Reply.of(notificationReply);
         });
     service =
         new TaskService(
@@ -79,6 +80,21 @@ class TaskServiceTest {
     assertThat(status.runMillis()).isNotNegative();
     assertThat(startedIds).containsExactly(1L);
     assertThat(service.getLoad()).isEqualTo(new TaskLoad(0, 0, 0));
+  }
+
+  @Test
+  void releasesOutputThatTheDriverHasAcknowledged() throws InterruptedException {
+    notificationReply = new Message.Ack();
+    finishPermits.release(2);
+    startAttempt(1, 64);
+    assertThat(notifications.take().output().digest()).isEqualTo(1);
+
+    while (queryAttempt(1).output() != null) {
+      Thread.sleep(5);
+    }
+
+    assertThat(startAttempt(1, 64).state()).isEqualTo(State.SUCCEEDED);
+    assertThat(startedIds).containsExactly(1L);
   }
 
   @Test

@@ -1,0 +1,40 @@
+package com.bilwater.winnow.protocol.message;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.job.InputFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * The files of an input, in name order. They are compressed because a driver receives the listings
+ * of all workers at once, and each message that carries one takes several times its size in heap.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record FileListing(byte[] compressedBytes) {
+  record Content(List<InputFile> files) {}
+
+  public static FileListing compressFiles(List<InputFile> files) {
+    var bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new DeflaterOutputStream(bytes)) {
+      output.write(RecordCodec.encode(Content.class, new Content(files)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new FileListing(bytes.toByteArray());
+  }
+
+  public List<InputFile> decompressFiles() {
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(compressedBytes))) {
+      return RecordCodec.decode(Content.class, input.readAllBytes()).files();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.protocol.message.FileListing;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Runs one worker's listing tasks, and bounds the heap that they take together. The drivers of all
+ * workers may request a listing at once, so one beyond {@link InputPattern#SMALL_LISTING_BYTES}
+ * needs a permit. A smaller one never waits.
+ */
+final class InputLister {
+  private final InputStore store;
+  private final Semaphore permits;
+
+  InputLister(InputStore store, long heapBytes) {
+    this.store = store;
+    permits = new Semaphore(InputPattern.getMaxConcurrentListings(heapBytes), true);
+  }
+
+  /** Returns an encoded {@link FileListing}. An interrupt ends the wait for a permit. */
+  byte[] listInput(TaskWork.ListInput work) {
+    long smallBytes = Math.min(work.maxListingBytes(), InputPattern.SMALL_LISTING_BYTES);
+    try {
+      // Without a permit, so that a store that hangs does not block the listings of other stores.
+      return encodeListing(work.location(), smallBytes);
+    } catch (WinnowException failure) {
+      if (failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED
+          || smallBytes == work.maxListingBytes()) {
+        throw failure;
+      }
+    }
+    try {
+      permits.acquire();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new WinnowException(AttemptContext.CANCELLATION);
+    }
+    try {
+      return encodeListing(work.location(), work.maxListingBytes());
+    } finally {
+      permits.release();
+    }
+  }
+
+  private byte[] encodeListing(String location, long maxListingBytes) {
+    return RecordCodec.encode(
+        FileListing.class, FileListing.compressFiles(store.listFiles(location, maxListingBytes)));
+  }
+}

@@ -1,0 +1,109 @@
+package com.bilwater.winnow.server.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.protocol.message.FileListing;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class InputListerTest {
+  private static final long HEAP_BYTES = 36 << 20;
+  private static final long MAX_LISTING_BYTES = InputPattern.getMaxListingBytes(HEAP_BYTES);
+
+  private final BlockingQueue<String> startedLocations = new LinkedBlockingQueue<>();
+  private final Semaphore finishPermits = new Semaphore(0);
+  private final InputLister lister = new InputLister(new BlockingStore(), HEAP_BYTES);
+
+  private record RunningListing(Thread thread, Future<String> location) {}
+
+  @Test
+  void runsOneLargeListingAtATimeAndSmallOnesConcurrently() throws Exception {
+    RunningListing first = startListing("large-1");
+    RunningListing second = startListing("large-2");
+
+    assertThat(listLocation("small", MAX_LISTING_BYTES)).isEqualTo("small");
+    assertThat(startedLocations).containsExactly("large-1");
+    finishPermits.release(2);
+    assertThat(first.location().get()).isEqualTo("large-1");
+    assertThat(second.location().get()).isEqualTo("large-2");
+  }
+
+  @Test
+  void neitherLeaksNorAddsPermitsAfterAFailureOrACancellation() throws Exception {
+    RunningListing failing = startListing("large-unreadable");
+    RunningListing cancelled = startListing("large-cancelled");
+    cancelled.thread().interrupt();
+    assertThatThrownBy(cancelled.location()::get)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CANCELLED);
+    RunningListing waiting = startListing("large");
+    assertThat(startedLocations).containsExactly("large-unreadable");
+
+    finishPermits.release(2);
+
+    assertThatThrownBy(failing.location()::get)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNREADABLE);
+    assertThat(waiting.location().get()).isEqualTo("large");
+  }
+
+  @Test
+  void enforcesTheLimitOfADriverWithoutAReservation() {
+    assertThatThrownBy(() -> listLocation("large", InputPattern.SMALL_LISTING_BYTES))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_LIMIT_EXCEEDED);
+  }
+
+  /** Returns once the listing blocks, either in the store or on a permit. */
+  private RunningListing startListing(String location) throws InterruptedException {
+    FutureTask<String> result = new FutureTask<>(() -> listLocation(location, MAX_LISTING_BYTES));
+    Thread thread = Thread.ofPlatform().daemon().start(result);
+    while (thread.getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
+    }
+    return new RunningListing(thread, result);
+  }
+
+  private String listLocation(String location, long maxListingBytes) {
+    byte[] summary = lister.listInput(new TaskWork.ListInput(location, maxListingBytes));
+    return RecordCodec.decode(FileListing.class, summary).decompressFiles().getFirst().location();
+  }
+
+  /** A location that starts with "large" exceeds the small limit, and its full listing blocks. */
+  private final class BlockingStore implements InputStore {
+    @Override
+    public List<InputFile> listFiles(String location, long maxListingBytes) {
+      if (location.startsWith("large")) {
+        if (maxListingBytes <= InputPattern.SMALL_LISTING_BYTES) {
+          throw new WinnowException(ErrorCode.INPUT_LIMIT_EXCEEDED, location);
+        }
+        startedLocations.add(location);
+        finishPermits.acquireUninterruptibly();
+      }
+      if (location.endsWith("unreadable")) {
+        throw new WinnowException(ErrorCode.INPUT_UNREADABLE, location);
+      }
+      return List.of(new InputFile(location, 1, ""));
+    }
+
+    @Override
+    public ByteSource openFile(InputFile file) {
+      throw new AssertionError("A listing opened " + file);
+    }
+  }
+}
