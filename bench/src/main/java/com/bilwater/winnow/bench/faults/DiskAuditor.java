@@ -66,9 +66,16 @@ final class DiskAuditor implements AutoCloseable {
         / HistoryChecker.getRecordCap(job);
   }
 
-  /** Requires the disks to hold the results of {@code jobs}, fully replicated, and nothing else. */
-  List<String> checkRetainedBlocks(Collection<JobStatus> jobs, boolean blocksDamaged)
-      throws IOException {
+  /** Returns the capped records of a job that are in complete block files on at least 2 disks. */
+  long countReplicatedRecords(String jobId) throws IOException {
+    return countReplicas().getOrDefault(jobId, Map.of()).entrySet().stream()
+        .filter(replicas -> replicas.getKey().capped() && replicas.getValue() >= 2)
+        .mapToLong(replicas -> replicas.getKey().recordCount())
+        .sum();
+  }
+
+  /** Returns the number of files of each block, by job id. */
+  private Map<String, Map<BlockInfo, Integer>> countReplicas() throws IOException {
     Map<String, Map<BlockInfo, Integer>> replicaCountsByJobId = new TreeMap<>();
     for (NodeProcess worker : workers) {
       for (BlockDirectory.BlockFile block : worker.getDisk().listBlocks()) {
@@ -77,6 +84,13 @@ final class DiskAuditor implements AutoCloseable {
             .merge(block.info(), 1, Integer::sum);
       }
     }
+    return replicaCountsByJobId;
+  }
+
+  /** Requires the disks to hold the results of {@code jobs}, fully replicated, and nothing else. */
+  List<String> checkRetainedBlocks(Collection<JobStatus> jobs, boolean blocksDamaged)
+      throws IOException {
+    Map<String, Map<BlockInfo, Integer>> replicaCountsByJobId = countReplicas();
     // Damage is only detected when a block is read.
     int minReplicaCount = blocksDamaged ? 1 : Math.min(RESULT_REPLICA_COUNT, workers.size());
     List<String> violations = new ArrayList<>();

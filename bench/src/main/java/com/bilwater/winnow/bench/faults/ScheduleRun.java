@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** One night on a {@link FaultCluster} under one fault schedule, with all checks. */
 final class ScheduleRun {
@@ -78,7 +79,13 @@ final class ScheduleRun {
         List<Callable<JobStatus>> clients = new ArrayList<>();
         for (JobSpec job : jobs) {
           ClientPlan plan = faults.isEmpty() ? ClientPlan.PLAIN : ClientPlan.drawPlan(random);
-          clients.add(() -> runClient(night, Workload.linkInput(job, directory), plan));
+          clients.add(
+              () ->
+                  runClient(
+                      night,
+                      Workload.linkInput(job, directory),
+                      plan,
+                      faults.isEmpty() ? auditor : null));
         }
         FaultInjector injector = new FaultInjector(cluster, faults);
         violations.addAll(night.runClients(clients, jobTimeout));
@@ -106,7 +113,9 @@ final class ScheduleRun {
     }
   }
 
-  private JobStatus runClient(RecordedNight night, JobSpec spec, ClientPlan plan)
+  /** Runs one job. {@code auditor} checks its acceptance, unless faults may remove replicas. */
+  private JobStatus runClient(
+      RecordedNight night, JobSpec spec, ClientPlan plan, @Nullable DiskAuditor auditor)
       throws IOException, InterruptedException {
     RecordedJob job = night.addJob(spec);
     Thread.sleep(plan.delayMillis());
@@ -114,7 +123,10 @@ final class ScheduleRun {
     if (upload && plan.dies()) {
       job.abandonUpload();
     }
-    job.submitJob(upload);
+    JobStatus accepted = job.submitJob(upload);
+    if (auditor != null) {
+      checkInputReplicas(auditor, accepted);
+    }
     Files.delete(Workload.getInputFile(spec));
     JobStatus status = job.waitForJob(jobTimeout);
     if (status.state() != JobState.SUCCEEDED) {
@@ -131,6 +143,24 @@ final class ScheduleRun {
       retainedJobs.put(job, status);
     }
     return status;
+  }
+
+  private void checkInputReplicas(DiskAuditor auditor, JobStatus accepted)
+      throws IOException, InterruptedException {
+    long replicatedCount = auditor.countReplicatedRecords(accepted.id());
+    // The input of a job that has finished meanwhile may already be deleted.
+    if (accepted.input() != null
+        && replicatedCount < accepted.input().recordCount()
+        && !cluster
+            .getAccess()
+            .createClient(Polling.TIMEOUT)
+            .getJob(accepted.id())
+            .state()
+            .isTerminal()) {
+      throw new IOException(
+          "P1: job %s was accepted with %d of %d records on 2 machines"
+              .formatted(accepted.id(), replicatedCount, accepted.input().recordCount()));
+    }
   }
 
   private Path getResultFile(JobStatus job) {
