@@ -1,0 +1,136 @@
+# Journal
+
+Each file records one design decision or investigation: the problem, the options with their measurements, and what failed.
+Its figures and code names are those of the time of writing. The [manual](../README.md#documentation) describes the present product,
+and [Benchmarks](../docs/benchmarks.md) has the current figures.
+
+## Measurements
+
+| File | Subject |
+|---|---|
+| [baseline](baseline.md) | The first timed night, which later changes are compared with |
+| [benchmark-method](benchmark-method.md) | How to compare with Spark and with earlier commits, and what distorts the timings |
+| [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
+| [production-night](production-night.md) | Measurements of the production night |
+| [fleet-scaling](fleet-scaling.md) | Scaling from 16 workers on loopback to 1,000 on a network |
+| [fleet-regression](fleet-regression.md) | A performance regression of the fleet night |
+| [deployment-trial](deployment-trial.md) | The first installation on separate machines |
+
+## Testing and review
+
+| File | Subject |
+|---|---|
+| [fault-harness](fault-harness.md) | The design of fault injection on real processes, and its findings |
+| [simulation](simulation.md) | The seeded simulation of the control plane, and its findings |
+| [verification](verification.md) | Checking results of any size without the algorithms' code |
+| [code-review](code-review.md) | A model's independent review of the server and client code |
+| [independent-check-2](independent-check-2.md) | The second independent check of the promises |
+
+## Input
+
+| File | Subject |
+|---|---|
+| [input-listing](input-listing.md) | Which files belong to an input: globs, links and unfinished exports |
+| [input-detection](input-detection.md) | Detecting delimiters, headers and comments without dropping a record |
+| [column-roles](column-roles.md) | Assigning a role to a column only on positive evidence |
+| [invalid-rows](invalid-rows.md) | Skipping invalid rows in one filter after the readers |
+| [csv-scanner](csv-scanner.md) | The speed of the CSV scanner, with exact rounding |
+| [input-libraries](input-libraries.md) | Parquet, compression and S3 within a 256 MiB worker |
+| [wide-parquet](wide-parquet.md) | Parquet files with many columns, on disks and on S3 |
+| [s3-input](s3-input.md) | S3 and Parquet input under faults |
+| [worker-parts](worker-parts.md) | Comparing copies of `worker://` parts, and when to skip a silent worker |
+| [listing-failover](listing-failover.md) | Listing worker parts again after a driver failover |
+| [input-reload](input-reload.md) | Loading an accepted block again from its source |
+
+## Forests
+
+| File | Subject |
+|---|---|
+| [msf-plans](msf-plans.md) | Merge tree, group pairs or sample-and-prune |
+| [msf-kernels](msf-kernels.md) | Cache misses in the union-find kernels |
+| [msf-contraction](msf-contraction.md) | Contracting a weight prefix, and splitting the last merge |
+| [msf-parallel-merges](msf-parallel-merges.md) | Merges and the filter scan on all cores |
+
+## Matchings
+
+| File | Subject |
+|---|---|
+| [matching-rounds](matching-rounds.md) | Windows, scans and the serial greedy task |
+| [matching-maximize-pairs](matching-maximize-pairs.md) | One more round for fewer unmatched vertices |
+
+## String vertex ids
+
+| File | Subject |
+|---|---|
+| [vertex-names](vertex-names.md) | Mapping names to 64-bit ids without merging two |
+| [string-ids-at-load](string-ids-at-load.md) | Converting IPv4 addresses and names to integers during loading |
+
+## k-means
+
+| File | Subject |
+|---|---|
+| [kmeans-schedule](kmeans-schedule.md) | The division of six rounds, and the reclustering method |
+| [kmeans-skewed-seeding](kmeans-skewed-seeding.md) | A third seeding round for small and distant groups |
+| [kmeans-search](kmeans-search.md) | Exact nearest-center search |
+| [kmeans-fleet](kmeans-fleet.md) | Seeding output and shuffles that grew with the task count |
+| [kmeans-threads](kmeans-threads.md) | One multithreaded task per worker |
+
+## Drivers and scheduling
+
+| File | Subject |
+|---|---|
+| [round-engine](round-engine.md) | The data model of the algorithms, and how output survives failures |
+| [driver-packages](driver-packages.md) | Dividing the driver into packages without a dependency cycle |
+| [worker-quotas](worker-quotas.md) | Workers write under quotas and order their own replication |
+| [job-parallelism](job-parallelism.md) | How many cores a job uses, and the order of jobs |
+| [multithreaded-tasks](multithreaded-tasks.md) | Tasks that use several cores with deterministic output |
+| [stragglers](stragglers.md) | The slowest tasks of wide stages |
+| [small-job-latency](small-job-latency.md) | The latency of small jobs during a night |
+| [degraded-workers](degraded-workers.md) | Detecting slow or failing disks and links |
+
+## Storage
+
+| File | Subject |
+|---|---|
+| [page-codec](page-codec.md) | The integer encoding of pages |
+| [block-storage](block-storage.md) | Block files, replication and fsync |
+| [loading](loading.md) | Deferring the copies of a large input until cores are idle |
+| [page-cache](page-cache.md) | The kernel's page cache cost during loading |
+| [storage-round-trips](storage-round-trips.md) | Round trips under a small input fraction |
+| [full-disks](full-disks.md) | Finishing accepted jobs on nearly full disks |
+
+## Results
+
+| File | Subject |
+|---|---|
+| [result-path](result-path.md) | Formatting, hashing and transferring a result |
+| [parallel-results](parallel-results.md) | Hashing and downloading a large result in parallel |
+| [download-cap](download-cap.md) | Concurrent downloads under the input-fraction cap |
+| [slow-downloads](slow-downloads.md) | Preempting slow downloads so that they block no other client |
+| [result-repair](result-repair.md) | Repairing published results from the leader |
+
+## Coordinators
+
+| File | Subject |
+|---|---|
+| [replicated-log](replicated-log.md) | Raft on Ratis, with old, empty and slow disks |
+| [coordinator-scale](coordinator-scale.md) | One leader for 2,000 workers |
+| [catalog-restore](catalog-restore.md) | Job ids, backups and replicated cluster settings |
+| [finish-estimate](finish-estimate.md) | Estimating when a batch will finish |
+
+## Processes and transport
+
+| File | Subject |
+|---|---|
+| [worker-memory](worker-memory.md) | The division of a worker's memory budget |
+| [worker-overhead](worker-overhead.md) | A worker's CPU time outside tasks |
+| [jit-warm-up](jit-warm-up.md) | The cost of JIT compilation, and the warm-up |
+| [node-transport](node-transport.md) | Connections between nodes within a small heap |
+| [tls-cost](tls-cost.md) | The CPU cost of TLS |
+
+## Clients
+
+| File | Subject |
+|---|---|
+| [cli-startup](cli-startup.md) | The start-up time of the command line |
+| [manifest-entries](manifest-entries.md) | One manifest parser for the commands and the API |
