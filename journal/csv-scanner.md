@@ -2,7 +2,7 @@
 
 ## Problem
 
-A night reads about 10 GB of CSV. The feasibility study measured 125-175 MB/s per core for CSV libraries and
+A night reads about 10 GB of CSV. Earlier prototypes measured 125-175 MB/s per core for CSV libraries and
 about 400 MB/s for a byte loop. The aim was above 1 GB/s, with exact rounding and with every dialect accepted.
 
 All rates here are from one core of a shared 32-core EPYC with AVX-512, at load averages of 16 to 50. Runs

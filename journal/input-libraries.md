@@ -3,12 +3,12 @@
 ## Problem
 
 A worker has about 40 MiB of heap, and its pool stays resident, so whatever a library allocates comes on top
-of a full pool. In the feasibility study every Parquet library needed over 250 MiB for 128 MB row groups,
+of a full pool. In earlier prototypes every Parquet library needed over 250 MiB for 128 MB row groups,
 and the AWS SDK added 61 MiB.
 
 ## Parquet
 
-The study recommended one whole page per column. That is not enough for DuckDB, which writes one page per
+The first design held one whole page per column. That is not enough for DuckDB, which writes one page per
 column chunk: 52 MB pages for a row group of 6.5M rows, and 80 MB for 10M. So the reader uses only Parquet's
 Thrift classes, and decodes values from a cursor that is either a whole page in the task's reservation or
 a stream. Raw Snappy has no streaming API; the reader finds its independent 64 KiB fragments and passes each

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Stock Ratis loses acknowledged writes when a member returns with an old disk. The feasibility study's gate
+Stock Ratis loses acknowledged writes when a member returns with an old disk. An earlier prototype's gate
 paused elections after `start()`, which leaves a window if the process is paused in between, and a returning
 member did not catch up while the leader stayed up. The Raft port also needs the cluster credential.
 
@@ -10,7 +10,7 @@ member did not catch up while the leader stayed up. The Raft port also needs the
 
 | Option | Evidence | Decision |
 |---|---|---|
-| gRPC with a server proxy | The study measured 192-207 MiB without an HTTP server. It gates only inbound messages and needs its own authentication. | Not built |
+| gRPC with a server proxy | The prototype measured 192-207 MiB without an HTTP server. It gates only inbound messages and needs its own authentication. | Not built |
 | A custom `RpcType` over the node transport | 137-153 MiB with TLS and the HTTP API after a small 40-job night (a different workload) | Chosen |
 
 Every outbound vote request passes the gate too, so there is no election pause and no window.
@@ -37,7 +37,7 @@ with the appender thread; it was not built.
 
 ## Evidence that the test detects a missing gate
 
-`RatisLogTest.keepsWritesThatOnlyAStoppedMemberStillHolds` is the study's scenario. With
+`RatisLogTest.keepsWritesThatOnlyAStoppedMemberStillHolds` is the prototype's scenario. With
 `isSufficient(reports, uptime)` in `VoteGate` replaced by `true`, the old-disk and empty-disk cases both failed:
 
     acknowledged writes ==> expected: <200> but was: <100>
