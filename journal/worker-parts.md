@@ -45,3 +45,28 @@ needed 20,000 tasks, whose 1.2 KB each exhausted the 36 MiB heap of a driver's h
 | Group the parts by holder | Rejected: row numbers, and so samples, would depend on which copies exist |
 | Combine neighbors with a common holder, and refuse beyond 12,000 tasks | Built in 0eb725c. One of four runs near that limit still ran out of heap, and it refused inputs within the documented file limit |
 | Beyond about 4,000 tasks, read the other workers' parts over the network | Kept. A reload uses the same reads when no worker has all of its parts |
+
+## Concurrent listings
+
+With 40 jobs over 15,000 parts that all four 256 MiB workers hold, a worker sometimes ran out of heap. `ListingBudget` bounds what a
+worker's own drivers hold, but the driver on each worker asks every worker for a listing. A class histogram after a full collection showed
+75,000 `InputFile` objects, which is five listings. The copies' versions were suspected wrongly: the budget counts them.
+
+There are three changes. A listing beyond 64 KiB needs a permit, of which a worker has one per 144 MiB of heap and at least one. Listings
+are sent compressed. A worker releases an attempt's output when its driver acknowledges it, and no longer keeps it until the job ends.
+
+| Code | Jobs | Clusters | Each worker's largest heap after a full collection, of 35 MiB |
+|---|---|---|---|
+| Before | 40 | 3, of which one lost a worker | 26 to 34 MiB |
+| All three changes | 40 | 7, all without a failure | 17 to 20 MiB |
+| All three changes | 12 | 1 | 17 to 19 MiB |
+| Without the permit | 12 | 1 | 22 to 25 MiB |
+| Without compression | 12 | 1 | 18 to 22 MiB |
+| Without the release | 12 | 1 | 18 to 20 MiB |
+
+The later rows also checksum a file once instead of once per worker. The release gains little beside compression here, but the retained
+outputs would grow with the number of unfinished jobs.
+
+A task first lists up to 64 KiB without a permit, and starts again if the input is larger. Taking the permit first would save that work,
+but one hung mount would then block every listing of the worker. A mount that hangs in the middle of a large listing still blocks the other
+large ones.
