@@ -13,7 +13,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
 | [production-night](production-night.md) | Measurements of the production night |
 | [fleet-scaling](fleet-scaling.md) | Scaling from 16 workers on loopback to 1,000 on a network |
-| [fleet-regression](fleet-regression.md) | A performance regression of the fleet night |
+| [fleet-regression](fleet-regression.md) | Overloaded driver hosts at 1,000 workers, a regression that came with quotas |
 | [deployment-trial](deployment-trial.md) | The first installation on separate machines |
 
 ## Testing and review
