@@ -105,7 +105,7 @@ made small graphs slower. Seconds of all rounds, second run on a cluster, range 
 | 100M edges, 16M ids | 3.73-4.10 | 1.80-2.15 |
 
 A table of 4 MB stays in one core's cache, and sharing it is probably what costs. Merges below 10M edges now have one thread, graphs below
-4M vertices keep the prefix of 3n, and the cost model charges a split scan for combining its forests.
+4M vertices keep the prefix of 3n, and the cost model charges a split scan for combining its forests. These three changes have not been timed.
 
 ## Not built
 
