@@ -113,22 +113,25 @@ final class SpeculationPolicy {
   }
 
   /**
-   * Duplicates a task's first attempt on the degraded worker that holds its input. If only that
-   * worker's link is slow, its local scan ends before the remote one.
+   * Duplicates a remote scan, once, on the writer of its input. A local scan that starts later, or
+   * on a worker with a slow link, often ends before the remote one.
    */
-  void duplicateOnDegradedHolder(Task task) {
-    if (task.getWorkBytes() < MIN_LOCAL_SCAN_BYTES
+  void duplicateOnWriter(Task task) {
+    if (task.duplicatedOnWriter
+        || task.attempts.size() >= MAX_CONCURRENT_ATTEMPTS
+        || task.getWorkBytes() < MIN_LOCAL_SCAN_BYTES
         || context.getTimeMillis() < nextSpeculationMillis) {
       return;
     }
-    WorkerState holder = selector.findDegradedHolder(task);
-    if (holder != null && attempts.launchAttempt(task, List.of(holder))) {
+    WorkerState writer = selector.findFreeWriter(task);
+    if (writer != null && attempts.launchAttempt(task, List.of(writer))) {
+      task.duplicatedOnWriter = true;
       // Duplicates and moves are decided by the last attempt, which remains the one on a healthy
       // worker.
       task.attempts.addFirst(task.attempts.removeLast());
       task.attempts.getFirst().optional = true;
       context.countRerun(true);
-      context.recordRerunCause(holder);
+      context.recordRerunCause(writer);
     }
   }
 
@@ -141,7 +144,9 @@ final class SpeculationPolicy {
     boolean ignoresOptional = task.attempts.getFirst().optional && !attempt.readsFromDegradedWorker;
     if (attempt.state == AttemptStatus.State.QUEUED) {
       moveAttempt(attempt, now);
-    } else if (now >= nextSpeculationMillis
+      return;
+    }
+    if (now >= nextSpeculationMillis
         && task.attempts.size() < (suspect || ignoresOptional ? MAX_CONCURRENT_ATTEMPTS : 2)
         && (suspect || task.critical || getTimes(task.stage).isStraggler(attempt, now))
         && attempts.launchAttempt(
@@ -153,6 +158,7 @@ final class SpeculationPolicy {
       }
       task.critical = false;
     }
+    duplicateOnWriter(task);
   }
 
   /**

@@ -211,7 +211,7 @@ public final class TaskScheduler {
         if (task.launched) {
           context.countRerun(false);
         } else {
-          speculation.duplicateOnDegradedHolder(task);
+          speculation.duplicateOnWriter(task);
         }
         task.launched = true;
       }

@@ -164,23 +164,31 @@ final class WorkerSelector {
   }
 
   /**
-   * Returns the writer of the input of {@code task} if it is degraded, still holds that input and
-   * has a free slot.
+   * Returns the writer of the input of {@code task} if it still holds that input and can start an
+   * attempt, and all current attempts read the input remotely.
    */
-  @Nullable WorkerState findDegradedHolder(Task task) {
+  @Nullable WorkerState findFreeWriter(Task task) {
     WorkerState writer = workers.findByIndex(task.inputLocalityGroup);
     if (writer == null
-        || !writer.isDegraded()
+        || !(writer.isDegraded() || (writer.isUsable() && writer.isHealthy()))
         || !writer.isInventoried()
         || !writer.isRetainingReplicas()
-        || !hasFreeSlot(writer)
+        || loads.getValue(writer).usedSlotCount >= writer.getInfo().slotCount()
+        || task.attempts.stream().anyMatch(attempt -> attempt.worker.equals(writer))
+        || !task.getRequiredWorkers().isEmpty()
+        || task.isExcluded(writer)
         || !hasResources(task, writer)) {
       return null;
     }
-    return getLocalBytes(task).getOrDefault(writer, 0L)
-            >= MIN_HELD_INPUT_SHARE * task.getWorkBytes()
+    return holdsInput(task, writer)
+            && task.attempts.stream().noneMatch(attempt -> holdsInput(task, attempt.worker))
         ? writer
         : null;
+  }
+
+  private boolean holdsInput(Task task, WorkerState worker) {
+    return getLocalBytes(task).getOrDefault(worker, 0L)
+        >= MIN_HELD_INPUT_SHARE * task.getWorkBytes();
   }
 
   private boolean hasResources(Task task, WorkerState worker) {
