@@ -49,3 +49,24 @@ during reclustering lowered the cost by 0.15% and doubled the reducer's time. Ne
 
 Its k-means first took 6 s on a machine without AVX-512, ten times its usual time, because GCC compares
 64-byte vectors one element at a time there. With 32-byte vectors, one core took 0.83 instead of 8.3 s on a small input.
+
+## Result
+
+Seconds from CSV to result on 16 cores of an otherwise idle machine without AVX-512, seed 9127. Commits 8a89c63 and fbbf8db7
+alternated three times. Each run is the median of three warm jobs, and the table has the median and range of the runs. The
+commits also differ outside k-means. Results on 2 workers were verified.
+
+| Input | Workers | Before | After | Over native, before | After |
+|---|---|---|---|---|---|
+| 8M x 2, k = 5,000 | 2 of 8 GiB | 0.92 (0.77-1.18) | 0.62 (0.62-0.73) | 1.23 | 0.97 (0.96-1.01) |
+| 80M x 2, k = 5,000 | 2 of 8 GiB | 1.68 (1.40-1.70) | 1.41 (1.32-1.46) | 1.32 | 1.29 (1.15-1.32) |
+| 2M x 32, k = 500 | 2 of 8 GiB | 1.11 (1.05-1.16) | 0.98 (0.93-1.03) | 1.41 | 1.31 (1.30-1.42) |
+| 8M x 2 | 16 of 256 MiB | 0.95 (0.93-1.62) | 1.45 (1.22-1.63) | | |
+| 80M x 2 | 16 of 256 MiB | 1.61 (1.54-2.25) | 2.15 (1.81-2.19) | | |
+| 2M x 32 | 16 of 256 MiB | 1.21 (1.20-1.52) | 1.23 (1.22-1.33) | | |
+
+The cost is 0.5% lower in 2 dimensions, and 0.2% higher in 32. On 80M rows, loading takes 0.55 s and the three seeding
+rounds 0.45 s. In 32 dimensions, loading takes 0.28 s, and the Lloyd pass and `measure` 0.37 s.
+
+One-core workers are slower in 2 dimensions. They share nothing, and `seed 3` adds 0.13 to 0.25 s. `weigh` with
+reclustering also takes about 0.1 to 0.15 s longer there, for a reason that I did not find.
