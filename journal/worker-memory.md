@@ -45,3 +45,17 @@ and touched 8 MiB more of the pool. The table has the VmHWM of 6 workers after s
 
 That left too little slack, so a worker that can read from S3 also moves 8 MiB from its tasks to the reserve. With TLS it then has 64 MiB for tasks, which is less than
 the largest plans above need. The runs with faults then peaked at 248 MiB. S3 on a large fleet, where connections take more memory, was not measured.
+
+## A mixed load for an hour
+
+At 8a89c63, workers passed 256 MiB after an hour of mixed jobs. Native memory tracking found no leak: compiled code and class metadata
+grow as more job types and formats run, and one compilation then adds 8 to 14 MiB for a moment.
+
+| Configuration | Peak VmHWM in KiB; the limit is 262,144 |
+|---|---|
+| As above, with tracking on | 261,428 |
+| A code cache of 20 MiB, and 84 MiB for tasks | 254,140 |
+| Also no transparent huge pages under 512 MiB, and 82 MiB for tasks; one hour | 251,160 |
+| The same with TLS, and 68 MiB for tasks; 10 minutes | 253,788 |
+
+Task memory is now 82 MiB, or 68 with TLS. The hour was measured at commit 56ee7be. An hour with TLS was not measured.

@@ -75,7 +75,7 @@ public final class PlanCommand implements Callable<Integer> {
       description = "Graphs: the number of vertices. Default: the worst case, 2 x M.")
   private @Nullable Long vertexCount;
 
-  @Option(names = "--tls", description = "The nodes use TLS, which leaves 18 MiB less for tasks.")
+  @Option(names = "--tls", description = "The nodes use TLS, which leaves 14 MiB less for tasks.")
   private boolean tls;
 
   @Option(
