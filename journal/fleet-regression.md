@@ -41,3 +41,10 @@ The figures are the calls to and from the driver for quotas, reports and stores 
 - **More accepted connections** do not fit the heap (fleet-scaling.md).
 
 A driver with a task on every worker still needs two handshakes per worker. Only relays, or calls in both directions on one connection, would remove those.
+
+## Result
+
+On the same machines, three successive nights at 72404116 took 33.0, 27.9 and 23.1 s, and no driver was replaced in the first two, whose events I read. One machine
+of 8 workers was lost during the first, which waited for it until 13 s. So the regression is mostly gone, but the night is no faster than at 8a89c63.
+
+The logs of one night before the fix have two warnings that a TLS record is too long, whose cause is unknown.
