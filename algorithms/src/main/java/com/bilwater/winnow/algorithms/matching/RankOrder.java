@@ -27,10 +27,6 @@ final class RankOrder {
     return (long) ((fraction - 0.5) * 0x1p64);
   }
 
-  boolean isWeighted() {
-    return weighted;
-  }
-
   void computeRanks(EdgeBatch edges, long[] ranks) {
     hashLowerIds(edges.getLowerIds(), edges.getSize());
     hashHigherIds(edges.getHigherIds(), edges.getSize(), ranks);

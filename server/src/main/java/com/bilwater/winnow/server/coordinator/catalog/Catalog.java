@@ -366,10 +366,6 @@ public final class Catalog {
     return lastJobId;
   }
 
-  public long getRetirementVersion() {
-    return retirementVersion;
-  }
-
   /** Returns the latest {@link LogTime#clusterMillis} of any record. */
   public long getClusterMillis() {
     return clusterMillis;
