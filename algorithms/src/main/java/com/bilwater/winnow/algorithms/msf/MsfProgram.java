@@ -108,7 +108,12 @@ final class MsfProgram implements JobProgram {
         program.getRoundName(),
         tasks,
         prefix.labels(),
-        concatenateRuns(prefix.forest(), prefix.labels()));
+        concatenateRuns(prefix.forest(), prefix.labels()),
+        List.of(createTable(prefix.forest())));
+  }
+
+  private static ResultTable createTable(List<Run> forest) {
+    return new ResultTable(ResultTable.PRIMARY_NAME, EdgeWriter.getColumns(true), forest);
   }
 
   private static List<Run> concatenateRuns(List<Run> first, List<Run> second) {
@@ -119,7 +124,7 @@ final class MsfProgram implements JobProgram {
     List<Run> forest = concatenateRuns(prefix.forest(), lastForest);
     long vertexCount = Math.max(seenVertexCount, statistics.schema().declaredVertexCount());
     return new Step.Finish(
-        List.of(new ResultTable(ResultTable.PRIMARY_NAME, EdgeWriter.getColumns(true), forest)),
+        List.of(createTable(forest)),
         new ResultMetrics(
             Map.of(
                 "vertex_count",

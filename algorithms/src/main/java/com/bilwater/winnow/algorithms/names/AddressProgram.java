@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
@@ -27,12 +28,21 @@ record AddressProgram(JobProgram program) implements JobProgram {
   }
 
   private static Step convertStep(Step step) {
-    return step instanceof Step.Finish finish
-        ? new Step.Finish(
-            finish.tables().stream()
-                .map(table -> ResolveNamesTask.createNamedTable(table, table.runs()))
-                .toList(),
-            finish.metrics())
-        : step;
+    return switch (step) {
+      case Step.Round round ->
+          new Step.Round(
+              round.name(),
+              round.mapTasks(),
+              round.broadcast(),
+              round.retained(),
+              convertTables(round.resultPrefixes()));
+      case Step.Finish finish -> new Step.Finish(convertTables(finish.tables()), finish.metrics());
+    };
+  }
+
+  private static List<ResultTable> convertTables(List<ResultTable> tables) {
+    return tables.stream()
+        .map(table -> ResolveNamesTask.createNamedTable(table, table.runs()))
+        .toList();
   }
 }

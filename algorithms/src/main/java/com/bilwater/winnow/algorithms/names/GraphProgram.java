@@ -68,7 +68,9 @@ final class GraphProgram implements JobProgram {
         round.name(),
         wrapTasks(round.mapTasks()),
         concatenateRuns(round.broadcast(), collidingNames),
-        concatenateRuns(round.retained(), retained));
+        concatenateRuns(round.retained(), retained),
+        // With a dictionary, the last round rewrites every row.
+        retained.isEmpty() ? round.resultPrefixes() : List.of());
   }
 
   private List<TaskPlan> wrapTasks(List<TaskPlan> tasks) {

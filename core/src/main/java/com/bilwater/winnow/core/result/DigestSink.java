@@ -20,6 +20,16 @@ public final class DigestSink extends OutputStream {
     }
   }
 
+  /** Creates an independent sink to which the same bytes have been written as to {@code other}. */
+  public DigestSink(DigestSink other) {
+    try {
+      digest = (MessageDigest) other.digest.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("The SHA-256 provider cannot copy its state", e);
+    }
+    byteCount = other.byteCount;
+  }
+
   @Override
   public void write(int value) {
     digest.update((byte) value);

@@ -11,9 +11,21 @@ public sealed interface Step {
    * @param broadcast ROUND_STATE runs of earlier rounds that every task of the round may read
    * @param retained earlier rounds' output that later rounds or the result need; all other earlier
    *     output is retired when this round commits. The job's input is always retained.
+   * @param resultPrefixes retained runs with which the result's tables of these names will start.
+   *     The engine hashes and replicates them during this and later rounds.
    */
-  record Round(String name, List<TaskPlan> mapTasks, List<Run> broadcast, List<Run> retained)
-      implements Step {}
+  record Round(
+      String name,
+      List<TaskPlan> mapTasks,
+      List<Run> broadcast,
+      List<Run> retained,
+      List<ResultTable> resultPrefixes)
+      implements Step {
+    /** Creates a round before which no part of the result is final. */
+    public Round(String name, List<TaskPlan> mapTasks, List<Run> broadcast, List<Run> retained) {
+      this(name, mapTasks, broadcast, retained, List.of());
+    }
+  }
 
   /** The end of the job. */
   record Finish(List<ResultTable> tables, ResultMetrics metrics) implements Step {}

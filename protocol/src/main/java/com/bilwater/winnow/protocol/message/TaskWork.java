@@ -122,8 +122,15 @@ public sealed interface TaskWork {
       List<List<String>> broadcastRelays)
       implements TaskWork {}
 
-  /** Formats a table as CSV without storing it. The summary is a {@link TableDigest}. */
-  record DigestTable(List<Column> columns, List<LocatedRun> runs) implements TaskWork {}
+  /**
+   * Formats a table as CSV without storing it. The summary is a {@link TableDigest}.
+   *
+   * @param checkpointId unless 0, the worker keeps the hash state under this id, which is unique
+   *     within the job. A later task with this id has the same first runs, and skips them if its
+   *     worker still has that state.
+   */
+  record DigestTable(List<Column> columns, List<LocatedRun> runs, long checkpointId)
+      implements TaskWork {}
 
   /** The SHA-256, in hexadecimal, and the size of a table's CSV form. */
   record TableDigest(String digest, long csvBytes) {}

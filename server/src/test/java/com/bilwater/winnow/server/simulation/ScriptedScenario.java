@@ -136,6 +136,18 @@ abstract class ScriptedScenario {
         .toList();
   }
 
+  /** Returns the worker of each attempt whose work has {@code workType}. */
+  Stream<String> findWorkers(Class<? extends TaskWork> workType) {
+    return sentMessages.stream()
+        .flatMap(
+            sent ->
+                sent.message() instanceof TaskMessage.UpdateAttempts update
+                    ? update.started().stream()
+                        .filter(attempt -> workType.isInstance(attempt.work()))
+                        .map(_ -> sent.target())
+                    : Stream.empty());
+  }
+
   void assertJobSucceeds() {
     cluster.checker.checkTermination();
     assertEquals(JobState.SUCCEEDED, getEntry().getState());

@@ -48,7 +48,12 @@ final class SyntheticProgram implements JobProgram {
             Runs.splitEvenly(orderedRuns, shape.mapTaskCount()),
             shape.partitionCount(),
             shape.samplePercent());
-    return new Step.Round("sample", tasks, broadcast, shape.accumulating() ? output : List.of());
+    List<Run> retained = shape.accumulating() ? output : List.of();
+    return new Step.Round("sample", tasks, broadcast, retained, createTables(retained));
+  }
+
+  private static List<ResultTable> createTables(List<Run> runs) {
+    return List.of(new ResultTable(ResultTable.PRIMARY_NAME, WorkEvaluator.SCHEMA.columns(), runs));
   }
 
   private List<TaskPlan> planTasks(
@@ -82,8 +87,6 @@ final class SyntheticProgram implements JobProgram {
       return planRound(
           shape.accumulating() ? input : output, reduceOutput.getRuns(OutputKind.ROUND_STATE));
     }
-    return new Step.Finish(
-        List.of(new ResultTable(ResultTable.PRIMARY_NAME, WorkEvaluator.SCHEMA.columns(), output)),
-        new ResultMetrics(Map.of(), Map.of(), Map.of()));
+    return new Step.Finish(createTables(output), new ResultMetrics(Map.of(), Map.of(), Map.of()));
   }
 }

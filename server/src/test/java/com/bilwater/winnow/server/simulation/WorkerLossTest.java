@@ -11,7 +11,6 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A worker is destroyed at a moment that the test chooses. */
@@ -119,17 +118,5 @@ class WorkerLossTest extends ScriptedScenario {
                     && reply.statuses().stream()
                         .anyMatch(status -> status.attemptId() <= lastAttemptId));
     assertJobSucceeds();
-  }
-
-  /** Returns the worker of each attempt whose work has {@code workType}. */
-  private Stream<String> findWorkers(Class<? extends TaskWork> workType) {
-    return sentMessages.stream()
-        .flatMap(
-            sent ->
-                sent.message() instanceof TaskMessage.UpdateAttempts update
-                    ? update.started().stream()
-                        .filter(attempt -> workType.isInstance(attempt.work()))
-                        .map(_ -> sent.target())
-                    : Stream.empty());
   }
 }

@@ -12,7 +12,6 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
 
@@ -144,7 +143,9 @@ public final class CapacityReclaimer {
   private void reduceReplication() {
     reloader.disableReloads();
     boolean shuffleRetained =
-        !commits.isEmpty() || scheduler.getActiveTasks().stream().anyMatch(Task::isFinished);
+        !commits.isEmpty()
+            || scheduler.getActiveTasks().stream()
+                .anyMatch(task -> task.isFinished() || task.stage.writesBlocks);
     for (Stage stage : lineage.getStages()) {
       if (stage.getIndex() == 0 || shuffleRetained) {
         stage.getBlocks(_ -> true).forEach(CapacityReclaimer::dropThirdReplica);

@@ -47,6 +47,7 @@ public final class ComputePhase implements Phase {
   private final TaskScheduler scheduler;
   private final Lineage lineage;
   private final CommitQueue commits;
+  private final ResultPreparation preparation;
   private final Stage loadStage;
   private final JobProgram program;
   private final long startMillis;
@@ -85,6 +86,7 @@ public final class ComputePhase implements Phase {
     this.lineage = lineage;
     this.commits = commits;
     this.loadStage = loadStage;
+    preparation = new ResultPreparation(context, workers, storage, scheduler, lineage);
     omittedRows = statistics.omittedRows();
     lastRound = plan.rounds().getLast();
     startMillis = context.getTimeMillis();
@@ -163,7 +165,7 @@ public final class ComputePhase implements Phase {
       if (round == null) {
         if (step instanceof Step.Finish finish) {
           return new PublishPhase(
-              context, storage, scheduler, lineage, commits, addRowCounts(finish));
+              context, storage, preparation, lineage, commits, addRowCounts(finish));
         }
         startRound((Step.Round) step);
       } else if (round.isMapping()) {
@@ -219,6 +221,7 @@ public final class ComputePhase implements Phase {
     storage.blocks.setDeletionDeferrable(hasCapacityForRound());
     round = new RoundExecution(context, workers, storage, lineage, roundCount++, plan);
     scheduler.submitStage(round.getCurrentStage());
+    plan.resultPrefixes().forEach(table -> preparation.preparePrefix(table, hasCapacityForRound()));
   }
 
   @Override

@@ -9,17 +9,15 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
-import com.bilwater.winnow.server.driver.schedule.RunTask;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Computes the result's digests, brings it to full replication, and publishes it in one entry. */
@@ -27,23 +25,21 @@ final class PublishPhase implements Phase {
   /** A larger result waits for the rounds' commits, because it may need a whole log entry. */
   private static final int MAX_BATCHED_RUNS_AND_BLOCKS = 2048;
 
-  /** Lets a digest task format several row ranges at once. */
-  private static final long MAX_DIGEST_BUFFER_RECORDS = 1 << 22;
-
   private final DriverContext context;
   private final JobStorage storage;
 
   private final Lineage lineage;
   private final CommitQueue commits;
   private final Step.Finish finish;
-  private final Stage digestStage = new Stage("publishing", Stage.Output.NONE);
+  private final ResultPreparation preparation;
   private final List<Run> resultRuns = new ArrayList<>();
+  private Stage currentStage = new Stage("publishing", Stage.Output.NONE);
   private boolean otherOutputsRetired;
 
   PublishPhase(
       DriverContext context,
       JobStorage storage,
-      TaskScheduler scheduler,
+      ResultPreparation preparation,
       Lineage lineage,
       CommitQueue commits,
       Step.Finish finish) {
@@ -53,27 +49,10 @@ final class PublishPhase implements Phase {
     this.lineage = lineage;
     this.commits = commits;
     this.finish = finish;
-    for (ResultTable table : finish.tables()) {
-      resultRuns.addAll(table.runs());
-      digestStage.tasks.add(
-          new RunTask(
-              digestStage,
-              lineage,
-              table.runs(),
-              List.of(),
-              Task.Resources.createStreaming(
-                  storage.placement.getCap(),
-                  Math.clamp(Runs.countRecords(table.runs()), 1, MAX_DIGEST_BUFFER_RECORDS)),
-              (_, runs) -> new TaskWork.DigestTable(table.columns(), runs)));
-    }
-    scheduler.submitStage(digestStage);
+    this.preparation = preparation;
+    finish.tables().forEach(table -> resultRuns.addAll(table.runs()));
     context.logEvent("prepares its result");
-    requireFullReplication(lineage.getBlocks(resultRuns));
-  }
-
-  private void requireFullReplication(Set<Block> resultBlocks) {
-    resultBlocks.forEach(
-        block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+    preparation.requireFullReplication(lineage.getBlocks(resultRuns));
   }
 
   @Override
@@ -82,7 +61,7 @@ final class PublishPhase implements Phase {
       otherOutputsRetired = true;
       lineage.retireOutputs(lineage.getStages().size() - 1, () -> lineage.getBlocks(resultRuns));
     }
-    if (!digestStage.checkFinished()) {
+    if (!advanceDigests()) {
       return this;
     }
     // Reruns may have replaced some blocks.
@@ -95,18 +74,31 @@ final class PublishPhase implements Phase {
     if (!lineage.ensureAvailable(resultRuns)) {
       return this;
     }
-    requireFullReplication(resultBlocks);
+    preparation.requireFullReplication(resultBlocks);
     if (resultBlocks.stream().allMatch(storage.replicator::isReplicated)) {
-      List<ResultManifest.Table> tables =
-          digestStage.tasks.stream().map(this::createTable).toList();
+      List<ResultManifest.Table> tables = finish.tables().stream().map(this::createTable).toList();
       publishResult(tables, resultBlocks);
     }
     return this;
   }
 
-  private ResultManifest.Table createTable(Task digestTask) {
-    ResultTable table = finish.tables().get(digestTask.index);
-    TaskWork.TableDigest digest = digestTask.decodeSummary(TaskWork.TableDigest.class);
+  /** Returns whether every table is hashed. */
+  private boolean advanceDigests() {
+    boolean finished = true;
+    for (ResultTable table : finish.tables()) {
+      Task task = preparation.ensureDigestTask(table);
+      if (task == null || !task.stage.checkFinished()) {
+        finished = false;
+        currentStage = task == null ? currentStage : task.stage;
+      }
+    }
+    return finished;
+  }
+
+  private ResultManifest.Table createTable(ResultTable table) {
+    TaskWork.TableDigest digest =
+        Objects.requireNonNull(preparation.ensureDigestTask(table))
+            .decodeSummary(TaskWork.TableDigest.class);
     List<BlockSlice> slices =
         table.runs().stream()
             .flatMap(run -> lineage.getRanges(run).stream())
@@ -142,6 +134,6 @@ final class PublishPhase implements Phase {
 
   @Override
   public Stage getCurrentStage() {
-    return digestStage;
+    return currentStage;
   }
 }

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** A task that reads runs. Its output is deterministic, which each rerun's digest confirms. */
-public final class RunTask extends Task {
+public sealed class RunTask extends Task permits DigestTask {
   /** Creates the work of an attempt on {@code worker}. */
   public interface WorkFactory {
     TaskWork createWork(WorkerState worker, List<TaskWork.LocatedRun> inputs);

@@ -28,7 +28,7 @@ public final class Stage {
   public final List<Task> tasks = new ArrayList<>();
 
   /** Whether the tasks write blocks. */
-  final boolean writesBlocks;
+  public final boolean writesBlocks;
 
   /** Whether the round output of the tasks must be fsynced. */
   public final boolean durable;

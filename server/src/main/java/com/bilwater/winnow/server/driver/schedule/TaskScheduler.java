@@ -93,6 +93,26 @@ public final class TaskScheduler {
     tasks.forEach(waitingTasks::addTask);
   }
 
+  /** Runs {@code task} once a worker has an idle core. */
+  public void submitBackgroundTask(Task task) {
+    task.background = true;
+    context.countTasks(1);
+    activeTasks.add(task);
+    startedTasks.add(task);
+  }
+
+  /**
+   * Withdraws a background task unless it has an attempt, in which case it becomes an ordinary one.
+   * Returns whether it is still active.
+   */
+  public boolean promoteOrWithdrawTask(Task task) {
+    if (task.background && task.attempts.isEmpty()) {
+      withdrawTask(task);
+    }
+    task.background = false;
+    return activeTasks.contains(task);
+  }
+
   /** Runs a new task that repeats the work of another, and so counts as a rerun. */
   public void submitRepetition(Task task) {
     task.launched = true;
@@ -200,6 +220,11 @@ public final class TaskScheduler {
     boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
     if (current != null) {
       speculation.moveOrDuplicateAttempt(current, now);
+    } else if (task.background) {
+      // The tasks that the job waits for choose their workers first.
+      task.launched |=
+          waitingTasks.countQueues() == 0
+              && attempts.launchAttempt(task, selector.findIdleWorkers(task));
     } else if (!unrestricted
         || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
       List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);

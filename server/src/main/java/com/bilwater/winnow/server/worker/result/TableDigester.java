@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.worker.MemoryBudget;
+import com.bilwater.winnow.server.worker.result.DigestCheckpoints.Checkpoint;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -48,8 +49,8 @@ public final class TableDigester {
   private final ReadSession session;
   private final long rangeRowCount;
   private final long readerRecords;
-  private final AtomicLong nextRow = new AtomicLong();
-  private final DigestSink digest = new DigestSink();
+  private final AtomicLong nextRow;
+  private final DigestSink digest;
 
   /** The first row of the range that may write to {@link #digest}. Guarded by this object. */
   private long hashedRowCount;
@@ -62,7 +63,11 @@ public final class TableDigester {
       TableRows rows,
       ReadSession session,
       long rangeRowCount,
-      long readerRecords) {
+      long readerRecords,
+      Checkpoint start) {
+    digest = new DigestSink(start.digest());
+    nextRow = new AtomicLong(start.rowCount());
+    hashedRowCount = start.rowCount();
     this.columns = columns;
     this.rows = rows;
     this.session = session;
@@ -89,30 +94,51 @@ public final class TableDigester {
 
   /** Returns the digest, using as many threads as {@code memory} has buffers for. */
   public static TaskWork.TableDigest computeDigest(
-      TaskWork.DigestTable work, long bufferedRecords, ReadSession session, TaskMemory memory) {
+      long jobId,
+      TaskWork.DigestTable work,
+      long bufferedRecords,
+      ReadSession session,
+      TaskMemory memory,
+      DigestCheckpoints checkpoints) {
     TableRows rows =
         new TableRows(work.runs().stream().flatMap(run -> run.slices().stream()).toList());
+    DigestCheckpoints.Key key = new DigestCheckpoints.Key(jobId, work.checkpointId());
+    Checkpoint start = checkpoints.findCheckpoint(key);
+    if (start == null) {
+      start = new Checkpoint(0, new DigestSink());
+      start.digest().write(CsvWriter.encodeHeader(work.columns()));
+    }
+    DigestSink digest = hashRows(work.columns(), rows, start, bufferedRecords, session, memory);
+    if (work.checkpointId() != 0) {
+      checkpoints.saveCheckpoint(key, new Checkpoint(rows.getRowCount(), new DigestSink(digest)));
+    }
+    return new TaskWork.TableDigest(digest.finishDigest(), digest.getByteCount());
+  }
+
+  private static DigestSink hashRows(
+      List<Column> columns,
+      TableRows rows,
+      Checkpoint start,
+      long bufferedRecords,
+      ReadSession session,
+      TaskMemory memory) {
     int threadCount = (int) (memory.getAvailableBytes() / THREAD_MEMORY_BYTES);
     if (threadCount < 2) {
-      TableDigester digester =
-          new TableDigester(work.columns(), rows, session, rows.getRowCount(), bufferedRecords);
-      return digester.runThreads(List.of(memory.allocateBytes("input buffer", READ_BUFFER_BYTES)));
+      return new TableDigester(columns, rows, session, rows.getRowCount(), bufferedRecords, start)
+          .runThreads(List.of(memory.allocateBytes("input buffer", READ_BUFFER_BYTES)));
     }
     // A thread holds no row outside its range, whether as a page or as text.
     long rangeRowCount =
         Math.clamp(
-            MAX_RANGE_VALUE_COUNT / work.columns().size(),
-            1,
-            Math.max(1, bufferedRecords / threadCount));
-    return new TableDigester(work.columns(), rows, session, rangeRowCount, rangeRowCount)
+            MAX_RANGE_VALUE_COUNT / columns.size(), 1, Math.max(1, bufferedRecords / threadCount));
+    return new TableDigester(columns, rows, session, rangeRowCount, rangeRowCount, start)
         .runThreads(
             Stream.generate(() -> memory.allocateBytes("digest buffers", THREAD_MEMORY_BYTES))
                 .limit(threadCount)
                 .toList());
   }
 
-  private TaskWork.TableDigest runThreads(List<MemorySegment> buffers) {
-    digest.write(CsvWriter.encodeHeader(columns));
+  private DigestSink runThreads(List<MemorySegment> buffers) {
     List<CompletableFuture<?>> helpers = new ArrayList<>();
     for (int index = 1; index < buffers.size(); index++) {
       int threadIndex = index;
@@ -128,7 +154,7 @@ public final class TableDigester {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    return new TaskWork.TableDigest(digest.finishDigest(), digest.getByteCount());
+    return digest;
   }
 
   private void hashRanges(MemorySegment buffer, int threadIndex) {

@@ -18,6 +18,7 @@ import com.bilwater.winnow.server.storage.ReadSession;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.TaskOutputWriter;
 import com.bilwater.winnow.server.worker.MemoryBudget;
+import com.bilwater.winnow.server.worker.result.DigestCheckpoints;
 import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class WorkExecutor implements AttemptExecutor {
   private final RpcClient<Message> client;
   private final ParallelLoops loops;
   private final MemoryBudget budget;
+  private final DigestCheckpoints digestCheckpoints = new DigestCheckpoints();
   private final AtomicInteger roundTaskCount = new AtomicInteger();
 
   public WorkExecutor(
@@ -143,7 +145,12 @@ public final class WorkExecutor implements AttemptExecutor {
           RecordCodec.encode(
               TaskWork.TableDigest.class,
               TableDigester.computeDigest(
-                  work, context.getAttempt().bufferedRecords(), session, memory));
+                  context.getLease().jobId(),
+                  work,
+                  context.getAttempt().bufferedRecords(),
+                  session,
+                  memory,
+                  digestCheckpoints));
     };
   }
 
