@@ -1,6 +1,8 @@
 package com.bilwater.winnow.protocol.message;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableAddresses peers that did not answer the last two probes
  */
 public record HealthReport(
-    Disk disk, Load load, List<Transfer> transfers, List<String> unreachableAddresses) {
+    Disk disk, Load load, Loss loss, List<Transfer> transfers, List<String> unreachableAddresses) {
   public static final HealthReport EMPTY =
-      new HealthReport(new Disk(0, 0, null), new Load(false, 0, 0, 0), List.of(), List.of());
+      new HealthReport(
+          new Disk(0, 0, null),
+          new Load(false, 0, 0),
+          new Loss(Set.of(), 0, 0, Map.of()),
+          List.of(),
+          List.of());
 
   /**
    * The disk probe: a write, an fsync and a read.
@@ -27,13 +34,20 @@ public record HealthReport(
    * The load of the last few seconds, which can explain a slow transfer.
    *
    * @param cpuBusy whether the worker ran a task, or most of its machine's cores were in use
-   * @param retransmittedShare of the TCP segments that the machine sent, or 0 if they were few
    */
-  public record Load(
-      boolean cpuBusy,
-      long sentBytesPerSecond,
-      long receivedBytesPerSecond,
-      double retransmittedShare) {}
+  public record Load(boolean cpuBusy, long sentBytesPerSecond, long receivedBytesPerSecond) {}
+
+  /**
+   * The data segments of the worker's TCP connections in the last few probe intervals.
+   *
+   * @param localHosts the IP addresses by which its peers know it
+   * @param lostCountsByHost the sent segments that were lost, for the IP addresses with the most
+   */
+  public record Loss(
+      Set<String> localHosts,
+      long sentCount,
+      long receivedCount,
+      Map<String, Integer> lostCountsByHost) {}
 
   /**
    * The time in which the peer at {@code address} sent {@link ProbePlan#getTransferBytes} bytes.

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Requests from a worker to the leading coordinator, and their replies. */
@@ -79,6 +80,7 @@ public sealed interface MembershipMessage extends Message {
    * @param view null if the heartbeat has no {@code membershipVersion}
    * @param suspectAddresses at most 256 addresses of workers that are suspect or down
    * @param unreachableAddresses at most 256 workers that a broken path separates from this one
+   * @param relaysByAddress instead of those, if possible: the worker that forwards calls to each
    * @param degradedAddresses the workers that get no new work, and are read from last
    * @param revokedLeases drivers in the heartbeat that must stop
    * @param retiredJobs the {@code heldJobs} that a committed entry has ended or deleted after their
@@ -89,6 +91,7 @@ public sealed interface MembershipMessage extends Message {
       @Nullable ViewUpdate view,
       List<String> suspectAddresses,
       List<String> unreachableAddresses,
+      Map<String, String> relaysByAddress,
       List<String> degradedAddresses,
       List<JobLease> revokedLeases,
       List<RetiredJob> retiredJobs,

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.Reason;
 public sealed interface Message
     permits Message.Ack,
         Message.Failure,
+        Message.Forward,
         Message.Probe,
         Message.Unreachable,
         MembershipMessage,
@@ -20,6 +21,12 @@ public sealed interface Message
    * Asks a worker for an {@link Ack} with a body of {@code byteCount} bytes, in units of 64 KiB.
    */
   record Probe(int byteCount) implements Message {}
+
+  /**
+   * Asks a worker to send the encoded {@code request} and its body to {@code address}, which the
+   * sender cannot reach, and to return the reply with its body, or {@link Unreachable}.
+   */
+  record Forward(String address, byte[] request, long timeoutMillis) implements Message {}
 
   /** The receiver rejected the request. A stale lease gives {@code STALE_EPOCH}. */
   record Failure(Reason reason) implements Message {}

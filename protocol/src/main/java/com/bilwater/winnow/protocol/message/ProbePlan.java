@@ -26,6 +26,11 @@ public record ProbePlan(List<String> peerAddresses, boolean large, int intervalM
     return large ? 16 << 20 : 1 << 20;
   }
 
+  /** Workers that share a host also share its cores, so their pings get as long as transfers. */
+  public int getPingTimeoutMillis() {
+    return large ? intervalMillis : getTimeoutMillis();
+  }
+
   public int getTimeoutMillis() {
     return intervalMillis + MIN_INTERVAL_MILLIS;
   }

@@ -44,6 +44,9 @@ public interface RpcClient<M> extends AutoCloseable {
   /** Returns whether a call to {@code address} would probably need no handshake. */
   boolean hasIdleConnection(String address);
 
+  /** Fails the current calls to {@code address} with {@code CANCELLED}. */
+  void cancelCalls(String address);
+
   /** Cancels all calls and closes all connections. */
   @Override
   void close();

@@ -65,6 +65,11 @@ final class SocketRpcClient<M> implements RpcClient<M> {
   }
 
   @Override
+  public void cancelCalls(String address) {
+    activeCalls.stream().filter(call -> call.address.equals(address)).forEach(Call::cancel);
+  }
+
+  @Override
   public void close() {
     closed = true;
     pool.close();

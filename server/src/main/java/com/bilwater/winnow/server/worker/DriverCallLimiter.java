@@ -94,6 +94,11 @@ final class DriverCallLimiter implements RpcClient<Message> {
   }
 
   @Override
+  public void cancelCalls(String address) {
+    delegate.cancelCalls(address);
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }

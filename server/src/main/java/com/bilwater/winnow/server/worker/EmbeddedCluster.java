@@ -169,6 +169,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             view,
             List.of(),
             List.of(),
+            Map.of(),
             List.of(),
             List.of(),
             List.of(),

@@ -96,7 +96,7 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.coordinatorAddresses()));
     membership = resources.add(new MembershipAgent(coordinators));
     health = resources.add(new HealthAgent(transport, membership::requestHeartbeat));
-    RpcClient<Message> client = new DriverCallLimiter(health.createObservingClient(), coreCount);
+    RpcClient<Message> client = new DriverCallLimiter(health.getClient(), coreCount);
     storage =
         resources.add(
             new StorageService(
@@ -208,6 +208,9 @@ public final class WorkerNode implements AutoCloseable {
     server.start(this::handleRequest);
     health.start(
         configuration.dataDirectory(), configuration.memoryBytes(), storage::discardMissingBlocks);
+    if (!workerInfo.address().startsWith("127.")) {
+      health.startLossMeter();
+    }
     LOG.info(
         "Worker {} listens on {} and {}, with {} MiB of task memory for {} cores",
         workerInfo.id(),
@@ -259,6 +262,7 @@ public final class WorkerNode implements AutoCloseable {
             Reply.of(RemotePartSource.readPart(partLister.inputs(), read));
         case TaskMessage.CollectPartLists group -> Reply.of(partLister.collectPartLists(group));
         case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));
+        case Message.Forward forward -> health.forwardRequest(forward, body);
         case Message.Probe probe -> HealthAgent.answerProbe(probe);
         case DriverMessage.StartDriver start -> Reply.of(drivers.startDriver(start));
         default ->

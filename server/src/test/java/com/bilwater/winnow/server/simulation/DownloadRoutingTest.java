@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.leader.FleetView;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -31,12 +32,12 @@ class DownloadRoutingTest {
         .containsExactlyInAnyOrder("machine-0", "machine-1", "machine-2");
   }
 
-  /** A worker of a cut rack cannot read a block whose replicas are all in the other one. */
+  /** A worker of an isolated rack cannot read a block whose replicas are all in other racks. */
   @Test
-  void servesAResultFromTheRackThatReachesAllOthers() {
+  void servesAResultFromTheRacksThatReachEachOther() {
     EventLoop loop = new EventLoop(1);
     SimulatedCluster cluster =
-        new SimulatedCluster(loop, new SimulatedCluster.Topology(15, 1, 3, 1, 1L << 40));
+        new SimulatedCluster(loop, new SimulatedCluster.Topology(16, 1, 4, 1, 1L << 40));
     cluster.submitJob(
         new JobShape(1, 12, 12, 100, false, 8),
         new SimulatedInput(cluster, SimulatedInput.Location.SHARED, 1_000_000, 4),
@@ -49,10 +50,13 @@ class DownloadRoutingTest {
         .extracting(WorkerInfo::rack)
         .contains("rack-0", "rack-1");
 
-    new FaultInjector(cluster).separateRacks("rack-0", "rack-1", Integer.MAX_VALUE);
+    for (String rack : List.of("rack-1", "rack-2", "rack-3")) {
+      new FaultInjector(cluster).separateRacks("rack-0", rack, Integer.MAX_VALUE);
+    }
     loop.advanceTime(20_000);
     assertThat(fleet.listDownloadWorkers(result))
         .extracting(WorkerInfo::rack)
-        .containsOnly("rack-2");
+        .isNotEmpty()
+        .doesNotContain("rack-0");
   }
 }

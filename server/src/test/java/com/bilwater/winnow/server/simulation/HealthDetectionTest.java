@@ -52,9 +52,8 @@ class HealthDetectionTest {
     startCluster(8, 0);
     cluster
         .getWorkers()
-        .forEach(
-            worker -> worker.health.load = new HealthReport.Load(true, 100 << 20, 100 << 20, 0));
-    getHealth(3).load = new HealthReport.Load(true, 12 << 20, 12 << 20, 0);
+        .forEach(worker -> worker.health.load = new HealthReport.Load(true, 100 << 20, 100 << 20));
+    getHealth(3).load = new HealthReport.Load(true, 12 << 20, 12 << 20);
     getHealth(3).linkBytesPerMilli = 2_000;
     expectDegradedWorkers(Set.of("worker-3"));
   }
@@ -75,7 +74,7 @@ class HealthDetectionTest {
   @Test
   void excusesModeratelySlowTransfersAfterHeavyTraffic() {
     startCluster(8, 0);
-    getHealth(3).load = new HealthReport.Load(true, 100 << 20, 100 << 20, 0);
+    getHealth(3).load = new HealthReport.Load(true, 100 << 20, 100 << 20);
     loop.advanceTime(10_000);
     getHealth(3).removeFaults();
     getHealth(3).linkBytesPerMilli = 12_500;
@@ -91,7 +90,7 @@ class HealthDetectionTest {
     getHealth(1).delayDisk(4_000);
     getHealth(1).diskBytesPerSecond = 200 << 20;
     getHealth(2).linkBytesPerMilli = 100;
-    getHealth(2).load = new HealthReport.Load(true, 100 << 20, 100 << 20, 0);
+    getHealth(2).load = new HealthReport.Load(true, 100 << 20, 100 << 20);
     expectDegradedWorkers(Set.of());
   }
 
@@ -109,8 +108,16 @@ class HealthDetectionTest {
   void attributesLossTowardASlowLinkToThatLink() {
     startCluster(7, 0);
     WorkerFault.SLOW_LINK.injectInto(getHealth(3));
-    getHealth(4).load = new HealthReport.Load(false, 0, 0, 0.1);
+    getHealth(3).inboundLossShare = 0.3;
     expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @Test
+  void findsALinkThatLosesOnlyInboundPackets() {
+    startCluster(16, 0);
+    getHealth(3).inboundLossShare = 0.1;
+    expectDegradedWorkers(Set.of("worker-3"));
+    assertThat(getNode(3).reason()).contains(WorkerFault.LOSSY_LINK.reason);
   }
 
   @Test
@@ -190,12 +197,39 @@ class HealthDetectionTest {
   }
 
   @Test
-  void placesNoDriverOnABrokenPath() {
-    startCluster(12, 3);
+  void placesNoDriverInARackThatNoRelayReaches() {
+    startCluster(16, 4);
     separateWorkers(
-        worker -> worker.rack().equals("rack-0"), worker -> worker.rack().equals("rack-1"));
+        worker -> worker.rack().equals("rack-0"), worker -> !worker.rack().equals("rack-0"));
     loop.advanceTime(DETECTION_TIMEOUT_MILLIS);
-    IntStream.range(0, 8).forEach(_ -> assertThat(startJob().info.rack()).isEqualTo("rack-2"));
+    IntStream.range(0, 16).forEach(_ -> assertThat(startJob().info.rack()).isNotEqualTo("rack-0"));
+  }
+
+  @Test
+  void relaysCallsBetweenCutRacksWithoutMovingTheDriver() {
+    startCluster(12, 3);
+    SimulatedWorker host = startJob();
+    String rack = host.info.rack();
+    String otherRack = rack.equals("rack-0") ? "rack-1" : "rack-0";
+    separateWorkers(
+        worker -> worker.rack().equals(rack), worker -> worker.rack().equals(otherRack));
+    expectHealth(
+        Set.of(),
+        Set.of(
+            BrokenPath.createForRacks(
+                host.info,
+                cluster.getWorkers().stream()
+                    .map(worker -> worker.info)
+                    .filter(info -> info.rack().equals(otherRack))
+                    .findFirst()
+                    .orElseThrow())));
+
+    assertThat(listAddresses(worker -> worker.rack().equals(otherRack)))
+        .allMatch(address -> cluster.network.canTransfer(host.address, address));
+    assertThat(loop.runUntil(() -> cluster.catalog.getJob(1).isFinished(), 600_000)).isTrue();
+    assertThat(cluster.catalog.getJob(1).events())
+        .filteredOn(event -> event.type().equals("DRIVER_ASSIGNED"))
+        .hasSize(1);
   }
 
   private void startCluster(int workerCount, int rackCount) {

@@ -21,8 +21,9 @@ class RackSpreadTest extends ScriptedScenario {
   @Test
   void keepsThreeReplicasInOneRackWhileTheOthersAreFull() {
     publishDuringPartition();
+    List<String> racks = listRacks(job.essentialBlocks.iterator().next());
     cluster.getWorkers().stream()
-        .filter(worker -> !worker.info.rack().equals("rack-2"))
+        .filter(worker -> !racks.contains(worker.info.rack()))
         .forEach(worker -> worker.disk.fullFaultCount++);
     int epoch = getEntry().driver().epoch();
     loop.advanceTime(PARTITION_MILLIS);
@@ -36,14 +37,14 @@ class RackSpreadTest extends ScriptedScenario {
     startCluster(new SimulatedCluster.Topology(9, 1, 3, 1, LARGE_DISK_BYTES));
     loop.advanceTime(5_000);
     faults.separateRacks("rack-0", "rack-1", PARTITION_MILLIS);
+    faults.separateRacks("rack-0", "rack-2", PARTITION_MILLIS);
+    faults.separateRacks("rack-1", "rack-2", PARTITION_MILLIS);
     loop.advanceTime(20_000);
     submitJob(new JobShape(1, 3, 3, 100, false, 8), 1_000_000, 1);
     waitForAcceptance();
     waitUntil("the job has finished", () -> getEntry().isFinished());
     loop.advanceTime(5_000);
-    assertThat(job.essentialBlocks)
-        .isNotEmpty()
-        .allMatch(block -> listRacks(block).equals(List.of("rack-2")));
+    assertThat(job.essentialBlocks).isNotEmpty().allMatch(block -> listRacks(block).size() == 1);
   }
 
   private List<String> listRacks(SimulatedBlock block) {

@@ -3,7 +3,10 @@ package com.bilwater.winnow.server.simulation;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.server.worker.health.PeerProber;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -15,6 +18,7 @@ final class SimulatedHealth implements PeerProber.Environment {
   private static final long HEALTHY_PROBE_MILLIS = 5;
   private static final long MAX_READ_STALL_MILLIS = 8_000;
   private static final long MAX_READ_DELAY_MILLIS = 60_000;
+  private static final int SEGMENTS_PER_PEER = 40;
   private static final long PAGE_BYTES = 256 << 10;
 
   final PeerProber prober = new PeerProber(this);
@@ -26,10 +30,13 @@ final class SimulatedHealth implements PeerProber.Environment {
 
   long diskBytesPerSecond;
   boolean diskFailing;
+  double inboundLossShare;
+  double outboundLossShare;
 
   private final SimulatedWorker worker;
   private final Runnable heartbeatRequest;
   private long diskFaultMillis;
+  private List<String> peerAddresses = List.of();
   private List<String> avoidedAddresses = List.of();
 
   /** What the reads since the last piece of work have lost to slow peers. */
@@ -57,9 +64,13 @@ final class SimulatedHealth implements PeerProber.Environment {
     load = HealthReport.EMPTY.load();
     diskDelayMillis = HEALTHY_PROBE_MILLIS;
     diskFailing = false;
+    inboundLossShare = 0;
+    outboundLossShare = 0;
   }
 
   void applyReply(MembershipMessage.HeartbeatReply reply) {
+    peerAddresses = reply.probePlan().peerAddresses();
+    worker.cluster.network.setRelays(worker.address, reply.relaysByAddress());
     prober.applyPlan(reply.probePlan(), reply.suspectAddresses());
     avoidedAddresses =
         Stream.concat(reply.degradedAddresses().stream(), reply.unreachableAddresses().stream())
@@ -120,8 +131,22 @@ final class SimulatedHealth implements PeerProber.Environment {
         new HealthReport.Disk(
             probeMillis, diskBytesPerSecond, diskFailing ? "Input/output error" : null),
         load,
+        measureLoss(),
         prober.takeTransfers(),
         List.copyOf(prober.getUnreachableAddresses()));
+  }
+
+  private HealthReport.Loss measureLoss() {
+    Map<String, Integer> lostCountsByHost = new HashMap<>();
+    for (String address : peerAddresses) {
+      double share = outboundLossShare + worker.cluster.getWorker(address).health.inboundLossShare;
+      if (share > 0) {
+        lostCountsByHost.put(address, (int) (share * SEGMENTS_PER_PEER));
+      }
+    }
+    long segmentCount = (long) SEGMENTS_PER_PEER * peerAddresses.size();
+    return new HealthReport.Loss(
+        Set.of(worker.address), segmentCount, segmentCount, lostCountsByHost);
   }
 
   @Override
@@ -143,7 +168,8 @@ final class SimulatedHealth implements PeerProber.Environment {
                 / Math.min(
                     linkBytesPerMilli, worker.cluster.getWorker(address).health.linkBytesPerMilli);
     boolean arriving =
-        millis < timeoutMillis && worker.cluster.network.canTransfer(worker.address, address);
+        millis < timeoutMillis
+            && worker.cluster.network.canTransferDirectly(worker.address, address);
     scheduleAction(arriving ? millis : timeoutMillis, () -> onOutcome.accept(arriving));
   }
 

@@ -39,6 +39,7 @@ final class SimulatedNetwork {
   Interceptor interceptor = (_, _, message) -> message;
   DelayRule delayRule = (_, _, _) -> 0;
   private final EventLoop loop;
+  private final Map<String, Map<String, String>> relaysByCaller = new HashMap<>();
   private final Map<String, SimulatedProcess> processes = new HashMap<>();
 
   SimulatedNetwork(EventLoop loop) {
@@ -47,10 +48,26 @@ final class SimulatedNetwork {
 
   void bindProcess(SimulatedProcess process) {
     processes.put(process.address, process);
+    relaysByCaller.remove(process.address);
   }
 
-  /** Returns whether a bulk transfer between two addresses would succeed now. */
+  void setRelays(String caller, Map<String, String> relaysByAddress) {
+    relaysByCaller.put(caller, relaysByAddress);
+  }
+
+  private @Nullable String findRelay(String caller, String callee) {
+    return relaysByCaller.getOrDefault(caller, Map.of()).get(callee);
+  }
+
+  /** Returns whether a bulk transfer that {@code source} requests would succeed now. */
   boolean canTransfer(String source, String target) {
+    String relay = findRelay(source, target);
+    return relay == null
+        ? canTransferDirectly(source, target)
+        : canTransferDirectly(source, relay) && canTransferDirectly(relay, target);
+  }
+
+  boolean canTransferDirectly(String source, String target) {
     SimulatedProcess process = processes.get(target);
     return process.isAlive()
         && !process.isPaused()
@@ -84,18 +101,26 @@ final class SimulatedNetwork {
   private final class Call {
     private final SimulatedProcess caller;
     private final String calleeAddress;
+    private final @Nullable String relay;
     private @Nullable Consumer<Message> onReply;
 
     Call(SimulatedProcess caller, String calleeAddress, Consumer<Message> onReply) {
       this.caller = caller;
       this.calleeAddress = calleeAddress;
       this.onReply = onReply;
+      relay = findRelay(caller.address, calleeAddress);
+    }
+
+    private boolean isBlocked(String source, String target) {
+      return relay == null
+          ? isPartitioned(source, target)
+          : !canTransferDirectly(source, relay) || isPartitioned(relay, target);
     }
 
     void transmitMessage(
         String source, String target, Message message, Consumer<Message> receiver) {
       double probability = source.equals(target) ? 0 : degradation.probability();
-      if (isPartitioned(source, target)) {
+      if (isBlocked(source, target)) {
         return;
       }
       if (!loop.drawBoolean(probability)) {
@@ -149,7 +174,7 @@ final class SimulatedNetwork {
     }
 
     private void resetConnection() {
-      if (!isPartitioned(calleeAddress, caller.address)) {
+      if (!isBlocked(calleeAddress, caller.address)) {
         caller.scheduleAction(1, () -> completeCall(new Message.Unreachable(false)));
       }
     }

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.server.simulation;
 
-import com.bilwater.winnow.protocol.message.HealthReport;
-
 /** A fault of a worker that keeps sending heartbeats, and a part of the reason that it gets. */
 enum WorkerFault {
   DISK_ERRORS("its disk fails"),
@@ -26,7 +24,7 @@ enum WorkerFault {
       case SLOW_LINK -> health.linkBytesPerMilli = 1_250;
       case TRICKLING_LINK -> health.linkBytesPerMilli = 10;
       case LOSSY_LINK -> {
-        health.load = new HealthReport.Load(false, 0, 0, 0.1);
+        health.outboundLossShare = 0.1;
         health.linkBytesPerMilli = 30_000;
       }
     }

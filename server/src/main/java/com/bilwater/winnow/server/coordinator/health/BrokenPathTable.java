@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.health;
 
+import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
@@ -8,19 +9,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The broken paths, and the workers that each one separates from others. Immutable. */
+/**
+ * The broken paths, the workers that each one separates from others, and those that can relay calls
+ * around them. Immutable.
+ */
 final class BrokenPathTable {
-  static final BrokenPathTable EMPTY = new BrokenPathTable(Set.of(), List.of());
+  static final BrokenPathTable EMPTY = new BrokenPathTable(Set.of(), List.of(), _ -> false);
+  private static final int MAX_RELAYED_ADDRESSES = 256;
 
+  private final List<String> relayAddresses;
   private final Set<BrokenPath> paths;
   private final Map<String, List<String>> unreachableAddressesByRack = new HashMap<>();
   private final Map<String, List<String>> unreachableAddressesById = new HashMap<>();
   private final double typicalUnreachableCount;
 
-  BrokenPathTable(Set<BrokenPath> paths, List<ObservedWorker> workers) {
+  BrokenPathTable(
+      Set<BrokenPath> paths, List<ObservedWorker> workers, Predicate<ObservedWorker> isHealthy) {
     this.paths = Collections.unmodifiableSet(paths);
     for (BrokenPath path : paths) {
       Map<String, List<String>> addressesByName =
@@ -35,6 +44,11 @@ final class BrokenPathTable {
         }
       }
     }
+    relayAddresses =
+        workers.stream()
+            .filter(worker -> countUnreachableWorkers(worker.info) == 0 && isHealthy.test(worker))
+            .map(worker -> worker.info.address())
+            .toList();
     typicalUnreachableCount =
         workers.stream()
             .mapToInt(worker -> countUnreachableWorkers(worker.info))
@@ -48,17 +62,48 @@ final class BrokenPathTable {
     return paths;
   }
 
+  /** Returns the paths, unless a healthy worker is on none of them and so can relay calls. */
+  Set<BrokenPath> getUnusablePaths() {
+    return relayAddresses.isEmpty() ? paths : Set.of();
+  }
+
+  /** Returns the relay for each separated address. The pairs are spread over all relays. */
+  Map<String, String> selectRelays(WorkerInfo worker) {
+    Map<String, String> relaysByAddress = new TreeMap<>();
+    if (!relayAddresses.isEmpty()) {
+      listSeparatedAddresses(worker)
+          .limit(MAX_RELAYED_ADDRESSES)
+          .forEach(
+              address -> {
+                long hash = Hashing.deriveKey(worker.address().hashCode(), address.hashCode());
+                relaysByAddress.put(
+                    address, relayAddresses.get(Math.floorMod(hash, relayAddresses.size())));
+              });
+    }
+    return relaysByAddress;
+  }
+
+  /** Returns the separated addresses that have no relay. */
   Stream<String> listUnreachableAddresses(WorkerInfo worker) {
+    return listSeparatedAddresses(worker)
+        .skip(relayAddresses.isEmpty() ? 0 : MAX_RELAYED_ADDRESSES);
+  }
+
+  private Stream<String> listSeparatedAddresses(WorkerInfo worker) {
     return Stream.concat(
         unreachableAddressesById.getOrDefault(worker.id(), List.of()).stream(),
         unreachableAddressesByRack.getOrDefault(worker.rack(), List.of()).stream());
   }
 
   /**
-   * Returns a path that ends at {@code worker}, if a quarter of the workers reach far more peers.
+   * Returns a path that ends at {@code worker}, if it has no relay and a quarter of the workers
+   * reach far more peers.
    */
   @Nullable BrokenPath findPathToAvoid(WorkerInfo worker) {
-    return countUnreachableWorkers(worker) > 2 * typicalUnreachableCount ? findPath(worker) : null;
+    return listUnreachableAddresses(worker).findAny().isPresent()
+            && countUnreachableWorkers(worker) > 2 * typicalUnreachableCount
+        ? findPath(worker)
+        : null;
   }
 
   @Nullable BrokenPath findPath(WorkerInfo worker) {

@@ -94,11 +94,12 @@ public final class FleetHealth {
     Set<BrokenPath> brokenPaths =
         pathAssessment.assessPaths(ring, workersByAddress, findings, nowMillis);
     links.assessLinks(ring, findings, nowMillis);
+    LossAssessment.assessLosses(ring, findings, nowMillis);
 
     List<String> changes = new ArrayList<>();
     ring.forEach(worker -> applyFinding(worker, findings.get(worker), nowMillis));
     selectDegradedWorkers(nowMillis, changes);
-    applyPaths(brokenPaths, changes);
+    applyPaths(brokenPaths, nowMillis, changes);
     avoidedWorkerIds =
         ring.stream()
             .filter(worker -> worker.degraded || paths.findPathToAvoid(worker.info) != null)
@@ -133,7 +134,6 @@ public final class FleetHealth {
                 Collectors.toMap(
                     worker -> worker.info.address(), worker -> worker, (first, _) -> first));
     ProbePlanner.assignPlans(ring);
-    paths = new BrokenPathTable(paths.getPaths(), ring);
   }
 
   private static void applyFinding(
@@ -202,7 +202,7 @@ public final class FleetHealth {
     degradedWorkers = selected.stream().map(worker -> worker.info).toList();
   }
 
-  private void applyPaths(Set<BrokenPath> brokenPaths, List<String> changes) {
+  private void applyPaths(Set<BrokenPath> brokenPaths, long nowMillis, List<String> changes) {
     if (!brokenPaths.equals(paths.getPaths())) {
       brokenPaths.stream()
           .filter(path -> !paths.getPaths().contains(path))
@@ -211,8 +211,14 @@ public final class FleetHealth {
           .filter(path -> !brokenPaths.contains(path))
           .forEach(
               path -> changes.add("the path between " + path.describeEnds() + " is back in use"));
-      paths = new BrokenPathTable(brokenPaths, ring);
     }
+    paths =
+        brokenPaths.isEmpty()
+            ? BrokenPathTable.EMPTY
+            : new BrokenPathTable(
+                brokenPaths,
+                ring,
+                worker -> worker.finding == null && !worker.isExcused(nowMillis));
   }
 
   private @Nullable ObservedWorker findWorker(WorkerInfo info) {
@@ -230,7 +236,8 @@ public final class FleetHealth {
   }
 
   /**
-   * Returns the workers that drivers should not use: the degraded ones, and those on a broken path.
+   * Returns the workers that drivers should not use: the degraded ones, and those on a broken path
+   * without a relay.
    */
   public List<String> getAvoidedWorkerIds() {
     return avoidedWorkerIds;
@@ -250,7 +257,17 @@ public final class FleetHealth {
     return paths.getPaths();
   }
 
-  /** Returns the addresses that a broken path separates from {@code worker}. */
+  /** Returns the broken paths that no relay bridges. */
+  public Set<BrokenPath> getUnusablePaths() {
+    return paths.getUnusablePaths();
+  }
+
+  /** Returns the relay for each address that a broken path separates from {@code worker}. */
+  public Map<String, String> selectRelays(WorkerInfo worker) {
+    return paths.selectRelays(worker);
+  }
+
+  /** Returns the addresses that {@code worker} reaches neither directly nor through a relay. */
   public Stream<String> listUnreachableAddresses(WorkerInfo worker) {
     return paths.listUnreachableAddresses(worker);
   }

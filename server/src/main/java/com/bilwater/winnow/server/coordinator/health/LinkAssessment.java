@@ -6,17 +6,18 @@ import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Sample;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Finds workers with a slow or lossy link. A slow transfer has two ends, so a worker is slow only
- * if its transfers with several otherwise healthy peers are.
+ * Finds workers with a slow link. A slow transfer has two ends, so a worker is slow only if its
+ * transfers with several otherwise healthy peers are.
  */
 final class LinkAssessment {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkAssessment.class);
   private static final int MAX_SAMPLE_COUNT = 8;
   private static final int WINDOW_SAMPLE_COUNT = 4;
   private static final int MIN_SLOW_SAMPLE_COUNT = 3;
@@ -38,15 +39,7 @@ final class LinkAssessment {
    */
   private static final long PROVEN_RATE_MILLIS = 300_000;
 
-  private static final double MIN_LOSSY_SHARE = 0.05;
-  private static final double MIN_LOSS_RATIO = 5;
-  private static final long LOSS_PERSISTENCE_MILLIS = 5_000;
-
-  /** A sender this fast loses packets to congestion. */
-  private static final long CONGESTED_BYTES_PER_SECOND = 100_000_000;
-
   private double typicalMillis = Double.POSITIVE_INFINITY;
-  private double typicalRetransmittedShare;
 
   void recordTransfer(ObservedWorker sender, ObservedWorker receiver, long millis, long nowMillis) {
     receiver.lastTransferMillis = millis;
@@ -70,6 +63,16 @@ final class LinkAssessment {
             || (warmedUp
                 && belowRate
                 && slowdown >= (strict ? MIN_IDLE_SLOWDOWN : MIN_BUSY_SLOWDOWN));
+    if (belowRate) {
+      LOG.debug(
+          "A transfer from {} {} to {} {} took {} ms, against {}",
+          sender.info.id(),
+          senderLoad,
+          receiver.info.id(),
+          receiverLoad,
+          millis,
+          typicalMillis);
+    }
     boolean excused = sender.isExcused(nowMillis) || receiver.isExcused(nowMillis);
     boolean explainedByPeer =
         !verySlow && (isCarryingTraffic(sender) || isCarryingTraffic(receiver));
@@ -112,9 +115,6 @@ final class LinkAssessment {
             workers.stream()
                 .mapToDouble(worker -> (double) worker.lastTransferMillis)
                 .filter(millis -> millis >= 0));
-    typicalRetransmittedShare =
-        Baseline.computeBaseline(
-            workers.stream().mapToDouble(worker -> worker.report.load().retransmittedShare()));
     List<ObservedWorker> candidates =
         workers.stream()
             .filter(worker -> countSlowSamples(worker) >= MIN_SLOW_SAMPLE_COUNT)
@@ -144,22 +144,10 @@ final class LinkAssessment {
                 false));
       }
     }
-    Set<ObservedWorker> congestedSenders = new HashSet<>();
     for (ObservedWorker worker : workers) {
       if (isCarryingTraffic(worker)) {
         worker.provenRateUntilMillis = nowMillis + PROVEN_RATE_MILLIS;
       }
-      if (worker.receivedSamples.stream().filter(Sample::slow).map(Sample::peer).distinct().count()
-          > 1) {
-        congestedSenders.addAll(worker.plannedPeers);
-      }
-    }
-    for (ObservedWorker worker : workers) {
-      assessLoss(
-          worker,
-          !congestedSenders.contains(worker) && worker.report.unreachableAddresses().isEmpty(),
-          findings,
-          nowMillis);
     }
   }
 
@@ -181,32 +169,5 @@ final class LinkAssessment {
             && slowSamples.stream().map(Sample::peer).distinct().count() > 1
         ? slowSamples.stream().mapToLong(Sample::millis).min().orElseThrow()
         : 0;
-  }
-
-  /**
-   * Packets to a slow or unreachable peer are lost too, so that only others are {@code
-   * attributable}.
-   */
-  private void assessLoss(
-      ObservedWorker worker,
-      boolean attributable,
-      Map<ObservedWorker, Finding> findings,
-      long nowMillis) {
-    double share = worker.report.load().retransmittedShare();
-    boolean lossy =
-        share >= Math.max(MIN_LOSSY_SHARE, MIN_LOSS_RATIO * typicalRetransmittedShare)
-            && attributable
-            && worker.report.load().sentBytesPerSecond() < CONGESTED_BYTES_PER_SECOND;
-    worker.lossySinceMillis = lossy ? Math.min(worker.lossySinceMillis, nowMillis) : Long.MAX_VALUE;
-    if (lossy
-        && (worker.finding != null
-            || nowMillis - worker.lossySinceMillis >= LOSS_PERSISTENCE_MILLIS)) {
-      findings.putIfAbsent(
-          worker,
-          new Finding(
-              "its link loses packets: it retransmits %.0f%% of its segments, against %.1f%% on other workers"
-                  .formatted(100 * share, 100 * typicalRetransmittedShare),
-              false));
-    }
   }
 }

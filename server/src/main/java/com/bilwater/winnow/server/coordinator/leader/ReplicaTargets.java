@@ -79,7 +79,7 @@ final class ReplicaTargets {
 
   /** Returns whether workers of several racks retain replicas, and no path is broken. */
   boolean canSpanRacks() {
-    return detector.getHealth().getBrokenPaths().isEmpty()
+    return detector.getHealth().getUnusablePaths().isEmpty()
         && getRing().stream()
                 .filter(worker -> !worker.rack().isEmpty() && isRetaining(worker.id()))
                 .map(WorkerInfo::rack)
@@ -136,7 +136,7 @@ final class ReplicaTargets {
       MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
       boolean preferred =
           !detector.isSuspect(worker)
-              && BrokenPath.isReachable(detector.getHealth().getBrokenPaths(), origin, info)
+              && BrokenPath.isReachable(detector.getHealth().getUnusablePaths(), origin, info)
               && (info.rack().isEmpty()
                   || holders.stream().anyMatch(holder -> !holder.rack().equals(info.rack())));
       if ((preferred || fallback == null)

@@ -146,6 +146,7 @@ final class WorkerRequestHandler {
         membershipVersion == null ? null : createViewUpdate(membershipVersion),
         detector.getSuspectAddresses(),
         detector.listUnreachableAddresses(worker.getInfo()),
+        detector.getHealth().selectRelays(worker.getInfo()),
         detector.getHealth().getDegradedWorkers().stream().map(WorkerInfo::address).toList(),
         heartbeat.drivers().stream().map(DriverProgress::lease).filter(catalog::isRevoked).toList(),
         heartbeat.heldJobs().stream()
@@ -163,7 +164,7 @@ final class WorkerRequestHandler {
         workers.getChangesSince(membershipVersion).stream().map(WorkerEntry::getInfo).toList(),
         detector.getSuspectIds(),
         detector.getHealth().getAvoidedWorkerIds(),
-        List.copyOf(detector.getHealth().getBrokenPaths()),
+        List.copyOf(detector.getHealth().getUnusablePaths()),
         detector.sampleIdleIds(),
         supervisor.getActiveJobCount());
   }

@@ -47,6 +47,11 @@ record FailureObservingClient(RpcClient<Message> client, Consumer<String> onFail
   }
 
   @Override
+  public void cancelCalls(String address) {
+    client.cancelCalls(address);
+  }
+
+  @Override
   public void close() {
     client.close();
   }

@@ -5,10 +5,12 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ProbePlan;
 import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.ElasticExecutor;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -41,6 +43,9 @@ public final class HealthAgent implements AutoCloseable {
           1,
           Thread.ofPlatform().daemon().name("probe-timer").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final RelayingClient relayingClient;
+  private final LossMeter lossMeter = new LossMeter();
+  private volatile int intervalMillis = ProbePlan.MIN_INTERVAL_MILLIS;
   private volatile @Nullable DiskProber diskProber;
   private volatile Set<String> degradedAddresses = Set.of();
   private volatile Set<String> unreachableAddresses = Set.of();
@@ -49,6 +54,8 @@ public final class HealthAgent implements AutoCloseable {
   public HealthAgent(RpcClient<Message> client, Runnable heartbeatRequest) {
     this.client = client;
     this.heartbeatRequest = heartbeatRequest;
+    relayingClient =
+        new RelayingClient(new FailureObservingClient(client, peerProber::recordFailedCall));
   }
 
   /** Starts the probes. {@code fileScan} runs now and then on the thread that probes the disk. */
@@ -63,11 +70,24 @@ public final class HealthAgent implements AutoCloseable {
     peerProber.start();
   }
 
+  /** Starts to measure packet loss, which a worker on a loopback address does not need. */
+  public void startLossMeter() {
+    lossMeter.addSample(TcpCounters.readConnections());
+    var _ = timer.schedule(this::startLossMeter, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
   /**
-   * Returns a client whose failed calls have their peer probed, and so reported if it stays silent.
+   * Returns a client that avoids broken paths, and whose failed calls have their peer probed, and
+   * so reported if it stays silent.
    */
-  public RpcClient<Message> createObservingClient() {
-    return new FailureObservingClient(client, peerProber::recordFailedCall);
+  public RpcClient<Message> getClient() {
+    return relayingClient;
+  }
+
+  /** Passes on the request of a peer whose own path is broken, and returns the reply. */
+  public Reply<Message> forwardRequest(Message.Forward forward, BodyReader body)
+      throws TransportException {
+    return relayingClient.forwardRequest(forward, body);
   }
 
   /** Returns the reply to a peer's probe. */
@@ -83,6 +103,7 @@ public final class HealthAgent implements AutoCloseable {
     return new HealthReport(
         getDiskReport(),
         loadMeter.measureLoad(System.nanoTime() / 1_000_000, runningTasks),
+        lossMeter.getReport(),
         peerProber.takeTransfers(),
         List.copyOf(peerProber.getUnreachableAddresses()));
   }
@@ -90,6 +111,8 @@ public final class HealthAgent implements AutoCloseable {
   public void applyReply(MembershipMessage.HeartbeatReply reply) {
     degradedAddresses = Set.copyOf(reply.degradedAddresses());
     unreachableAddresses = Set.copyOf(reply.unreachableAddresses());
+    relayingClient.setRelays(reply.relaysByAddress());
+    intervalMillis = reply.probePlan().intervalMillis();
     peerProber.applyPlan(reply.probePlan(), reply.suspectAddresses());
     DiskProber prober = diskProber;
     if (prober != null) {
@@ -114,11 +137,12 @@ public final class HealthAgent implements AutoCloseable {
 
   /**
    * Returns whether the worker at {@code address} is on a broken path from here, or answers no
-   * probe.
+   * probe, and has no relay.
    */
   public boolean isUnreachable(String address) {
     return unreachableAddresses.contains(address)
-        || peerProber.getUnreachableAddresses().contains(address);
+        || (peerProber.getUnreachableAddresses().contains(address)
+            && !relayingClient.hasRelay(address));
   }
 
   @Override

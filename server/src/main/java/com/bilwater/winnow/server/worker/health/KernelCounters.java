@@ -17,12 +17,10 @@ final class KernelCounters {
 
   /** A total, and the part of it that is of interest. */
   record Ratio(long part, long total) {
-    /**
-     * Returns the share since {@code earlier}, or 0 if the total grew by under {@code minTotal}.
-     */
-    double getShareSince(Ratio earlier, long minTotal) {
+    /** Returns the share since {@code earlier}, or 0 if the total is unchanged. */
+    double getShareSince(Ratio earlier) {
       long addedTotal = total - earlier.total;
-      return addedTotal < minTotal ? 0 : (double) (part - earlier.part) / (double) addedTotal;
+      return addedTotal <= 0 ? 0 : (double) (part - earlier.part) / (double) addedTotal;
     }
   }
 
@@ -38,19 +36,6 @@ final class KernelCounters {
     long[] ticks = Arrays.stream(rows.getFirst(), 1, 9).mapToLong(Long::parseLong).toArray();
     long total = Arrays.stream(ticks).sum();
     return new Ratio(total - ticks[3] - ticks[4], total);
-  }
-
-  /** Returns the retransmitted TCP segments, of all that were sent. */
-  static Ratio readRetransmittedSegments() {
-    List<String[]> rows = readRows("/proc/net/snmp", "Tcp:", 2);
-    if (rows.size() < 2) {
-      return new Ratio(0, 0);
-    }
-    List<String> names = List.of(rows.getFirst());
-    long retransmittedCount = Long.parseLong(rows.getLast()[names.indexOf("RetransSegs")]);
-    return new Ratio(
-        retransmittedCount,
-        retransmittedCount + Long.parseLong(rows.getLast()[names.indexOf("OutSegs")]));
   }
 
   /** Returns the bytes that each block device has read and written. */

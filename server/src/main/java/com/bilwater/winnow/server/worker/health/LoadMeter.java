@@ -10,14 +10,9 @@ final class LoadMeter {
   private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
   private static final int SAMPLES_PER_WINDOW = 3;
   private static final double BUSY_CPU_SHARE = 0.6;
-  private static final long MIN_SEGMENT_COUNT = 100;
 
   private record Sample(
-      long timeMillis,
-      long sentBytes,
-      long receivedBytes,
-      KernelCounters.Ratio busyTicks,
-      KernelCounters.Ratio segments) {}
+      long timeMillis, long sentBytes, long receivedBytes, KernelCounters.Ratio busyTicks) {}
 
   private final Deque<Sample> samples = new ArrayDeque<>();
   private HealthReport.Load load = HealthReport.EMPTY.load();
@@ -31,8 +26,7 @@ final class LoadMeter {
     return new HealthReport.Load(
         load.cpuBusy() || nowMillis - taskMillis <= SAMPLES_PER_WINDOW * SAMPLE_INTERVAL_MILLIS,
         load.sentBytesPerSecond(),
-        load.receivedBytesPerSecond(),
-        load.retransmittedShare());
+        load.receivedBytesPerSecond());
   }
 
   private void addSample(long nowMillis) {
@@ -41,17 +35,15 @@ final class LoadMeter {
             nowMillis,
             TrafficCounter.SENT_BYTES.getTotal(),
             TrafficCounter.RECEIVED_BYTES.getTotal(),
-            KernelCounters.readBusyTicks(),
-            KernelCounters.readRetransmittedSegments());
+            KernelCounters.readBusyTicks());
     if (!samples.isEmpty()) {
       Sample first = samples.getFirst();
       long millis = nowMillis - first.timeMillis();
       load =
           new HealthReport.Load(
-              sample.busyTicks().getShareSince(samples.getLast().busyTicks(), 1) > BUSY_CPU_SHARE,
+              sample.busyTicks().getShareSince(samples.getLast().busyTicks()) > BUSY_CPU_SHARE,
               (sample.sentBytes() - first.sentBytes()) * 1_000 / millis,
-              (sample.receivedBytes() - first.receivedBytes()) * 1_000 / millis,
-              sample.segments().getShareSince(first.segments(), MIN_SEGMENT_COUNT));
+              (sample.receivedBytes() - first.receivedBytes()) * 1_000 / millis);
     }
     samples.add(sample);
     if (samples.size() > SAMPLES_PER_WINDOW) {

@@ -121,7 +121,7 @@ public final class PeerProber {
       environment.fetchBytes(
           peer.address,
           0,
-          plan.getTimeoutMillis(),
+          plan.getPingTimeoutMillis(),
           answered -> finishPing(peer, answered, onAnswer));
     }
   }

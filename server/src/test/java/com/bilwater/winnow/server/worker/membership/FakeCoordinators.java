@@ -94,6 +94,11 @@ final class FakeCoordinators {
     }
 
     @Override
+    public void cancelCalls(String address) {
+      throw new UnsupportedOperationException("Coordinator requests end when the client closes");
+    }
+
+    @Override
     public void close() {
       closed.complete(true);
     }

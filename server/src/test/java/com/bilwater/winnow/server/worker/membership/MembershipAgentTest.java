@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ProbePlan;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,7 @@ class MembershipAgentTest implements MembershipAgent.Participant {
         heartbeat.membershipVersion() == null ? null : view,
         List.of("other:1"),
         List.of(),
+        Map.of(),
         List.of(),
         List.of(),
         List.of(),

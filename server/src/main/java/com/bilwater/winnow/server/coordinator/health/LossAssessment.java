@@ -1,0 +1,118 @@
+package com.bilwater.winnow.server.coordinator.health;
+
+import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds workers whose link loses packets in either direction. Only a sender counts a loss, and it
+ * may be the fault of either end. So each worker's worst peer is left out, as are faulty peers.
+ */
+final class LossAssessment {
+  private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
+  private static final double MIN_LOST_SHARE = 0.025;
+  private static final double MIN_LOSS_RATIO = 5;
+  private static final int MIN_LOST_COUNT = 5;
+  private static final long PERSISTENCE_MILLIS = 1_500;
+
+  /** A link that carries this much loses packets to congestion. */
+  private static final long CONGESTED_BYTES_PER_SECOND = 100_000_000;
+
+  /** The segments of one direction of a link, and those that were lost with each peer. */
+  private static final class Direction {
+    long segmentCount;
+    long lostCount;
+    long maxPeerLostCount;
+
+    void addPeerLoss(int peerLostCount) {
+      lostCount += peerLostCount;
+      maxPeerLostCount = Math.max(maxPeerLostCount, peerLostCount);
+    }
+
+    double getLostShare() {
+      long count = lostCount - maxPeerLostCount;
+      return count < MIN_LOST_COUNT ? 0 : (double) count / (double) Math.max(count, segmentCount);
+    }
+  }
+
+  private LossAssessment() {}
+
+  /** Adds to {@code findings}, whose workers are no evidence against their peers. */
+  static void assessLosses(
+      List<ObservedWorker> workers, Map<ObservedWorker, Finding> findings, long nowMillis) {
+    Map<ObservedWorker, Double> shares = measureLostShares(workers, findings, nowMillis);
+    double typicalShare =
+        Baseline.computeBaseline(shares.values().stream().mapToDouble(Double::doubleValue));
+    shares.forEach(
+        (worker, share) -> {
+          HealthReport.Load load = worker.report.load();
+          if (share > 0) {
+            LOG.debug("{} loses {}: {}, {}", worker.info.id(), share, worker.report.loss(), load);
+          }
+          boolean lossy =
+              share >= Math.max(MIN_LOST_SHARE, MIN_LOSS_RATIO * typicalShare)
+                  && Math.max(load.sentBytesPerSecond(), load.receivedBytesPerSecond())
+                      < CONGESTED_BYTES_PER_SECOND;
+          worker.lossySinceMillis =
+              lossy ? Math.min(worker.lossySinceMillis, nowMillis) : Long.MAX_VALUE;
+          if (lossy
+              && (worker.finding != null
+                  || nowMillis - worker.lossySinceMillis >= PERSISTENCE_MILLIS)) {
+            findings.putIfAbsent(
+                worker,
+                new Finding(
+                    "its link loses packets: at least %.0f%% of its segments, against %.1f%% on other workers"
+                        .formatted(100 * share, 100 * typicalShare),
+                    false));
+          }
+        });
+  }
+
+  /** Returns the share of each worker's worse direction. */
+  private static Map<ObservedWorker, Double> measureLostShares(
+      List<ObservedWorker> workers, Map<ObservedWorker, Finding> findings, long nowMillis) {
+    Predicate<ObservedWorker> isFaulty =
+        worker ->
+            findings.containsKey(worker) || worker.finding != null || worker.isExcused(nowMillis);
+    Set<String> faultyHosts = new HashSet<>();
+    Map<String, Direction> inboundByHost = new HashMap<>();
+    for (ObservedWorker worker : workers) {
+      HealthReport.Loss loss = worker.report.loss();
+      for (String host : loss.localHosts()) {
+        inboundByHost.computeIfAbsent(host, _ -> new Direction()).segmentCount +=
+            loss.receivedCount();
+      }
+      if (isFaulty.test(worker)) {
+        faultyHosts.addAll(loss.localHosts());
+      } else {
+        loss.lostCountsByHost()
+            .forEach(
+                (host, count) ->
+                    inboundByHost.computeIfAbsent(host, _ -> new Direction()).addPeerLoss(count));
+      }
+    }
+    Map<ObservedWorker, Double> shares = new LinkedHashMap<>();
+    for (ObservedWorker worker : workers) {
+      HealthReport.Loss loss = worker.report.loss();
+      Direction outbound = new Direction();
+      outbound.segmentCount = loss.sentCount();
+      loss.lostCountsByHost()
+          .forEach((host, count) -> outbound.addPeerLoss(faultyHosts.contains(host) ? 0 : count));
+      double share = outbound.getLostShare();
+      for (String host : loss.localHosts()) {
+        share = Math.max(share, Objects.requireNonNull(inboundByHost.get(host)).getLostShare());
+      }
+      shares.put(worker, worker.isExcused(nowMillis) ? 0 : share);
+    }
+    return shares;
+  }
+}

@@ -1,0 +1,203 @@
+package com.bilwater.winnow.server.worker.health;
+
+import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.BodyReader;
+import com.bilwater.winnow.protocol.transport.BodyWriter;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.Response;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.node.CallFailures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the calls for a peer behind a broken path through a third worker, and forwards such calls
+ * for others. Callers see no difference. See journal/broken-paths.md.
+ */
+final class RelayingClient implements RpcClient<Message> {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final RpcClient<Message> client;
+  private volatile Map<String, String> relaysByAddress = Map.of();
+
+  RelayingClient(RpcClient<Message> client) {
+    this.client = client;
+  }
+
+  /** Adopts the leader's relays. Direct calls that wait on a broken path are repeated at once. */
+  void setRelays(Map<String, String> newRelaysByAddress) {
+    Map<String, String> previous = relaysByAddress;
+    relaysByAddress = newRelaysByAddress;
+    newRelaysByAddress.keySet().stream()
+        .filter(address -> !previous.containsKey(address))
+        .forEach(client::cancelCalls);
+  }
+
+  boolean hasRelay(String address) {
+    return relaysByAddress.containsKey(address);
+  }
+
+  @Override
+  public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
+      throws TransportException {
+    String relay = relaysByAddress.get(address);
+    if (relay == null) {
+      try {
+        return client.exchange(address, request, body, timeout);
+      } catch (TransportException e) {
+        // The transport has closed the body, so only the caller can send one again.
+        if (body.getSizeBytes() > 0 || !isRerouted(address, e)) {
+          throw e;
+        }
+        return exchange(address, request, Body.EMPTY, timeout);
+      }
+    }
+    Response<Message> response =
+        client.exchange(relay, createForward(address, request, timeout), body, timeout);
+    if (response.getMessage() instanceof Message.Unreachable failure) {
+      response.close();
+      throw createException(address, relay, failure);
+    }
+    return response;
+  }
+
+  @Override
+  public Message call(String address, Message request, Duration timeout) throws TransportException {
+    if (!hasRelay(address)) {
+      try {
+        return client.call(address, request, timeout);
+      } catch (TransportException e) {
+        if (!isRerouted(address, e)) {
+          throw e;
+        }
+      }
+    }
+    return RpcClient.super.call(address, request, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Message> callAsync(String address, Message request, Duration timeout) {
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    startCall(address, request, timeout, reply);
+    return reply;
+  }
+
+  private void startCall(
+      String address, Message request, Duration timeout, CompletableFuture<Message> reply) {
+    String relay = relaysByAddress.get(address);
+    CompletableFuture<Message> attempt =
+        relay == null
+            ? client.callAsync(address, request, timeout)
+            : client.callAsync(relay, createForward(address, request, timeout), timeout);
+    var _ = reply.whenComplete((_, _) -> cancelIfPending(attempt));
+    var _ =
+        attempt.whenComplete(
+            (message, failure) -> {
+              if (relay == null && !reply.isDone() && isRerouted(address, failure)) {
+                startCall(address, request, timeout, reply);
+              } else if (failure != null) {
+                reply.completeExceptionally(failure);
+              } else if (relay != null && message instanceof Message.Unreachable unreachable) {
+                reply.completeExceptionally(createException(address, relay, unreachable));
+              } else {
+                reply.complete(message);
+              }
+            });
+  }
+
+  private static void cancelIfPending(CompletableFuture<Message> attempt) {
+    if (!attempt.isDone()) {
+      attempt.cancel(true);
+    }
+  }
+
+  private boolean isRerouted(String address, @Nullable Throwable failure) {
+    return failure instanceof TransportException e
+        && e.getKind() == TransportException.Kind.CANCELLED
+        && hasRelay(address)
+        && !Thread.currentThread().isInterrupted();
+  }
+
+  private static Message createForward(String address, Message request, Duration timeout) {
+    return new Message.Forward(
+        address, RecordCodec.encode(Message.class, request), timeout.toMillis());
+  }
+
+  private static TransportException createException(
+      String address, String relay, Message.Unreachable failure) {
+    return new TransportException(
+        failure.timedOut()
+            ? TransportException.Kind.TIMEOUT
+            : TransportException.Kind.CONNECTION_RESET,
+        "The relay %s cannot reach %s".formatted(relay, address));
+  }
+
+  /** Serves {@code forward} on the relay, always over the direct path. */
+  Reply<Message> forwardRequest(Message.Forward forward, BodyReader body)
+      throws TransportException {
+    try {
+      Response<Message> response =
+          client.exchange(
+              forward.address(),
+              RecordCodec.decode(Message.class, forward.request()),
+              new StreamedBody(body, body.getRemainingBytes(), () -> {}),
+              Duration.ofMillis(forward.timeoutMillis()));
+      return new Reply<>(
+          response.getMessage(),
+          new StreamedBody(response, response.getRemainingBytes(), response::close));
+    } catch (TransportException e) {
+      if (CallFailures.convertFailure(e) instanceof Message.Unreachable unreachable) {
+        return Reply.of(unreachable);
+      }
+      throw e;
+    }
+  }
+
+  /** A body that is passed on while it arrives, and so can be written only once. */
+  private record StreamedBody(BodyReader source, long sizeBytes, Runnable onClose) implements Body {
+    @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public void writeTo(BodyWriter writer) throws IOException {
+      if (source.getRemainingBytes() != sizeBytes) {
+        throw new IOException("A forwarded body of " + sizeBytes + " bytes cannot be sent again");
+      }
+      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, sizeBytes));
+      while (source.getRemainingBytes() > 0) {
+        source.readFully(
+            buffer.clear().limit((int) Math.min(BUFFER_BYTES, source.getRemainingBytes())));
+        writer.write(buffer.flip());
+      }
+    }
+
+    @Override
+    public void close() {
+      onClose.run();
+    }
+  }
+
+  @Override
+  public boolean hasIdleConnection(String address) {
+    return client.hasIdleConnection(relaysByAddress.getOrDefault(address, address));
+  }
+
+  @Override
+  public void cancelCalls(String address) {
+    client.cancelCalls(address);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}
