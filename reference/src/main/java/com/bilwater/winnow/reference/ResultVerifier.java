@@ -69,11 +69,24 @@ public final class ResultVerifier {
   }
 
   /**
-   * Checks the unmatched list of a matching that {@link #verifyResult} accepted.
+   * Checks a further table of a result that {@link #verifyResult} accepted.
    *
-   * @throws InvalidResultException if {@code listFile} is not exactly the unmatched vertices
+   * @throws InvalidResultException if {@code tableFile} does not follow from the input and the
+   *     result
    */
-  public static void verifyUnmatchedList(
+  public static void verifyTable(
+      InputStore store, JobSpec job, String resultLocation, String tableName, Path tableFile) {
+    switch (tableName) {
+      case "unmatched" -> verifyUnmatchedList(store, job, resultLocation, tableFile);
+      case "assignments" ->
+          verifyAssignments(store, job, resultLocation, tableFile.toAbsolutePath().toString());
+      default ->
+          throw new WinnowException(
+              ErrorCode.INVALID_PARAMETER, "Table '" + tableName + "' has no checker");
+    }
+  }
+
+  private static void verifyUnmatchedList(
       InputStore store, JobSpec job, String resultLocation, Path listFile) {
     FileInput input = new FileInput(store, job.input(), InputShape.EDGES, job.inputOptions());
     GraphResult matching = readGraph(store, resultLocation, input.getSchema());
@@ -85,12 +98,7 @@ public final class ResultVerifier {
     UnmatchedListChecker.checkList(input, matching, listedIds);
   }
 
-  /**
-   * Checks the assignments of a k-means result that {@link #verifyResult} accepted.
-   *
-   * @throws InvalidResultException if a row is missing, or lacks its nearest center and distance
-   */
-  public static void verifyAssignments(
+  private static void verifyAssignments(
       InputStore store, JobSpec job, String resultLocation, String tableLocation) {
     FileInput input = new FileInput(store, job.input(), InputShape.POINTS, job.inputOptions());
     CenterTable table = CenterTable.readTable(store, resultLocation, input.getSchema(), false);

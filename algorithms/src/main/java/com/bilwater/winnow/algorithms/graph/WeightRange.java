@@ -5,9 +5,11 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WeightLimits;
+import com.bilwater.winnow.core.round.Parameter;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The inclusive range of weights that a graph job keeps, as {@link WeightKeys}. */
@@ -15,6 +17,17 @@ public record WeightRange(long minKey, long maxKey) {
   public static final String MIN_WEIGHT = "min_weight";
   public static final String MAX_WEIGHT = "max_weight";
   public static final List<String> PARAMETER_NAMES = List.of(MIN_WEIGHT, MAX_WEIGHT);
+  private static final List<Parameter> PARAMETERS =
+      List.of(
+          Parameter.createValue(
+              MIN_WEIGHT, Parameter.Type.NUMBER, "W", "Graphs: ignore lighter edges."),
+          Parameter.createValue(
+              MAX_WEIGHT, Parameter.Type.NUMBER, "W", "Graphs: ignore heavier edges."));
+
+  /** Returns the parameters of a graph algorithm: the weight limits, then {@code others}. */
+  public static List<Parameter> declareParameters(Parameter... others) {
+    return Stream.concat(PARAMETERS.stream(), Stream.of(others)).toList();
+  }
 
   /**
    * Reads the range from a job's parameters. Without them it contains every finite weight.

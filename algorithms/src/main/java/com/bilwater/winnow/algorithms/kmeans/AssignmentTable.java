@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.kmeans;
 
+import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
 import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
 import com.bilwater.winnow.algorithms.kmeans.points.RowWriter;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
  * order of its inputs, and the driver arranges slices of those runs by row number.
  */
 final class AssignmentTable {
-  private static final String NAME = "assignments";
+
   private static final List<Column> COLUMNS =
       List.of(
           new Column("row", ColumnType.INT64),
@@ -66,6 +67,7 @@ final class AssignmentTable {
         start += input.recordCount();
       }
     }
-    return new ResultTable(NAME, COLUMNS, List.copyOf(slicesByFirstRow.values()));
+    return new ResultTable(
+        KMeansParameters.ASSIGNMENT_TABLE, COLUMNS, List.copyOf(slicesByFirstRow.values()));
   }
 }

@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -44,7 +45,13 @@ public final class KMeansAlgorithm implements Algorithm {
   }
 
   @Override
+  public List<Parameter> getParameters() {
+    return KMeansParameters.PARAMETERS;
+  }
+
+  @Override
   public void validateSpec(JobSpec spec) {
+    Parameter.checkDeclarations(this, spec);
     KMeansParameters.parseSpec(spec);
   }
 

@@ -2,8 +2,6 @@ package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.codec.RecordCodec;
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
@@ -13,6 +11,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
@@ -57,13 +56,14 @@ public final class MatchingAlgorithm implements Algorithm {
   }
 
   @Override
+  public List<Parameter> getParameters() {
+    return MatchingOptions.PARAMETERS;
+  }
+
+  @Override
   public void validateSpec(JobSpec spec) {
+    Parameter.checkDeclarations(this, spec);
     MatchingOptions.parseParameters(spec.parameters(), true);
-    if (spec.sideInput() != null) {
-      throw new WinnowException(
-          ErrorCode.INVALID_PARAMETER,
-          "Side input '%s' does not apply to matching; remove it".formatted(spec.sideInput()));
-    }
   }
 
   @Override

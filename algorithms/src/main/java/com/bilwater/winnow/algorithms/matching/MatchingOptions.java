@@ -1,8 +1,8 @@
 package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.WeightRange;
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.error.ParameterChecks;
+import com.bilwater.winnow.core.round.Parameter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -17,30 +17,38 @@ record MatchingOptions(
     WeightRange weightRange,
     boolean listsUnmatched,
     boolean maximizesPairs) {
+  static final String UNMATCHED_TABLE = "unmatched";
+
   private static final String EDGE_ORDER = "edge_order";
-  private static final String LIST_UNMATCHED = "list_unmatched";
-  private static final String MAXIMIZE_PAIRS = "maximize_pairs";
   private static final String WEIGHT_ORDER = "weight";
   private static final String RANDOM_ORDER = "random";
-  private static final List<String> NAMES =
-      List.of(
-          EDGE_ORDER,
-          WeightRange.MIN_WEIGHT,
-          WeightRange.MAX_WEIGHT,
+  private static final Parameter LIST_UNMATCHED =
+      Parameter.createTableFlag(
+          UNMATCHED_TABLE, "Matching: also list the unmatched vertices, in NAME.unmatched.csv.");
+  private static final Parameter MAXIMIZE_PAIRS =
+      Parameter.createFlag(
+          "maximize_pairs", "Matching: use one more round to leave fewer vertices unmatched.");
+
+  static final List<Parameter> PARAMETERS =
+      WeightRange.declareParameters(
+          Parameter.createValue(
+              EDGE_ORDER,
+              Parameter.Type.TEXT,
+              "ORDER",
+              "Matching: weight or random. Default: weight if the input has weights."),
           LIST_UNMATCHED,
           MAXIMIZE_PAIRS);
 
   /** Parses {@code parameters} for an input that is {@code weighted} or not, or refuses them. */
   static MatchingOptions parseParameters(Map<String, String> parameters, boolean weighted) {
-    boolean prefersLightEdges =
-        parseChoice(parameters, EDGE_ORDER, weighted, WEIGHT_ORDER, RANDOM_ORDER);
+    String order = parameters.getOrDefault(EDGE_ORDER, weighted ? WEIGHT_ORDER : RANDOM_ORDER);
+    boolean prefersLightEdges = order.equalsIgnoreCase(WEIGHT_ORDER);
+    ParameterChecks.requireValid(
+        prefersLightEdges || order.equalsIgnoreCase(RANDOM_ORDER),
+        EDGE_ORDER,
+        "'" + order + "'",
+        "weight or random");
     for (String name : new TreeSet<>(parameters.keySet())) {
-      if (!NAMES.contains(name)) {
-        throw new WinnowException(
-            ErrorCode.INVALID_PARAMETER,
-            "Parameter '%s' does not apply to matching, whose parameters are: %s"
-                .formatted(name, String.join(", ", NAMES)));
-      }
       boolean needsWeights =
           name.equals(EDGE_ORDER) ? prefersLightEdges : WeightRange.PARAMETER_NAMES.contains(name);
       if (needsWeights && !weighted) {
@@ -50,22 +58,7 @@ record MatchingOptions(
     return new MatchingOptions(
         prefersLightEdges,
         WeightRange.parseParameters(parameters),
-        parseChoice(parameters, LIST_UNMATCHED, false, "true", "false"),
-        parseChoice(parameters, MAXIMIZE_PAIRS, false, "true", "false"));
-  }
-
-  private static boolean parseChoice(
-      Map<String, String> parameters,
-      String name,
-      boolean defaultValue,
-      String trueText,
-      String falseText) {
-    String text = parameters.getOrDefault(name, defaultValue ? trueText : falseText);
-    if (!text.equalsIgnoreCase(trueText) && !text.equalsIgnoreCase(falseText)) {
-      throw new WinnowException(
-          ErrorCode.INVALID_PARAMETER,
-          "%s is '%s' but must be %s or %s".formatted(name, text, trueText, falseText));
-    }
-    return text.equalsIgnoreCase(trueText);
+        LIST_UNMATCHED.parseFlag(parameters),
+        MAXIMIZE_PAIRS.parseFlag(parameters));
   }
 }

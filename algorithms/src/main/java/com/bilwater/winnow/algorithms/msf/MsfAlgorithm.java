@@ -14,6 +14,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
@@ -72,20 +73,13 @@ public final class MsfAlgorithm implements Algorithm {
   }
 
   @Override
+  public List<Parameter> getParameters() {
+    return WeightRange.declareParameters();
+  }
+
+  @Override
   public void validateSpec(JobSpec spec) {
-    for (String name : spec.parameters().keySet()) {
-      if (!WeightRange.PARAMETER_NAMES.contains(name)) {
-        throw new WinnowException(
-            ErrorCode.INVALID_PARAMETER,
-            "Parameter '%s' does not apply to msf, whose parameters are: %s"
-                .formatted(name, String.join(", ", WeightRange.PARAMETER_NAMES)));
-      }
-    }
-    if (spec.sideInput() != null) {
-      throw new WinnowException(
-          ErrorCode.INVALID_PARAMETER,
-          "Side input '%s' does not apply to msf; remove it".formatted(spec.sideInput()));
-    }
+    Parameter.checkDeclarations(this, spec);
     WeightRange.parseParameters(spec.parameters());
   }
 

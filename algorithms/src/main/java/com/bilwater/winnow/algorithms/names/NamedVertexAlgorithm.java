@@ -15,6 +15,7 @@ import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.ArrayList;
@@ -78,6 +79,11 @@ public final class NamedVertexAlgorithm implements Algorithm {
   @Override
   public @Nullable WeightLimits getWeightLimits(JobSpec spec, InputSchema schema) {
     return graphAlgorithm.getWeightLimits(spec, schema);
+  }
+
+  @Override
+  public List<Parameter> getParameters() {
+    return graphAlgorithm.getParameters();
   }
 
   @Override

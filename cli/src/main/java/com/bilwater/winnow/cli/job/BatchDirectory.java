@@ -1,10 +1,12 @@
 package com.bilwater.winnow.cli.job;
 
+import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.client.AtomicFile;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
@@ -143,9 +145,14 @@ record BatchDirectory(Path path, ResultFormat format) {
   }
 
   private List<Path> listFiles(JobSpec job) {
-    return List.of(
-        getResultFile(job),
-        ResultFiles.getTableFile(getResultFile(job), JobOptions.UNMATCHED),
-        ResultFiles.getTableFile(getResultFile(job), JobOptions.ASSIGNMENTS));
+    List<Path> files = new ArrayList<>(List.of(getResultFile(job)));
+    // An earlier run may have had any table of the job's type.
+    for (Parameter parameter :
+        Algorithms.createRegistry().getAlgorithm(job.type()).getParameters()) {
+      if (parameter.tableName() != null) {
+        files.add(ResultFiles.getTableFile(getResultFile(job), parameter.tableName()));
+      }
+    }
+    return files;
   }
 }

@@ -5,8 +5,6 @@ import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,11 +13,6 @@ import picocli.CommandLine.Option;
  * The options of a job other than its type and input. A manifest has the same ones in snake case.
  */
 final class JobOptions {
-  /** The table that --list-unmatched adds. */
-  static final String UNMATCHED = "unmatched";
-
-  /** The table that --list-assignments adds. */
-  static final String ASSIGNMENTS = "assignments";
 
   @Option(
       names = "--name",
@@ -65,52 +58,13 @@ final class JobOptions {
       description = "Fail the job if it is unfinished this long after submission.")
   private @Nullable Duration timeout;
 
-  @Option(names = "--k", paramLabel = "K", description = "k-means: the number of centers.")
-  private @Nullable Long centerCount;
-
   @Option(
       names = "--initial-centers",
       paramLabel = "PATH",
       description = "k-means: start from these k centers, such as an earlier result.")
   private @Nullable String initialCenters;
 
-  @Option(
-      names = "--distances",
-      description = "k-means: add the mean and maximum distance of each center.")
-  private boolean distances;
-
-  @Option(
-      names = "--list-assignments",
-      description = "k-means: also list the nearest center of each row, in NAME.assignments.csv.")
-  private boolean assignments;
-
-  @Option(
-      names = "--edge-order",
-      paramLabel = "ORDER",
-      description = "Matching: weight or random. Default: weight if the input has weights.")
-  private @Nullable String edgeOrder;
-
-  @Option(
-      names = "--list-unmatched",
-      description = "Matching: also list the unmatched vertices, in NAME.unmatched.csv.")
-  private boolean unmatched;
-
-  @Option(
-      names = "--maximize-pairs",
-      description = "Matching: use one more round to leave fewer vertices unmatched.")
-  private boolean maximizePairs;
-
-  @Option(names = "--min-weight", paramLabel = "W", description = "Graphs: ignore lighter edges.")
-  private @Nullable Double minWeight;
-
-  @Option(names = "--max-weight", paramLabel = "W", description = "Graphs: ignore heavier edges.")
-  private @Nullable Double maxWeight;
-
-  @Option(
-      names = "--parameter",
-      paramLabel = "KEY=VALUE",
-      description = "Any other parameter of the algorithm. Repeatable.")
-  private @Nullable Map<String, String> otherParameters;
+  @Mixin private final ParameterOptions parameters = new ParameterOptions();
 
   @Mixin private final ReaderOptions reader = new ReaderOptions();
 
@@ -133,28 +87,7 @@ final class JobOptions {
         minRecords,
         priority,
         timeout == null ? null : Math.ceilDiv(timeout.toMillis(), 1000),
-        collectParameters());
-  }
-
-  private Map<String, String> collectParameters() {
-    Map<String, String> parameters =
-        new TreeMap<>(otherParameters == null ? Map.of() : otherParameters);
-    putParameter(parameters, "k", centerCount);
-    putParameter(parameters, "list_assignments", assignments ? "true" : null);
-    putParameter(parameters, "distances", distances ? "true" : null);
-    putParameter(parameters, "edge_order", edgeOrder);
-    putParameter(parameters, "list_unmatched", unmatched ? "true" : null);
-    putParameter(parameters, "maximize_pairs", maximizePairs ? "true" : null);
-    putParameter(parameters, "min_weight", minWeight);
-    putParameter(parameters, "max_weight", maxWeight);
-    return parameters;
-  }
-
-  private static void putParameter(
-      Map<String, String> parameters, String key, @Nullable Object value) {
-    if (value != null) {
-      parameters.put(key, value.toString());
-    }
+        parameters.collectParameters());
   }
 
   private static String resolveLocation(String location, Path baseDirectory) {

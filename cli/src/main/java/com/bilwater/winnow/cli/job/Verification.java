@@ -1,5 +1,6 @@
 package com.bilwater.winnow.cli.job;
 
+import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -26,16 +27,10 @@ record Verification(String name, @Nullable String error, JsonObject statistics) 
       String resultLocation = resultFile.toAbsolutePath().toString();
       LongAdder skippedCount = new LongAdder();
       Record report = ResultVerifier.verifyResult(store, job, resultLocation, skippedCount::add);
-      if (job.type().equals("matching")
-          && Boolean.parseBoolean(job.parameters().get("list_unmatched"))) {
-        ResultVerifier.verifyUnmatchedList(
-            store, job, resultLocation, ResultFiles.getTableFile(resultFile, JobOptions.UNMATCHED));
-      }
-      if (job.type().equals("kmeans")
-          && Boolean.parseBoolean(job.parameters().get("list_assignments"))) {
-        Path tableFile = ResultFiles.getTableFile(resultFile, JobOptions.ASSIGNMENTS);
-        ResultVerifier.verifyAssignments(
-            store, job, resultLocation, tableFile.toAbsolutePath().toString());
+      for (String table :
+          Algorithms.createRegistry().getAlgorithm(job.type()).listExtraTables(job)) {
+        ResultVerifier.verifyTable(
+            store, job, resultLocation, table, ResultFiles.getTableFile(resultFile, table));
       }
       JsonObject statistics = ApiJson.GSON.toJsonTree(report).getAsJsonObject();
       if (job.inputOptions().maxInvalidFraction() != null) {

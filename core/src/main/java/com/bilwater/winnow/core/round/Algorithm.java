@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WeightLimits;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A job type. Implementations are stateless and use no socket, file, clock or thread. */
@@ -19,6 +20,20 @@ public interface Algorithm {
   int getVersion();
 
   InputShape getInputShape();
+
+  /** Returns the parameters that a job may have, including the flags that add result tables. */
+  default List<Parameter> getParameters() {
+    return List.of();
+  }
+
+  /** Returns the names of the tables that a valid job has besides the primary one. */
+  default List<String> listExtraTables(JobSpec spec) {
+    return getParameters().stream()
+        .filter(
+            parameter -> parameter.tableName() != null && parameter.parseFlag(spec.parameters()))
+        .map(parameter -> Objects.requireNonNull(parameter.tableName()))
+        .toList();
+  }
 
   /** Returns whether results depend on {@link InputStatistics#unseededVertexCount}. */
   default boolean needsUnseededVertexCount() {
@@ -34,7 +49,7 @@ public interface Algorithm {
   }
 
   /**
-   * Checks what can be known before loading, including that no parameter is unknown.
+   * Checks what can be known before loading, beginning with {@link Parameter#checkDeclarations}.
    *
    * @throws com.bilwater.winnow.core.error.WinnowException to refuse the job
    */

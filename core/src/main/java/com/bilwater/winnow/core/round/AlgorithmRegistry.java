@@ -14,6 +14,14 @@ public final class AlgorithmRegistry {
     algorithms.forEach(algorithm -> this.algorithms.put(algorithm.getType(), algorithm));
   }
 
+  /** Returns the parameters of all algorithms. Algorithms may share a declaration. */
+  public List<Parameter> listParameters() {
+    return algorithms.values().stream()
+        .flatMap(algorithm -> algorithm.getParameters().stream())
+        .distinct()
+        .toList();
+  }
+
   /** Returns the algorithm for {@code type}, or refuses an unknown type. */
   public Algorithm getAlgorithm(String type) {
     Algorithm algorithm = algorithms.get(type);

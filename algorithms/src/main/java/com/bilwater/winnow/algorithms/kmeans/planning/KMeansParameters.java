@@ -3,27 +3,34 @@ package com.bilwater.winnow.algorithms.kmeans.planning;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Parameter;
 import java.util.List;
-import java.util.TreeSet;
 
 /** The validated parameters of a k-means job. */
 public record KMeansParameters(int centerCount, boolean reportDistances, boolean listAssignments) {
+  public static final String ASSIGNMENT_TABLE = "assignments";
+
   static final int MAX_CENTER_COUNT = 10_000_000;
 
   private static final String CENTER_COUNT = "k";
-  private static final String DISTANCES = "distances";
-  private static final String LIST_ASSIGNMENTS = "list_assignments";
+  private static final Parameter DISTANCES =
+      Parameter.createFlag(
+          "distances", "k-means: add the mean and maximum distance of each center.");
+  private static final Parameter LIST_ASSIGNMENTS =
+      Parameter.createTableFlag(
+          ASSIGNMENT_TABLE,
+          "k-means: also list the nearest center of each row, in NAME.assignments.csv.");
+
+  public static final List<Parameter> PARAMETERS =
+      List.of(
+          Parameter.createValue(
+              CENTER_COUNT, Parameter.Type.INTEGER, "K", "k-means: the number of centers."),
+          DISTANCES,
+          LIST_ASSIGNMENTS);
 
   public static KMeansParameters parseSpec(JobSpec spec) {
-    for (String name : new TreeSet<>(spec.parameters().keySet())) {
-      if (!List.of(CENTER_COUNT, DISTANCES, LIST_ASSIGNMENTS).contains(name)) {
-        throw createError(
-            "Parameter '%s' does not apply to kmeans, whose parameters are k, distances and list_assignments"
-                .formatted(name));
-      }
-    }
-    boolean reportDistances = parseFlag(spec, DISTANCES);
-    boolean listAssignments = parseFlag(spec, LIST_ASSIGNMENTS);
+    boolean reportDistances = DISTANCES.parseFlag(spec.parameters());
+    boolean listAssignments = LIST_ASSIGNMENTS.parseFlag(spec.parameters());
     String count = spec.parameters().get(CENTER_COUNT);
     if (count == null) {
       throw createError("Parameter k is missing; set --k to the number of centers");
@@ -35,14 +42,6 @@ public record KMeansParameters(int centerCount, boolean reportDistances, boolean
               .formatted(count, MAX_CENTER_COUNT));
     }
     return new KMeansParameters(centerCount, reportDistances, listAssignments);
-  }
-
-  private static boolean parseFlag(JobSpec spec, String name) {
-    String value = spec.parameters().getOrDefault(name, "false");
-    if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
-      throw createError("Parameter %s is '%s' but must be true or false".formatted(name, value));
-    }
-    return Boolean.parseBoolean(value);
   }
 
   void checkRowCount(long rowCount) {

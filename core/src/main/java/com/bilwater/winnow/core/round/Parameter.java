@@ -1,0 +1,83 @@
+package com.bilwater.winnow.core.round;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.ParameterChecks;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.JobSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parameter that an {@link Algorithm} declares. The command line and manifests derive their
+ * options from these declarations.
+ *
+ * @param name the key in {@link JobSpec#parameters}, in snake case
+ * @param valueLabel stands for the value in help text; empty for a flag
+ * @param description the help text
+ * @param tableName the result table that this flag adds, if any
+ */
+public record Parameter(
+    String name, Type type, String valueLabel, String description, @Nullable String tableName) {
+  /** The syntax of a value. */
+  public enum Type {
+    FLAG,
+    INTEGER,
+    NUMBER,
+    TEXT
+  }
+
+  public static Parameter createValue(
+      String name, Type type, String valueLabel, String description) {
+    return new Parameter(name, type, valueLabel, description, null);
+  }
+
+  public static Parameter createFlag(String name, String description) {
+    return new Parameter(name, Type.FLAG, "", description, null);
+  }
+
+  /** Returns the flag {@code list_TABLE}, which adds a result table. */
+  public static Parameter createTableFlag(String tableName, String description) {
+    return new Parameter("list_" + tableName, Type.FLAG, "", description, tableName);
+  }
+
+  /** Returns the value of this flag, false if it is absent, or refuses the value. */
+  public boolean parseFlag(Map<String, String> parameters) {
+    String value = parameters.getOrDefault(name, "false");
+    ParameterChecks.requireValid(
+        value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false"),
+        name,
+        "'" + value + "'",
+        "true or false");
+    return Boolean.parseBoolean(value);
+  }
+
+  /**
+   * Refuses a job with a parameter that {@code algorithm} does not declare, an invalid flag, or a
+   * side input for a graph.
+   */
+  public static void checkDeclarations(Algorithm algorithm, JobSpec spec) {
+    List<String> names = algorithm.getParameters().stream().map(Parameter::name).toList();
+    for (String name : new TreeSet<>(spec.parameters().keySet())) {
+      if (!names.contains(name)) {
+        throw new WinnowException(
+            ErrorCode.INVALID_PARAMETER,
+            "Parameter '%s' does not apply to %s, whose parameters are: %s"
+                .formatted(name, algorithm.getType(), String.join(", ", names)));
+      }
+    }
+    for (Parameter parameter : algorithm.getParameters()) {
+      if (parameter.type == Type.FLAG) {
+        parameter.parseFlag(spec.parameters());
+      }
+    }
+    if (spec.sideInput() != null && algorithm.getInputShape() == InputShape.EDGES) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "Side input '%s' does not apply to %s; remove it"
+              .formatted(spec.sideInput(), algorithm.getType()));
+    }
+  }
+}
