@@ -247,6 +247,22 @@ class SlowWorkerTest extends ScriptedScenario {
   }
 
   @Test
+  void duplicatesARemoteScanOnItsHealthyWriterWithoutReportingTheWriter() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 60_000_000, 1, 8);
+    // The synthetic algorithm gives every run the locality group of the first worker.
+    input.setHolders(List.of("worker-0"));
+    delayTasks(task -> !task.isReduceTask() && task.taskIndex() > 0, 10_000);
+    job = cluster.submitJob(new JobShape(1, 4, 1, 1, false, 8), input, 1, 0);
+    assertJobSucceeds();
+
+    List<String> targets = listTargets(task -> !task.isReduceTask());
+    assertThat(targets.subList(4, targets.size())).contains("worker-0");
+    assertThat(getEntry().execution().rounds().getFirst().rerunWorkerIds()).doesNotContain("worker-0");
+  }
+
+  @Test
   void reportsAJobThatWaitsForTheCoresOfAnother() {
     startCluster(4, 1, LARGE_DISK_BYTES);
     delayTasks(task -> !task.isReduceTask(), 10_000);

@@ -43,6 +43,34 @@ class WorkerLossTest extends ScriptedScenario {
   }
 
   @Test
+  void longReduceTasksOutliveTheWritersOfTheirInput() {
+    startCluster(32, 1, LARGE_DISK_BYTES);
+    delayTasks(SyntheticTask::isReduceTask, 30_000);
+    submitJob(new JobShape(1, 32, 1, 5, false, 8), 700_000_000, 1);
+    waitUntil(
+        "the reduce task has a duplicate",
+        () -> getStartedAttempts(SyntheticTask::isReduceTask).size() == 2);
+    List<Attempt> mapAttempts = getStartedAttempts(task -> !task.isReduceTask());
+    TaskWork.Compute duplicate =
+        (TaskWork.Compute) getStartedAttempts(SyntheticTask::isReduceTask).getLast().work();
+    assertThat(duplicate.inputs().stream().flatMap(run -> run.slices().stream()))
+        .hasSizeGreaterThanOrEqualTo(32)
+        .allMatch(slice -> slice.addresses().size() == 2);
+    List<String> readers = findWorkers(TaskWork.Compute.class).toList().reversed().subList(0, 2);
+    loop.advanceTime(20_000);
+    faults.destroyWorker(
+        getWrittenBlocks(mapAttempts).stream()
+            .flatMap(block -> getHolders(block).stream())
+            .filter(worker -> !readers.contains(worker.address) && !worker.equals(getDriverHost()))
+            .findFirst()
+            .orElseThrow());
+    assertJobSucceeds();
+
+    assertThat(getStartedAttempts(task -> !task.isReduceTask())).isEqualTo(mapAttempts);
+    assertThat(getStartedAttempts(SyntheticTask::isReduceTask)).hasSize(2);
+  }
+
+  @Test
   void attemptsOfADestroyedWorkerDoNotBlockItsMachine() {
     startCluster(8, 2, LARGE_DISK_BYTES);
     SimulatedInput input =

@@ -27,7 +27,7 @@ final class SpeculationPolicy {
   private static final long INPUT_CHECK_MILLIS = 200;
 
   /** The rerun of a task that reads this much would delay its job by several seconds. */
-  private static final long MIN_CRITICAL_TASK_BYTES = 256 << 20;
+  static final long MIN_CRITICAL_TASK_BYTES = 256 << 20;
 
   private static final int MAX_CRITICAL_TASKS = 2;
 
@@ -40,6 +40,7 @@ final class SpeculationPolicy {
   private final WorkerMap<WorkerLoad> loads;
   private final WorkerSelector selector;
   private final AttemptTable attempts;
+  private final ShuffleReplication shuffleReplication;
   private final Map<Stage, StageTimes> timesByStage = new WeakHashMap<>();
   private long nextSpeculationMillis;
   private long nextInputCheckMillis;
@@ -50,12 +51,14 @@ final class SpeculationPolicy {
       WorkerTable workers,
       WorkerMap<WorkerLoad> loads,
       WorkerSelector selector,
-      AttemptTable attempts) {
+      AttemptTable attempts,
+ ShuffleReplication shuffleReplication) {
     this.context = context;
     this.workers = workers;
     this.loads = loads;
     this.selector = selector;
     this.attempts = attempts;
+    this.shuffleReplication = shuffleReplication;
   }
 
   /** Starts no duplicate for a while, because storage is short. */
@@ -131,7 +134,9 @@ final class SpeculationPolicy {
       task.attempts.addFirst(task.attempts.removeLast());
       task.attempts.getFirst().optional = true;
       context.countRerun(true);
-      context.recordRerunCause(writer);
+      if (writer.isDegraded()) {
+ context.recordRerunCause(writer);
+}
     }
   }
 
@@ -148,7 +153,7 @@ final class SpeculationPolicy {
     }
     if (now >= nextSpeculationMillis
         && task.attempts.size() < (suspect || ignoresOptional ? MAX_CONCURRENT_ATTEMPTS : 2)
-        && (suspect || task.critical || getTimes(task.stage).isStraggler(attempt, now))
+        && (suspect || (task.critical && !shuffleReplication.isCopying()) || getTimes(task.stage).isStraggler(attempt, now))
         && attempts.launchAttempt(
             task,
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {

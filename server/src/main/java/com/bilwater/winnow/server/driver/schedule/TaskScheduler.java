@@ -39,6 +39,7 @@ public final class TaskScheduler {
   private final QuotaAllocator allocator;
   private final AttemptTable attempts;
   private final SpeculationPolicy speculation;
+  private final ShuffleReplication shuffleReplication;
   private final AttemptDispatcher dispatcher;
   private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
   private final Set<Task> activeTasks = new LinkedHashSet<>();
@@ -61,7 +62,8 @@ public final class TaskScheduler {
     selector = new WorkerSelector(context, workers, placement, loads);
     allocator = new QuotaAllocator(storage.quotas, placement);
     attempts = new AttemptTable(context, workers, storage, allocator, loads, selector);
-    speculation = new SpeculationPolicy(context, workers, loads, selector, attempts);
+    shuffleReplication = new ShuffleReplication(context, storage);
+    speculation = new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
     dispatcher = new AttemptDispatcher(context, workers, storage, loads, this::applyStatus);
   }
 
@@ -357,6 +359,7 @@ public final class TaskScheduler {
       supersededBlocks.addAll(stream);
     }
     task.setStreams(output, info -> attempt.output.getBlock(info.blockId()));
+    shuffleReplication.copyOutput(task);
     withdrawTask(task);
     context.recordProgress();
   }
@@ -393,11 +396,12 @@ public final class TaskScheduler {
   }
 
   /**
-   * Frees the capacity that the plan does not count: duplicate attempts, unused quotas and damaged
+   * Frees the capacity that the plan does not count: duplicate attempts, shuffle copies, unused quotas and damaged
    * outputs.
    */
   public void releaseUnplannedCapacity() {
     speculation.suspendDuplicates();
+    shuffleReplication.releaseCopies();
     supersededBlocks.forEach(blocks::retireBlock);
     supersededBlocks.clear();
     allocator.reportShortage();

@@ -1,0 +1,64 @@
+package com.bilwater.winnow.server.driver.schedule;
+
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.core.round.OutputKind;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import com.bilwater.winnow.server.driver.output.Block;
+/**
+ * Gives a second replica to shuffle output that is cheap to copy and feeds long tasks.
+ *
+ * <p>Every reduce task reads from every map task until it ends. With one replica, the loss of any
+ * machine would fail all reduce attempts, duplicates included. See journal/fault-recovery.md.
+ */
+final class ShuffleReplication {
+  /** The stream must be this many times smaller than its task's input. */
+  private static final int MIN_REDUCTION_FACTOR = 16;
+
+  private static final long MAX_COPY_WAIT_MILLIS = 1000;
+
+  private final DriverContext context;
+  private final JobStorage storage;
+  private final List<Block> copiedBlocks = new ArrayList<>();
+  private long lastCopyMillis;
+  private boolean disabled;
+
+  ShuffleReplication(DriverContext context, JobStorage storage) {
+    this.context = context;
+    this.storage = storage;
+  }
+
+  /** Orders the copies of a finished task's output. */
+  void copyOutput(Task task) {
+    for (Map.Entry<OutputKind, List<Block>> stream : task.getStreams().entrySet()) {
+      long byteCount = Block.countBytes(stream.getValue());
+      if (!disabled
+          && stream.getKey().isShuffle()
+          && byteCount * MIN_REDUCTION_FACTOR <= task.getWorkBytes()
+          && byteCount * task.stage.tasks.size() >= SpeculationPolicy.MIN_CRITICAL_TASK_BYTES) {
+        for (Block block : stream.getValue()) {
+          storage.blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, false);
+          copiedBlocks.add(block);
+        }
+        lastCopyMillis = context.getTimeMillis();
+      }
+    }
+  }
+
+  /** Returns whether an attempt that starts a moment later would be given more replicas. */
+  boolean isCopying() {
+    return context.getTimeMillis() - lastCopyMillis < MAX_COPY_WAIT_MILLIS
+        && !copiedBlocks.stream()
+            .allMatch(block -> block.isRetired() || storage.replicator.isReplicated(block));
+  }
+
+  /** Makes the copies surplus and orders no more, because the plan does not count them. */
+  void releaseCopies() {
+    disabled = true;
+    copiedBlocks.forEach(block -> block.limitReplicas(1));
+    copiedBlocks.clear();
+  }
+}
