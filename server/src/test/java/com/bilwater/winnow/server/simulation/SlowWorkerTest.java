@@ -259,7 +259,8 @@ class SlowWorkerTest extends ScriptedScenario {
 
     List<String> targets = listTargets(task -> !task.isReduceTask());
     assertThat(targets.subList(4, targets.size())).contains("worker-0");
-    assertThat(getEntry().execution().rounds().getFirst().rerunWorkerIds()).doesNotContain("worker-0");
+    assertThat(getEntry().execution().rounds().getFirst().rerunWorkerIds())
+        .doesNotContain("worker-0");
   }
 
   @Test

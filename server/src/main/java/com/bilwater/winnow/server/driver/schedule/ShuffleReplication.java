@@ -1,13 +1,14 @@
 package com.bilwater.winnow.server.driver.schedule;
 
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.output.JobStorage;
-import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.core.round.OutputKind;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Gives a second replica to shuffle output that is cheap to copy and feeds long tasks.
  *

@@ -52,7 +52,7 @@ final class SpeculationPolicy {
       WorkerMap<WorkerLoad> loads,
       WorkerSelector selector,
       AttemptTable attempts,
- ShuffleReplication shuffleReplication) {
+      ShuffleReplication shuffleReplication) {
     this.context = context;
     this.workers = workers;
     this.loads = loads;
@@ -135,8 +135,8 @@ final class SpeculationPolicy {
       task.attempts.getFirst().optional = true;
       context.countRerun(true);
       if (writer.isDegraded()) {
- context.recordRerunCause(writer);
-}
+        context.recordRerunCause(writer);
+      }
     }
   }
 
@@ -153,7 +153,9 @@ final class SpeculationPolicy {
     }
     if (now >= nextSpeculationMillis
         && task.attempts.size() < (suspect || ignoresOptional ? MAX_CONCURRENT_ATTEMPTS : 2)
-        && (suspect || (task.critical && !shuffleReplication.isCopying()) || getTimes(task.stage).isStraggler(attempt, now))
+        && (suspect
+            || (task.critical && !shuffleReplication.isCopying())
+            || getTimes(task.stage).isStraggler(attempt, now))
         && attempts.launchAttempt(
             task,
             suspect ? selector.findFreeWorkers(task, false) : selector.findIdleWorkers(task))) {

@@ -63,7 +63,8 @@ public final class TaskScheduler {
     allocator = new QuotaAllocator(storage.quotas, placement);
     attempts = new AttemptTable(context, workers, storage, allocator, loads, selector);
     shuffleReplication = new ShuffleReplication(context, storage);
-    speculation = new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
+    speculation =
+        new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
     dispatcher = new AttemptDispatcher(context, workers, storage, loads, this::applyStatus);
   }
 
@@ -396,8 +397,8 @@ public final class TaskScheduler {
   }
 
   /**
-   * Frees the capacity that the plan does not count: duplicate attempts, shuffle copies, unused quotas and damaged
-   * outputs.
+   * Frees the capacity that the plan does not count: duplicate attempts, shuffle copies, unused
+   * quotas and damaged outputs.
    */
   public void releaseUnplannedCapacity() {
     speculation.suspendDuplicates();

@@ -253,6 +253,7 @@ public final class TaskService implements AutoCloseable {
     @Override
     public void runTask(MemoryReservation memory) {
       AttemptContext running = markRunning();
+      LOG.debug("{} Started, with {} input bytes", running, running.getAttempt().workBytes());
       try {
         running.checkCancellation();
         TaskOutput output = executor.executeAttempt(running, memory);
