@@ -116,6 +116,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [replicated-log](replicated-log.md) | Raft on Ratis, with old, empty and slow disks |
 | [coordinator-scale](coordinator-scale.md) | One leader for 2,000 workers |
 | [catalog-restore](catalog-restore.md) | Job ids, backups and replicated cluster settings |
+| [wait-for-input](wait-for-input.md) | Waiting for a late export |
 | [finish-estimate](finish-estimate.md) | Estimating when a batch will finish |
 
 ## Processes and transport

@@ -95,6 +95,30 @@ class ClientTest(unittest.TestCase):
         Client(url, self.directory).submit_job("msf", input_file)
         self.assertIn(b"target", self.request_bodies)
 
+    def test_offers_files_only_once_they_have_a_marker(self) -> None:
+        export = self.directory / "export"
+        (export / "_temporary").mkdir(parents=True)
+        (export / "part.csv").write_bytes(RESULT)
+        waiting = encode_job("LOADING", progress={"phase": "awaiting input"})
+        request_bodies = self.request_bodies
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                request_bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+                if len(request_bodies) == 3:
+                    (export / "_SUCCESS").touch()
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(waiting if len(request_bodies) <= 3 else encode_job("ACCEPTED"))
+
+            do_GET = do_POST
+
+        job = Client(self.serve_requests(Handler), self.directory).submit_job("msf", export, wait_for_input=59.5)
+        first, second = (json.loads(body) for body in request_bodies if body)
+        self.assertEqual((job.state, first["job"]["wait_for_input_seconds"]), ("ACCEPTED", 60))
+        self.assertEqual(first, dict(second, upload=None))
+        self.assertEqual([file["location"] for file in second["upload"]["files"]], [str(export / "part.csv")])
+
     def test_refuses_table_with_transaction_log(self) -> None:
         table_directory = self.directory / "table"
         (table_directory / "_delta_log").mkdir(parents=True)

@@ -21,7 +21,7 @@ class ListingTest(unittest.TestCase):
     def test_lists_each_file_once(self) -> None:
         directory = self.create_directory("b.csv", "c.csv.1.gz", "_temporary", "_SUCCESS")
         (directory / "a.csv").symlink_to("b.csv")
-        self.assertEqual([part.name for part in list_parts(directory)], ["b.csv", "c.csv.1.gz"])
+        self.assertEqual([part.name for part in list_parts(str(directory))], ["b.csv", "c.csv.1.gz"])
 
     def test_refuses_files_that_are_not_parts_of_a_complete_export(self) -> None:
         for name, expected_text in [
@@ -31,4 +31,4 @@ class ListingTest(unittest.TestCase):
             ("part-0.gz", "compressed"),
         ]:
             with self.subTest(name), self.assertRaisesRegex(WinnowError, expected_text):
-                list_parts(self.create_directory("part-0", name))
+                list_parts(str(self.create_directory("part-0", name)))

@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 from .download import download_table
 from .model import Job, WinnowError
 from .transport import RETRY_DELAY_SECONDS, RetrySchedule, TransientError, Transport
-from .upload import Upload
+from .upload import LocalInput, Upload, resolve_location
 
 POLL_SECONDS = 1.0
 
@@ -42,19 +42,17 @@ class Client:
         parameters: Mapping[str, str | int | float | bool] | None = None,
         options: Mapping[str, object] | None = None,
         max_invalid_fraction: float | None = None,
+        wait_for_input: float | None = None,
     ) -> Job:
         """Submits a job and returns when it is accepted or refused.
 
-        A local file or flat directory is uploaded if the workers cannot read it. A repeated call
+        A local file, directory or glob is uploaded if the workers cannot read it. A repeated call
         with the same request_id returns the same job. parameters are the algorithm's, such as k;
         options are further members of the API's job object, such as seed or input_options.
         max_invalid_fraction is the fraction of the rows that may be skipped for an invalid value.
+        wait_for_input is how many seconds the job may wait for a _SUCCESS file in its input's directory.
         """
-        location = str(input_location)
-        if "://" not in location:
-            # A trailing slash restricts a glob to directories.
-            slash = "/" if location.endswith(("*/", "?/", "]/", "}/")) else ""
-            location = str(Path(location).absolute()) + slash
+        location = resolve_location(input_location, Path())
         spec: dict[str, object] = {
             "name": name or job_type,
             "type": job_type,
@@ -68,15 +66,26 @@ class Client:
         if max_invalid_fraction is not None:
             input_options = cast(Mapping[str, object], spec.get("input_options") or {})
             spec["input_options"] = dict(input_options, max_invalid_fraction=max_invalid_fraction)
-        return self._submit_request({"job": spec}, request_id, Upload.from_locations(Path("/"), location, spec.get("side_input")))
+        if wait_for_input is not None:
+            spec["wait_for_input_seconds"] = math.ceil(wait_for_input)
+        side_location = None
+        if spec.get("side_input") is not None:
+            spec["side_input"] = side_location = resolve_location(spec["side_input"], Path())
+        local_input = LocalInput(location, side_location, spec.get("wait_for_input_seconds") is not None)
+        return self._submit_request({"job": spec}, request_id, local_input)
 
     def submit_manifest_entry(
         self, entry: Mapping[str, object], base_directory: str | Path, *, request_id: str | None = None
     ) -> Job:
         """Submits an element of a manifest's jobs, with paths relative to base_directory; see submit_job."""
         directory = Path(base_directory).absolute()
-        upload = Upload.from_locations(directory, entry.get("input"), entry.get("initial_centers"))
-        return self._submit_request({"manifest_entry": entry, "base_directory": str(directory)}, request_id, upload)
+        values = {key.replace("-", "_"): value for key, value in entry.items() if value is not None}
+        local_input = LocalInput(
+            resolve_location(values.get("input", ""), directory),
+            resolve_location(values.get("initial_centers", ""), directory),
+            "wait_for_input" in values,
+        )
+        return self._submit_request({"manifest_entry": entry, "base_directory": str(directory)}, request_id, local_input)
 
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
         """Returns the job once it is terminal, or as it is after timeout seconds."""
@@ -116,9 +125,21 @@ class Client:
             self.download_result(job, path.with_suffix(f".{table}{path.suffix}"), table)
         self.download_result(job, output_file)
 
-    def _submit_request(self, members: dict[str, object], request_id: str | None, upload: Upload | None) -> Job:
-        request = dict(members, request_id=request_id or str(uuid.uuid4()), upload=upload.offer if upload else None)
-        return self._await_acceptance(self._request_job("POST", "/v1/jobs", request), upload)
+    def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
+        request = dict(members, request_id=request_id or str(uuid.uuid4()))
+        upload = local_input.find_upload()
+        job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer if upload else None))
+        while job.is_waiting_for_input:
+            job = self._poll_job(job.id, "accepted", POLL_SECONDS)
+            try:
+                upload = local_input.find_upload() if job.is_waiting_for_input else None
+            except WinnowError:
+                self.cancel_job(job.id)
+                raise
+            if upload:
+                # A repetition with files ends the wait.
+                job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
+        return self._await_acceptance(job, upload)
 
     def _await_acceptance(self, job: Job, upload: Upload | None) -> Job:
         schedule = RetrySchedule(self._transport.retry_timeout)

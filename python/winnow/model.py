@@ -61,5 +61,9 @@ class Job:
         )
 
     @property
+    def is_waiting_for_input(self) -> bool:
+        return (self.document.get("progress") or {}).get("phase") == "awaiting input"
+
+    @property
     def is_terminal(self) -> bool:
         return self.state not in ("LOADING", "ACCEPTED", "RUNNING")

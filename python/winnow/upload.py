@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 import string
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .listing import list_parts
+from .listing import has_marker, list_parts
 from .model import WinnowError
 from .transport import TransientError, Transport, read_body
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
+MAX_OFFERED_FILES = 50_000
 
 
 class Upload:
@@ -23,12 +25,6 @@ class Upload:
             "side_files": [self._files[str(path)] for path in side_paths],
             "forced": False,
         }
-
-    @classmethod
-    def from_locations(cls, base_directory: Path, location: object, side_location: object) -> Upload | None:
-        """Returns None unless location is a local file or a directory without subdirectories of parts."""
-        paths = _list_files(base_directory, location)
-        return cls(paths, _list_files(base_directory, side_location)) if paths else None
 
     def send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
         location = chunk["location"]
@@ -46,12 +42,35 @@ class Upload:
             raise TransientError(str(error)) from error
 
 
-def _list_files(base_directory: Path, location: object) -> list[Path]:
-    if not isinstance(location, str) or not location or "://" in location:
-        return []
-    path = base_directory / location
-    paths = list_parts(path) if path.is_dir() else [path]
-    return paths if all(part.is_file() for part in paths) else []
+@dataclass(frozen=True)
+class LocalInput:
+    """The locations of a job, which are absolute."""
+
+    location: str
+    side_location: str | None
+    marker_required: bool
+
+    def find_upload(self) -> Upload | None:
+        """Returns None if the client cannot read the input, or must still wait for its _SUCCESS."""
+        try:
+            if not self.location.startswith("/") or (self.marker_required and not has_marker(self.location)):
+                return None
+            paths = list_parts(self.location)
+            side_paths = list_parts(self.side_location) if self.side_location and "://" not in self.side_location else []
+            offered = paths and len(paths + side_paths) <= MAX_OFFERED_FILES
+            return Upload(paths, side_paths) if offered and all(map(Path.is_file, paths + side_paths)) else None
+        except OSError:
+            # The workers may see the input; otherwise the driver refuses the job with the reason.
+            return None
+
+
+def resolve_location(location: object, base_directory: Path) -> str:
+    """Makes a path absolute, and returns a URL unchanged."""
+    text = str(location)
+    if "://" in text or not text:
+        return text
+    # A trailing slash restricts a glob to directories.
+    return str((base_directory / text).absolute()) + ("/" if text.endswith(("*/", "?/", "]/", "}/")) else "")
 
 
 def _describe_file(path: Path) -> dict[str, object]:

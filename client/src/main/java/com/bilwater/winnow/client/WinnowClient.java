@@ -7,7 +7,6 @@ import com.bilwater.winnow.client.CoordinatorConnection.Request;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.BatchList;
 import com.bilwater.winnow.protocol.api.BatchStatus;
@@ -92,7 +91,7 @@ public final class WinnowClient {
 
   /**
    * Submits a job, uploads its input if the workers cannot read it, and waits until it leaves
-   * LOADING.
+   * LOADING. That includes its wait for input.
    *
    * @param requestId a repeated call with the same id attaches to the same job
    * @param forceUpload whether to upload even if the workers see the same files
@@ -101,14 +100,23 @@ public final class WinnowClient {
   public JobStatus submitJob(
       String requestId, JobSpec spec, boolean forceUpload, Consumer<JobStatus> listener)
       throws InterruptedException {
-    UploadOffer offer = createUploadOffer(spec, forceUpload);
-    JobStatus status =
-        coordinators.requestJson(
-            new Request("POST", "/v1/jobs", new SubmitRequest(requestId, spec, offer), 0),
-            JobStatus.class);
+    OfferLister offers = new OfferLister(spec, forceUpload);
+    UploadOffer offer = offers.findOffer();
+    JobStatus status = sendSubmission(new SubmitRequest(requestId, spec, offer));
     listener.accept(status);
     RetrySchedule schedule = new RetrySchedule();
     while (status.state() == JobState.LOADING) {
+      if (status.isWaitingForInput()) {
+        try {
+          offer = offers.findOffer();
+        } catch (WinnowException e) {
+          cancelJob(status.id());
+          throw e;
+        }
+        if (offer != null && !offer.files().isEmpty()) {
+          sendSubmission(new SubmitRequest(requestId, spec, offer));
+        }
+      }
       if (offer != null && status.progress() != null && status.progress().uploadRequired()) {
         try {
           if (uploadListedChunks(status.id(), offer, schedule.getTimeoutMillis())) {
@@ -123,6 +131,10 @@ public final class WinnowClient {
       listener.accept(status);
     }
     return status;
+  }
+
+  private JobStatus sendSubmission(SubmitRequest request) throws InterruptedException {
+    return coordinators.requestJson(new Request("POST", "/v1/jobs", request, 0), JobStatus.class);
   }
 
   /** Returns the job's status once it is terminal, or after {@code timeout} unless that is null. */
@@ -294,21 +306,6 @@ public final class WinnowClient {
     } catch (WinnowException e) {
       cancelJob(jobId);
       throw e;
-    }
-  }
-
-  private static @Nullable UploadOffer createUploadOffer(JobSpec spec, boolean forced) {
-    if (spec.input().contains("://")) {
-      return null;
-    }
-    try {
-      return new UploadOffer(
-          LocalInputFiles.listFiles(spec.input()),
-          spec.sideInput() == null ? List.of() : LocalInputFiles.listFiles(spec.sideInput()),
-          forced);
-    } catch (WinnowException notVisibleLocally) {
-      // The workers may see the input; otherwise the driver refuses the job with the reason.
-      return null;
     }
   }
 }

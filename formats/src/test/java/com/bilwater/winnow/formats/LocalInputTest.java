@@ -68,6 +68,32 @@ class LocalInputTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', _SUCCESS",
+    "/a.csv, _SUCCESS",
+    "/day=*/*.csv, _SUCCESS",
+    "/day=1, day=1/_SUCCESS",
+    "/day=2/*.csv, day=2/_SUCCESS"
+  })
+  void requiresTheMarkerOfTheInputDirectory(String suffix, String markerName) throws IOException {
+    Path marker = root.resolve(markerName);
+    Files.deleteIfExists(marker);
+    for (String scheme : List.of("", "worker://")) {
+      MemoryInput.assertRefused(
+          () -> store.requireMarker(scheme + root + suffix),
+          ErrorCode.INPUT_NOT_READY,
+          marker.toString());
+    }
+    Files.createDirectories(marker.getParent());
+    Files.createFile(marker);
+    store.requireMarker(root + suffix);
+    MemoryInput.assertRefused(
+        () -> store.requireMarker(directory.toString()),
+        ErrorCode.INPUT_NOT_ALLOWED,
+        "input roots");
+  }
+
   @Test
   void refusesMissingInputsAndInvalidLocations() {
     MemoryInput.assertRefused(

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,27 @@ class S3InputTest {
                   readRows("s3://bucket/" + name).toArray(), DuckDb.runQuery(query).toArray()))
           .isEqualTo(-1);
     }
+  }
+
+  @Test
+  void requiresTheMarkerOfTheInputDirectory() {
+    InputStore store = createStore("s3://bucket/export", SECRET_KEY);
+    SERVER.putObject("export/a.csv", "1,2\n");
+    SERVER.putObject("export/_SUCCESS.tmp", "");
+    List<String> locations =
+        Stream.of("", "/", "/a.csv", "/day=*/*.csv").map("s3://bucket/export"::concat).toList();
+    for (String location : locations) {
+      MemoryInput.assertRefused(
+          () -> store.requireMarker(location),
+          ErrorCode.INPUT_NOT_READY,
+          "s3://bucket/export/_SUCCESS");
+    }
+    SERVER.putObject("export/_SUCCESS", "");
+    locations.forEach(store::requireMarker);
+    MemoryInput.assertRefused(
+        () -> createStore("s3://bucket", "wrong").requireMarker("s3://bucket/export"),
+        ErrorCode.INPUT_NOT_ALLOWED,
+        "SignatureDoesNotMatch");
   }
 
   @Test

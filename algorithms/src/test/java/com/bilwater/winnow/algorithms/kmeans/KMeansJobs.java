@@ -9,7 +9,6 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -41,20 +40,7 @@ final class KMeansJobs {
   }
 
   static JobSpec addInitialCenters(JobSpec spec) {
-    return new JobSpec(
-        "test",
-        "kmeans",
-        "/input",
-        InputOptions.DEFAULTS,
-        "/centers",
-        spec.seed(),
-        spec.maxRounds(),
-        null,
-        null,
-        0,
-        0,
-        null,
-        spec.parameters());
+    return spec.toBuilder().sideInput("/centers").build();
   }
 
   static JobOutcome runJob(double[][] coordinates, int centerCount, long seed) {

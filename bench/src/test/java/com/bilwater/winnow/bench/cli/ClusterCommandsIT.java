@@ -134,6 +134,44 @@ class ClusterCommandsIT {
     assertThat(directory.resolve("retried/delayed.csv")).exists();
   }
 
+  @Test
+  void waitsForTheMarkerOfEveryKindOfInput() throws Exception {
+    Path export = Files.createDirectories(directory.resolve("export/_temporary")).getParent();
+    Files.writeString(export.resolve("part-0.csv"), "1,2\n");
+    Files.writeString(
+        directory.resolve("waiting.json"),
+        """
+        {"jobs": [{"name": "shared", "type": "msf", "input": "export", "wait_for_input": "5m"},
+          {"name": "parts", "type": "msf", "input": "worker://%s/*.csv", "wait_for_input": "5m"},
+          {"name": "absent", "type": "msf", "input": "absent", "wait_for_input": "1s"}]}
+        """
+            .formatted(export));
+    Map<String, String> environment = Map.of("WINNOW_CLUSTER", "cluster");
+    Execution batch =
+        runner.startProgram(
+            CommandRunner.WINNOW,
+            "batch waiting.json --output waiting --request-id waiting",
+            environment);
+    Execution upload =
+        runner.startProgram(
+            CommandRunner.WINNOW,
+            "run msf --input export --wait-for-input 5m --upload --output uploaded.csv",
+            environment);
+    CommandRunner.waitUntil(
+        () -> batch.readStderr().contains("waiting for " + export + "/_SUCCESS"));
+    CommandRunner.waitUntil(() -> upload.readStderr().contains("at the client"));
+
+    Files.writeString(export.resolve("part-1.csv"), "2,3\n");
+    Files.createFile(export.resolve("_SUCCESS"));
+
+    assertThat(batch.expectExit(ExitStatus.REFUSED).readStdout())
+        .contains("absent: REFUSED, INPUT_INCOMPLETE", "absent/_SUCCESS");
+    upload.expectExit(0);
+    for (String name : List.of("waiting/shared.csv", "waiting/parts.csv", "uploaded.csv")) {
+      assertThat(Files.readAllLines(directory.resolve(name))).hasSize(3);
+    }
+  }
+
   private static List<JobStatus> listJobs(String requestId) throws Exception {
     return runOnCluster(0, "list --request-id " + requestId).readJson(JobList.class).jobs();
   }

@@ -55,8 +55,15 @@ final class JobOptions {
       names = "--timeout",
       paramLabel = "DURATION",
       converter = Units.DurationConverter.class,
-      description = "Fail the job if it is unfinished this long after submission.")
+      description = "Fail the job if it takes longer, not counting its wait for input.")
   private @Nullable Duration timeout;
+
+  @Option(
+      names = "--wait-for-input",
+      paramLabel = "DURATION",
+      converter = Units.DurationConverter.class,
+      description = "Wait this long at most until the input's directory has a _SUCCESS file.")
+  private @Nullable Duration inputTimeout;
 
   @Option(
       names = "--initial-centers",
@@ -74,20 +81,20 @@ final class JobOptions {
       throw new UsageException(
           "--max-input-fraction is " + maxInputFraction + " but must be above 0 and at most 1");
     }
-    return new JobSpec(
-        name == null ? type : name,
-        type,
-        resolveLocation(input, baseDirectory),
-        reader.toInputOptions(),
-        initialCenters == null ? null : resolveLocation(initialCenters, baseDirectory),
-        seed,
-        maxRounds,
-        taskMemoryBytes,
-        maxInputFraction,
-        minRecords,
-        priority,
-        timeout == null ? null : Math.ceilDiv(timeout.toMillis(), 1000),
-        parameters.collectParameters());
+    return JobSpec.builder(type, resolveLocation(input, baseDirectory))
+        .name(name)
+        .inputOptions(reader.toInputOptions())
+        .sideInput(initialCenters == null ? null : resolveLocation(initialCenters, baseDirectory))
+        .seed(seed)
+        .maxRounds(maxRounds)
+        .taskMemoryBytes(taskMemoryBytes)
+        .maxInputFraction(maxInputFraction)
+        .minRecords(minRecords)
+        .priority(priority)
+        .timeout(timeout)
+        .waitForInput(inputTimeout)
+        .parameters(parameters.collectParameters())
+        .build();
   }
 
   private static String resolveLocation(String location, Path baseDirectory) {

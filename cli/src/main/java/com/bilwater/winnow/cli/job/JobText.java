@@ -59,7 +59,10 @@ final class JobText {
       appendLine(
           text,
           "  Time      "
-              + Units.formatSeconds(job.loadSeconds())
+              + (job.inputWaitSeconds() > 0
+                  ? Units.formatSeconds(job.inputWaitSeconds()) + " waiting for input, "
+                  : "")
+              + Units.formatSeconds(job.loadSeconds() - job.inputWaitSeconds())
               + " loading, "
               + Units.formatSeconds(job.computeSeconds())
               + " computing");
@@ -125,7 +128,7 @@ final class JobText {
           job.state(),
           job.input() == null ? "" : Units.formatCount(job.input().recordCount()),
           job.committedRounds() + "/" + job.plannedRounds(),
-          Units.formatSeconds(job.loadSeconds()),
+          Units.formatSeconds(job.loadSeconds() - job.inputWaitSeconds()),
           Units.formatSeconds(job.computeSeconds()),
           job.result() == null ? "" : Units.formatCount(job.result().recordCount()),
           job.input() == null ? "" : formatColumns(job.input(), MAX_TABLE_COLUMN_COUNT));
@@ -133,6 +136,9 @@ final class JobText {
     StringBuilder text = new StringBuilder(table.toString());
     for (JobStatus job : jobs) {
       String note = job.result() == null ? null : job.result().metrics().labels().get("note");
+      if (job.progress() != null && job.progress().waitingFor() != null) {
+        note = "waiting for " + job.progress().waitingFor();
+      }
       if (note != null) {
         appendLine(text, job.name() + ": " + note);
       }
@@ -158,6 +164,9 @@ final class JobText {
     JobStatus.Progress progress = job.progress();
     if (progress == null) {
       return "waiting for a driver";
+    }
+    if (job.isWaitingForInput()) {
+      return "waiting for " + progress.waitingFor();
     }
     return progress.phase()
         + (progress.taskCount() > 0

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.cli.node;
 
-import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.generator.Dataset;
@@ -163,19 +162,10 @@ final class WorkerWarmUp {
     Path input = directory.resolve(name + ".csv");
     new DatasetWriter(PartSelection.ALL).writeDataset(dataset, input, 1);
     jobs.add(
-        new JobSpec(
-            name,
-            type,
-            input.toString(),
-            InputOptions.DEFAULTS,
-            null,
-            0,
-            JobSpec.DEFAULT_MAX_ROUNDS,
-            taskMemoryBytes,
-            null,
-            0,
-            0,
-            null,
-            parameters));
+        JobSpec.builder(type, input.toString())
+            .name(name)
+            .taskMemoryBytes(taskMemoryBytes)
+            .parameters(parameters)
+            .build());
   }
 }

@@ -170,10 +170,10 @@ public final class InputPattern {
     temporaryDirectories.forEach(
         (directory, selected) -> {
           if ((selected || files.stream().anyMatch(file -> file.location().startsWith(directory)))
-              && !existenceCheck.test(directory + "_SUCCESS")) {
+              && !existenceCheck.test(directory + SuccessMarker.NAME)) {
             throw new WinnowException(
                 ErrorCode.INPUT_INCOMPLETE,
-                "%s has %s and no _SUCCESS, so its export is running or has failed. Submit the job once the export is complete; if it is, delete %2$s"
+                "%s has %s and no _SUCCESS, so its export is running or has failed. Submit the job with --wait-for-input, or once the export is complete; if it is, delete %2$s"
                     .formatted(directory, TEMPORARY_NAME));
           }
         });

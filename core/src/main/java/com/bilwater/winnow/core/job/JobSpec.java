@@ -4,13 +4,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job as submitted.
+ * A job as submitted. Create one with {@link #builder}.
  *
  * @param input an absolute file, directory or glob; {@code s3://BUCKET/PREFIX}; or {@code
  *     worker:///PATH} for parts on the workers' own disks
  * @param sideInput a small second input, such as initial centers, that counts against memory only
  * @param priority higher values run first; 0 by default
  * @param parameters the algorithm's own options by snake-case name, such as {@code k}
+ * @param waitForInputSeconds how long to wait for the {@link SuccessMarker} of the input; null to
+ *     require none
  */
 public record JobSpec(
     String name,
@@ -25,43 +27,28 @@ public record JobSpec(
     long minRecords,
     int priority,
     @Nullable Long timeoutSeconds,
-    Map<String, String> parameters) {
+    Map<String, String> parameters,
+    @Nullable Long waitForInputSeconds) {
   public static final int DEFAULT_MAX_ROUNDS = 6;
+
+  /** Returns a builder of a job that is named after its type and has the default options. */
+  public static JobSpecBuilder builder(String type, String input) {
+    return new JobSpecBuilder(type, input);
+  }
+
+  /** Returns a builder that starts from this job. */
+  public JobSpecBuilder toBuilder() {
+    return new JobSpecBuilder(this);
+  }
 
   /** Returns a job with the default input options, limits and priority. */
   public static JobSpec createWithDefaults(
       String name, String type, String input, long seed, Map<String, String> parameters) {
-    return new JobSpec(
-        name,
-        type,
-        input,
-        InputOptions.DEFAULTS,
-        null,
-        seed,
-        DEFAULT_MAX_ROUNDS,
-        null,
-        null,
-        0,
-        0,
-        null,
-        parameters);
+    return builder(type, input).name(name).seed(seed).parameters(parameters).build();
   }
 
   /** Returns this job with another round limit. */
   public JobSpec withMaxRounds(int roundCount) {
-    return new JobSpec(
-        name,
-        type,
-        input,
-        inputOptions,
-        sideInput,
-        seed,
-        roundCount,
-        taskMemoryBytes,
-        maxInputFraction,
-        minRecords,
-        priority,
-        timeoutSeconds,
-        parameters);
+    return toBuilder().maxRounds(roundCount).build();
   }
 }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import java.util.List;
 
 /** A file system or object store that holds inputs. Thread-safe. */
@@ -15,4 +16,7 @@ public interface InputStore extends ByteSourceOpener {
    * of a directory or glob exceeds {@code maxListingBytes}.
    */
   List<InputFile> listFiles(String location, long maxListingBytes);
+
+  /** Throws {@code INPUT_NOT_READY} unless the input has its {@link SuccessMarker}. */
+  void requireMarker(String location);
 }

@@ -61,6 +61,11 @@ public final class InputStores implements InputStore {
   }
 
   @Override
+  public void requireMarker(String location) {
+    getStore(location).requireMarker(location.replaceFirst("^" + WORKER_SCHEME, ""));
+  }
+
+  @Override
   public ByteSource openFile(InputFile file) throws IOException {
     return getStore(file.location()).openFile(file);
   }

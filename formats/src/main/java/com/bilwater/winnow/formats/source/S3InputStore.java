@@ -1,9 +1,12 @@
 package com.bilwater.winnow.formats.source;
 
+import static com.bilwater.winnow.core.job.SuccessMarker.GLOB_CHARACTER;
+
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
@@ -23,7 +26,6 @@ final class S3InputStore implements InputStore {
   static final String SCHEME = "s3://";
 
   private static final Pattern BUCKET = Pattern.compile("[a-z0-9][a-z0-9._-]{1,62}");
-  private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
   private static final int MAX_KEY_BYTES = 1024;
   private static final int MAX_PAGE_COUNT = 2000;
   private static final int KEYS_PER_PAGE = 500;
@@ -80,6 +82,24 @@ final class S3InputStore implements InputStore {
     return object.isPresent() && !pattern.hasFiles()
         ? List.of(object.get())
         : pattern.getFiles(marker -> findObject(client, marker).isPresent());
+  }
+
+  @Override
+  public void requireMarker(String location) {
+    ObjectName name = parseAllowedLocation(location);
+    S3Client client = createClient(name);
+    boolean singleObject =
+        !name.key().isEmpty()
+            && findObject(client, location).filter(object -> object.sizeBytes() > 0).isPresent();
+    String marker =
+        (singleObject
+                ? location.substring(0, location.lastIndexOf('/') + 1)
+                : findBaseDirectory(client, location))
+            + SuccessMarker.NAME;
+    if (listPage(client, parseAllowedLocation(marker), 1, "").objects().stream()
+        .noneMatch(object -> object.location().equals(marker))) {
+      throw SuccessMarker.createNotReady(marker);
+    }
   }
 
   /** Returns the longest directory of {@code location} that is literal, with a trailing slash. */

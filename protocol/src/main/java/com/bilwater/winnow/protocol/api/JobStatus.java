@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedFinishMillis null once the job has finished, and while nothing indicates its
  *     speed
  * @param late whether it takes or took much longer than its previous run
+ * @param inputWaitSeconds the part of {@code loadSeconds} in which it waited for its input
  */
 public record JobStatus(
     String id,
@@ -41,10 +42,16 @@ public record JobStatus(
     String requestId,
     @Nullable String batchId,
     @Nullable Long estimatedFinishMillis,
-    boolean late) {
+    boolean late,
+    double inputWaitSeconds) {
   /** Returns whether the job succeeded, but a block of its result has no replica left. */
   public boolean isResultLost() {
     return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;
+  }
+
+  /** Returns whether the job waits for the {@code _SUCCESS} of its input. */
+  public boolean isWaitingForInput() {
+    return progress != null && progress.phase().equals(Progress.AWAITING_INPUT);
   }
 
   /** Returns when the job finished, or the time of this status if it has not. */
@@ -59,7 +66,10 @@ public record JobStatus(
       int taskCount,
       @Nullable String waitingFor,
       boolean uploadRequired,
-      @Nullable String driverWorkerId) {}
+      @Nullable String driverWorkerId) {
+    /** The phase of a job whose input has no {@code _SUCCESS} yet. */
+    public static final String AWAITING_INPUT = "awaiting input";
+  }
 
   /**
    * The primary table's record count and digest. In JSON each of the {@code metrics} is a member of

@@ -44,8 +44,11 @@ public sealed interface TaskMessage extends Message {
   /** Whether tasks keep the worker's cores busy. */
   record Saturation(boolean saturated) implements TaskMessage {}
 
+  /** Fails with {@code INPUT_NOT_READY} unless the worker sees the input's {@code _SUCCESS}. */
+  record CheckMarker(long jobId, String location) implements TaskMessage {}
+
   /** Asks for the {@link PartList} of a path on the worker's own disk. */
-  record ListParts(String path) implements TaskMessage {}
+  record ListParts(String path, boolean markerRequired) implements TaskMessage {}
 
   /** The files at a path, if any. */
   record PartList(List<InputFile> files) implements TaskMessage {}
@@ -57,8 +60,8 @@ public sealed interface TaskMessage extends Message {
   @SuppressWarnings("ArrayRecordComponent")
   record PartBytes(byte[] bytes) implements TaskMessage {}
 
-  /** Asks a worker to send {@link ListParts} to {@code addresses}. */
-  record CollectPartLists(String path, List<String> addresses) implements TaskMessage {}
+  /** Asks a worker to send {@code listing} to {@code addresses}. */
+  record CollectPartLists(ListParts listing, List<String> addresses) implements TaskMessage {}
 
   /** The lists of the workers that sent one in time. */
   record PartLists(Map<String, PartList> listsByAddress) implements TaskMessage {}

@@ -17,8 +17,11 @@ public sealed interface TaskWork {
   /**
    * Lists the files at a path or object URI. The summary is a {@link FileListing}. One of more than
    * {@code maxListingBytes} fails the task with {@code INPUT_LIMIT_EXCEEDED}.
+   *
+   * @param markerRequired whether to fail with {@code INPUT_NOT_READY} without a {@code _SUCCESS}
    */
-  record ListInput(String location, long maxListingBytes) implements TaskWork {}
+  record ListInput(String location, long maxListingBytes, boolean markerRequired)
+      implements TaskWork {}
 
   /**
    * A file, read from {@code chunks} if it was uploaded, and otherwise from its location.

@@ -24,6 +24,9 @@ record PartLister(InputStore inputs, RpcClient<Message> client) {
   private static final int MAX_FILE_COUNT = 64;
 
   TaskMessage.PartList listParts(TaskMessage.ListParts request) {
+    if (request.markerRequired()) {
+      inputs.requireMarker(request.path());
+    }
     try {
       List<InputFile> files = inputs.listFiles(request.path(), InputPattern.SMALL_LISTING_BYTES);
       if (files.size() > MAX_FILE_COUNT) {
@@ -47,7 +50,7 @@ record PartLister(InputStore inputs, RpcClient<Message> client) {
       replies.put(
           address,
           client
-              .callAsync(address, new TaskMessage.ListParts(request.path()), PEER_TIMEOUT)
+              .callAsync(address, request.listing(), PEER_TIMEOUT)
               .exceptionally(_ -> new Message.Unreachable(false)));
     }
     Map<String, TaskMessage.PartList> lists = new HashMap<>();

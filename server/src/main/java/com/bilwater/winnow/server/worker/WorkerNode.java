@@ -66,6 +66,7 @@ public final class WorkerNode implements AutoCloseable {
   private final TaskService tasks;
   private final DriverHost drivers;
   private final PartLister partLister;
+  private final MarkerChecker markerChecker;
   private final WorkerReporter reporter;
 
   private WorkerNode(
@@ -122,6 +123,7 @@ public final class WorkerNode implements AutoCloseable {
         new InputStores(
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
     partLister = new PartLister(inputs, client);
+    markerChecker = new MarkerChecker(inputs);
     WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, client, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
@@ -257,6 +259,7 @@ public final class WorkerNode implements AutoCloseable {
                   tasks.updateAttempts(update), storage.getFreeBytes()));
         }
         case TaskMessage.GetSaturation _ -> Reply.of(new TaskMessage.Saturation(isSaturated()));
+        case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.ReadPart read ->
             Reply.of(RemotePartSource.readPart(partLister.inputs(), read));

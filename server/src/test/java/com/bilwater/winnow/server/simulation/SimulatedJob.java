@@ -43,22 +43,18 @@ final class SimulatedJob {
     this.shape = shape;
     this.input = input;
     spec =
-        new JobSpec(
-            name,
-            SyntheticAlgorithm.TYPE,
-            input.getUri(),
-            ApiJson.GSON.fromJson(
-                ApiJson.GSON.toJson(Collections.singletonMap("worker_parts", input.workerPartMode)),
-                InputOptions.class),
-            null,
-            0,
-            shape.roundCount(),
-            null,
-            fraction,
-            input.minRecords,
-            0,
-            null,
-            shape.toParameters());
+        JobSpec.builder(SyntheticAlgorithm.TYPE, input.getUri())
+            .name(name)
+            .inputOptions(
+                ApiJson.GSON.fromJson(
+                    ApiJson.GSON.toJson(
+                        Collections.singletonMap("worker_parts", input.workerPartMode)),
+                    InputOptions.class))
+            .maxRounds(shape.roundCount())
+            .maxInputFraction(fraction)
+            .minRecords(input.minRecords)
+            .parameters(shape.toParameters())
+            .build();
     capRecords =
         fraction >= 1
             ? Long.MAX_VALUE

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.result.PageStream;
@@ -44,7 +43,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -232,7 +230,10 @@ class WorkerNodeTest {
 
   private List<Integer> collectPartCounts(Path path) throws IOException {
     List<String> addresses = cluster.getWorkers().stream().map(WorkerInfo::address).toList();
-    Message reply = callFirstWorker(new TaskMessage.CollectPartLists(path.toString(), addresses));
+    Message reply =
+        callFirstWorker(
+            new TaskMessage.CollectPartLists(
+                new TaskMessage.ListParts(path.toString(), false), addresses));
     return ((TaskMessage.PartLists) reply)
         .listsByAddress().values().stream().map(list -> list.files().size()).toList();
   }
@@ -320,20 +321,7 @@ class WorkerNodeTest {
   }
 
   private static JobSpec createSpec(Path input) {
-    return new JobSpec(
-        "test",
-        "copy",
-        input.toString(),
-        InputOptions.DEFAULTS,
-        null,
-        0,
-        6,
-        null,
-        null,
-        0,
-        0,
-        null,
-        Map.of());
+    return JobSpec.builder("copy", input.toString()).name("test").build();
   }
 
   private HttpResponse<String> sendGet(String path) throws Exception {

@@ -90,6 +90,10 @@ public final class Catalog {
         requestRepairs(workerIds, mode == WorkerEntry.Mode.ACTIVE);
       }
       case CatalogRecord.SubmitJob submit -> submitJob(submit, time);
+      case CatalogRecord.ReleaseJob(long jobId, String observer) ->
+          updateJob(
+              jobId,
+              job -> JobTransitions.releaseJob(job, job.execution().upload(), observer, time));
       case CatalogRecord.AssignDriver assign ->
           updateJob(assign.lease().jobId(), job -> JobTransitions.assignDriver(job, assign, time));
       case CatalogRecord.ApplyDriverRequest(var request) -> {
@@ -173,6 +177,9 @@ public final class Catalog {
           ErrorCode.REQUEST_ID_CONFLICT,
           "Request id '%s' belongs to job %d, which has other parameters; use a new request id"
               .formatted(submit.request().requestId(), existing.id()));
+    } else {
+      updateJob(
+          existing.id(), job -> JobTransitions.applyOffer(job, submit.request().upload(), time));
     }
   }
 

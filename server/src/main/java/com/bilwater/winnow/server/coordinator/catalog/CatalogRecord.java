@@ -56,7 +56,8 @@ public sealed interface CatalogRecord {
   record SetWorkerMode(List<String> workerIds, WorkerEntry.Mode mode) implements CatalogRecord {}
 
   /**
-   * Creates a job, unless its request id is known.
+   * Creates a job, unless its request id is known. A repetition with files to upload ends the wait
+   * for input.
    *
    * @param refusal set if the job is refused before loading
    * @param driverHost the host of the first driver, if one is available; this saves a log entry
@@ -67,6 +68,9 @@ public sealed interface CatalogRecord {
       @Nullable Reason refusal,
       @Nullable WorkerProcess driverHost)
       implements CatalogRecord {}
+
+  /** Ends a job's wait for its input, whose marker {@code observer} has found. */
+  record ReleaseJob(long jobId, String observer) implements CatalogRecord {}
 
   /** Grants {@code lease} if it is the job's next epoch, which fences the previous driver. */
   record AssignDriver(JobLease lease, WorkerProcess host, String cause) implements CatalogRecord {}

@@ -31,9 +31,28 @@ public record JobEntry(
     List<JobEvent> events) {
   private static final int MAX_EVENT_COUNT = 48;
 
-  /** What is fixed at submission. */
+  /**
+   * What is fixed at submission.
+   *
+   * @param inputTime when the marker of {@code --wait-for-input} was found, or null
+   */
   public record Submission(
-      String requestId, JobSpec spec, int algorithmVersion, double maxInputFraction, LogTime time) {
+      String requestId,
+      JobSpec spec,
+      int algorithmVersion,
+      double maxInputFraction,
+      LogTime time,
+      @Nullable LogTime inputTime) {
+    /** Returns when the job could start: its submission, or the end of its wait for input. */
+    public LogTime getStartTime() {
+      return inputTime == null ? time : inputTime;
+    }
+
+    /** Returns whether the job requires a marker that has not been found. */
+    public boolean isMarkerMissing() {
+      return spec.waitForInputSeconds() != null && inputTime == null;
+    }
+
     /** Returns B if the request id is {@code B/NAME} with the job's name. */
     public @Nullable String findBatchId() {
       String suffix = "/" + spec.name();
@@ -93,6 +112,11 @@ public record JobEntry(
     return outcome != null;
   }
 
+  /** Returns whether the job waits for its input's marker. Such a job has no driver. */
+  public boolean isWaitingForInput() {
+    return !isFinished() && submission.isMarkerMissing();
+  }
+
   public JobLease getLease() {
     return new JobLease(id, driver.epoch());
   }
@@ -125,8 +149,26 @@ public record JobEntry(
             submission.spec(),
             version,
             submission.maxInputFraction(),
-            submission.time());
+            submission.time(),
+            submission.inputTime());
     return new JobEntry(id, pinned, execution, driver, outcome, events);
+  }
+
+  /** Returns the job with nothing listed or loaded. A null {@code inputTime} makes it wait. */
+  JobEntry withInput(@Nullable LogTime inputTime, @Nullable UploadOffer offer) {
+    return new JobEntry(
+        id,
+        new Submission(
+            submission.requestId(),
+            submission.spec(),
+            submission.algorithmVersion(),
+            submission.maxInputFraction(),
+            submission.time(),
+            inputTime),
+        new Execution(offer, null, false, List.of(), List.of(), execution.counters(), Map.of()),
+        new DriverSlot(driver.epoch(), null, 0, false, 0),
+        outcome,
+        events);
   }
 
   JobEntry withExecution(Execution newExecution) {

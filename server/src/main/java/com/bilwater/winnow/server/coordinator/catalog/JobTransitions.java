@@ -5,9 +5,11 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a job, as pure functions from one {@link JobEntry} to the next. */
 final class JobTransitions {
@@ -33,7 +36,7 @@ final class JobTransitions {
         new JobEntry(
                 jobId,
                 new JobEntry.Submission(
-                    request.requestId(), spec, submit.algorithmVersion(), fraction, time),
+                    request.requestId(), spec, submit.algorithmVersion(), fraction, time, null),
                 new Execution(
                     request.upload(),
                     null,
@@ -49,6 +52,9 @@ final class JobTransitions {
     if (submit.refusal() != null) {
       return endJob(job, submit.refusal(), time);
     }
+    if (job.isWaitingForInput()) {
+      return applyOffer(job, request.upload(), time);
+    }
     return submit.driverHost() == null
         ? job
         : assignDriver(
@@ -58,11 +64,29 @@ final class JobTransitions {
             time);
   }
 
+  /** A client offers files only once it sees their marker, so an offer ends the wait. */
+  static JobEntry applyOffer(JobEntry job, @Nullable UploadOffer offer, LogTime time) {
+    return offer == null || offer.files().isEmpty()
+        ? job
+        : releaseJob(job, offer, "the client", time);
+  }
+
+  /** Ends the wait for input. {@code observer} names who found the marker. */
+  static JobEntry releaseJob(
+      JobEntry job, @Nullable UploadOffer offer, String observer, LogTime time) {
+    return job.isWaitingForInput()
+        ? job.withInput(time, offer)
+            .withEvent(time, "INPUT_READY", SuccessMarker.NAME + " was found by " + observer)
+        : job;
+  }
+
   static JobEntry assignDriver(JobEntry job, CatalogRecord.AssignDriver assign, LogTime time) {
     int epoch = assign.lease().epoch();
     // Version 1 logs assign the repair of a result to a driver.
     boolean repairing = job.getResult() != null;
-    if (epoch != job.driver().epoch() + 1 || (job.isFinished() && !repairing)) {
+    if (epoch != job.driver().epoch() + 1
+        || (job.isFinished() && !repairing)
+        || job.isWaitingForInput()) {
       return job;
     }
     return (repairing ? job.withRepairRequested(false) : job)
@@ -284,6 +308,12 @@ final class JobTransitions {
   }
 
   private static JobEntry failJob(JobEntry job, CatalogMessage.FailJob fail, LogTime time) {
+    if (fail.reason().code() == ErrorCode.INPUT_NOT_READY && job.getState() == JobState.LOADING) {
+      // The export has started again, or the listing reached a worker that lacks the marker.
+      return job.withInput(null, null)
+          .withEvent(
+              time, "INPUT_NOT_READY", "The listing did not find " + fail.reason().message());
+    }
     return job.isFinished()
         ? finishRepair(job, new CatalogRecord.FinishRepair(fail.lease(), null, fail.reason()), time)
         : endJob(endLease(job, fail.counters()), fail.reason(), time);

@@ -88,8 +88,9 @@ final class DriverSupervisor {
     Map<JobEntry, String> causesByJob = new TreeMap<>(SLOT_ORDER);
     activeJobCount = 0;
     for (JobEntry job : catalog.getJobs()) {
-      activeJobCount += job.isFinished() ? 0 : 1;
-      if (job.isFinished() || assigningJobIds.contains(job.id())) {
+      boolean active = !job.isFinished() && !job.isWaitingForInput();
+      activeJobCount += active ? 1 : 0;
+      if (!active || assigningJobIds.contains(job.id())) {
         continue;
       }
       String cause = findAssignmentCause(job);
@@ -272,7 +273,7 @@ final class DriverSupervisor {
         .computeIfAbsent(lease, _ -> new DriverState());
   }
 
-  /** Returns the number of unfinished jobs at the last check. */
+  /** Returns the number of jobs that required a driver at the last check. */
   int getActiveJobCount() {
     return activeJobCount;
   }

@@ -29,14 +29,18 @@ final class FinishEstimator {
   private static final double COMPUTE_RATIO = 0.6;
 
   /**
-   * A job's times since its submission.
+   * A job's times since its submission, or since the end of its wait for input.
    *
    * @param milestones 0, then the acceptance and each round's commit that have occurred
    * @param inputBytes 0 until the job is accepted
+   * @param waitMillis the duration of the wait for input, which the other times exclude
    */
-  record Timeline(List<Long> milestones, long elapsedMillis, long inputBytes) {
+  record Timeline(List<Long> milestones, long elapsedMillis, long inputBytes, long waitMillis) {
     static Timeline create(JobEntry job, long nowMillis) {
-      long startMillis = job.submission().time().wallMillis();
+      JobEntry.Submission submission = job.submission();
+      long endMillis = job.outcome() == null ? nowMillis : job.outcome().time().wallMillis();
+      long startMillis =
+          submission.isMarkerMissing() ? endMillis : submission.getStartTime().wallMillis();
       List<Long> milestones = new ArrayList<>(List.of(0L));
       for (JobEvent event : job.events()) {
         if (event.type().equals("ACCEPTED") || event.type().equals("ROUND_COMMITTED")) {
@@ -44,11 +48,11 @@ final class FinishEstimator {
         }
       }
       JobEntry.Acceptance acceptance = job.execution().acceptance();
-      long endMillis = job.outcome() == null ? nowMillis : job.outcome().time().wallMillis();
       return new Timeline(
           milestones,
           endMillis - startMillis,
-          acceptance == null ? 0 : acceptance.input().byteCount());
+          acceptance == null ? 0 : acceptance.input().byteCount(),
+          Math.max(0, startMillis - submission.time().wallMillis()));
     }
 
     /** Returns the time from a milestone to the end, or 0 if the job had no such milestone. */
@@ -92,14 +96,21 @@ final class FinishEstimator {
         && other.submission().spec().type().equals(spec.type());
   }
 
+  /** A job is late by its own time, or by its time together with its wait for input. */
   static boolean isLate(Timeline current, @Nullable Timeline previous) {
     return previous != null
-        && current.elapsedMillis()
-            > LATE_FACTOR * (double) previous.elapsedMillis() + LATE_MARGIN_MILLIS;
+        && (isMuchLonger(current.elapsedMillis(), previous.elapsedMillis())
+            || isMuchLonger(
+                current.waitMillis() + current.elapsedMillis(),
+                previous.waitMillis() + previous.elapsedMillis()));
+  }
+
+  private static boolean isMuchLonger(long millis, long previousMillis) {
+    return millis > LATE_FACTOR * (double) previousMillis + LATE_MARGIN_MILLIS;
   }
 
   /**
-   * Returns the estimated time from submission to publication, or null if there is no basis.
+   * Returns the estimated time from the start to the publication, or null if there is no basis.
    *
    * @param loadedShare the finished share of the load tasks, while the job is not accepted
    */

@@ -54,7 +54,7 @@ final class JobExpiry {
           surplusUnsuccessfulCount -= succeeded ? 0 : 1;
           expiredJobIds.add(job.id());
         }
-      } else {
+      } else if (!job.isWaitingForInput()) {
         Reason reason = findExceededLimit(job, nowMillis);
         if (reason != null) {
           appender.proposeRecord(new CatalogRecord.EndJob(job.id(), reason));
@@ -77,7 +77,7 @@ final class JobExpiry {
   }
 
   private @Nullable Reason findExceededLimit(JobEntry job, long nowMillis) {
-    long ageMillis = nowMillis - job.submission().time().clusterMillis();
+    long ageMillis = nowMillis - job.submission().getStartTime().clusterMillis();
     Long timeoutSeconds = job.submission().spec().timeoutSeconds();
     if (timeoutSeconds != null && ageMillis / 1_000 >= timeoutSeconds) {
       return new Reason(

@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class JobReporter {
   private final Catalog catalog;
   private final DriverSupervisor supervisor;
+  private final InputMonitor inputs;
   private final FinishEstimator estimator;
 
-  JobReporter(Catalog catalog, DriverSupervisor supervisor) {
+  JobReporter(Catalog catalog, DriverSupervisor supervisor, InputMonitor inputs) {
+    this.inputs = inputs;
     this.catalog = catalog;
     this.supervisor = supervisor;
     estimator = new FinishEstimator(catalog);
@@ -39,10 +41,21 @@ final class JobReporter {
     FinishEstimator.Timeline previousRun = estimator.findPreviousRun(job);
     int plannedRounds = acceptance == null ? 0 : acceptance.plannedRounds();
     Long totalMillis =
-        job.isFinished()
+        job.isFinished() || job.isWaitingForInput()
             ? null
             : FinishEstimator.estimateTotalMillis(
                 timeline, previousRun, getLoadedShare(progress), plannedRounds);
+    Long finishMillis =
+        totalMillis == null
+            ? null
+            : submission.time().wallMillis() + timeline.waitMillis() + totalMillis;
+    if (job.isWaitingForInput() && previousRun != null) {
+      // The export is expected as late as last time, or else at any moment.
+      finishMillis =
+          submission.time().wallMillis()
+              + Math.max(timeline.waitMillis(), previousRun.waitMillis())
+              + previousRun.elapsedMillis();
+    }
     return new JobStatus(
         Long.toString(job.id()),
         submission.spec().name(),
@@ -68,8 +81,9 @@ final class JobReporter {
         submission.time().wallMillis(),
         submission.requestId(),
         submission.findBatchId(),
-        totalMillis == null ? null : submission.time().wallMillis() + totalMillis,
-        FinishEstimator.isLate(timeline, previousRun));
+        finishMillis,
+        FinishEstimator.isLate(timeline, previousRun),
+        timeline.waitMillis() / 1e3);
   }
 
   /** Rounds may start before the acceptance, and then the whole input is loaded. */
@@ -83,6 +97,10 @@ final class JobReporter {
   }
 
   private JobStatus.Progress createProgress(JobEntry job, @Nullable DriverProgress progress) {
+    if (job.isWaitingForInput()) {
+      return new JobStatus.Progress(
+          JobStatus.Progress.AWAITING_INPUT, 0, 0, inputs.describeWait(job), false, null);
+    }
     WorkerProcess host = job.driver().host();
     if (host == null || catalog.getWorkers().findLiveWorker(host) == null) {
       return new JobStatus.Progress(

@@ -36,6 +36,7 @@ public final class Leader {
   private final DriverSupervisor supervisor;
   private final RepairSupervisor repairs;
   private final JobExpiry expiry;
+  private final InputMonitor inputs;
   private final WorkerRequestHandler requestHandler;
   private final JobReporter reporter;
   private final FleetView fleet;
@@ -67,6 +68,7 @@ public final class Leader {
             appender,
             new ReplicaTargets(catalog.getWorkers(), detector, environment));
     expiry = new JobExpiry(catalog, appender);
+    inputs = new InputMonitor(catalog, environment, appender);
     requestHandler =
         new WorkerRequestHandler(
             catalog,
@@ -77,7 +79,7 @@ public final class Leader {
             repairs,
             diskQueue,
             new IdentityGuard(catalog.getWorkers(), environment, detector));
-    reporter = new JobReporter(catalog, supervisor);
+    reporter = new JobReporter(catalog, supervisor, inputs);
     fleet = new FleetView(catalog, detector, supervisor, repairs);
   }
 
@@ -86,6 +88,7 @@ public final class Leader {
     initializeCluster();
     detector.checkWorkers(supervisor::isDriverHost);
     detector.checkHealth(supervisor.getActiveJobCount() > 0);
+    inputs.checkInputs();
     supervisor.checkDrivers();
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
     if (catalog.isInitialized()) {
@@ -136,9 +139,11 @@ public final class Leader {
     }
     boolean othersQueued =
         catalog.getJobs().stream()
-            .anyMatch(job -> !job.isFinished() && job.driver().host() == null);
+            .anyMatch(
+                job ->
+                    !job.isFinished() && !job.isWaitingForInput() && job.driver().host() == null);
     DriverPlacement.Slot slot =
-        othersQueued
+        othersQueued || request.job().waitForInputSeconds() != null
             ? null
             : placement.reserveSlot(null, DriverPlacement.measureOffer(request.upload()), false);
     appender.appendRecord(

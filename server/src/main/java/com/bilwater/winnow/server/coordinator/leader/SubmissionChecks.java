@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import org.jspecify.annotations.Nullable;
 
 /** What can be decided about a submission before any input is read. */
@@ -57,7 +58,8 @@ final class SubmissionChecks {
         "The number of files in upload",
         fileCount,
         "at most " + MAX_OFFERED_FILES);
-    if (catalog.findJobByRequestId(request.requestId()) != null) {
+    JobEntry existing = catalog.findJobByRequestId(request.requestId());
+    if (existing != null && (!existing.isWaitingForInput() || fileCount == 0)) {
       return;
     }
     if (request.upload() != null) {
@@ -127,6 +129,11 @@ final class SubmissionChecks {
         "timeout_seconds",
         spec.timeoutSeconds(),
         "positive");
+    requireValid(
+        spec.waitForInputSeconds() == null || spec.waitForInputSeconds() >= 0,
+        "wait_for_input_seconds",
+        spec.waitForInputSeconds(),
+        "at least 0");
     Double fraction = spec.maxInputFraction();
     requireValid(
         fraction == null || (fraction > 0 && fraction <= clusterFraction),

@@ -31,6 +31,7 @@ final class SourceAccess {
 
   static boolean isAccessFailure(ErrorCode code) {
     return code == ErrorCode.INPUT_NOT_FOUND
+        || code == ErrorCode.INPUT_NOT_READY
         || code == ErrorCode.INPUT_NOT_ALLOWED
         || code == ErrorCode.INPUT_UNREADABLE;
   }

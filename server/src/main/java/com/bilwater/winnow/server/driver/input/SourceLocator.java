@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -90,10 +91,16 @@ public final class SourceLocator {
         reserved
             ? InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory())
             : InputPattern.SMALL_LISTING_BYTES;
+    // A client that offers files has seen the marker, and a reload is compared with its digest.
+    JobSpec spec = context.assignment.spec();
+    boolean markerRequired =
+        spec.waitForInputSeconds() != null
+            && location.equals(spec.input())
+            && clientFiles.isEmpty()
+            && purpose != ListingPurpose.RELOAD;
+    TaskWork.ListInput work = new TaskWork.ListInput(location, maxListingBytes, markerRequired);
     if (location.startsWith(WorkerPartListing.SCHEME)) {
-      workerListing =
-          new WorkerPartListing(
-              context, workers, scheduler, stage, location, maxListingBytes, purpose);
+      workerListing = new WorkerPartListing(context, workers, scheduler, stage, work, purpose);
     } else if (!uploadForced || clientFiles.isEmpty()) {
       // A client's own files are usually visible to no worker, and their upload is the fallback.
       SourceAccess listingAccess = clientFiles.isEmpty() ? access : null;
@@ -101,7 +108,7 @@ public final class SourceLocator {
           new SourceTask(
               stage,
               new SourceTask.Source(0, List.of(), List.of(), null, listingAccess),
-              _ -> new TaskWork.ListInput(location, maxListingBytes),
+              _ -> work,
               null));
       scheduler.submitStage(stage);
     }

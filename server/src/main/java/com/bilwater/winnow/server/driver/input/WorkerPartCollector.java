@@ -36,8 +36,7 @@ final class WorkerPartCollector {
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
   private final Stage stage;
-  private final String location;
-  private final long maxListingBytes;
+  private final TaskWork.ListInput work;
   private final WorkerPartTable table;
   private final long startMillis;
   private final List<Task> pendingTasks = new ArrayList<>();
@@ -49,15 +48,13 @@ final class WorkerPartCollector {
       WorkerTable workers,
       TaskScheduler scheduler,
       Stage stage,
-      String location,
-      long maxListingBytes,
+      TaskWork.ListInput work,
       WorkerPartTable table) {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
     this.stage = stage;
-    this.location = location;
-    this.maxListingBytes = maxListingBytes;
+    this.work = work;
     this.table = table;
     startMillis = context.getTimeMillis();
     List<WorkerState> group = new ArrayList<>();
@@ -79,7 +76,8 @@ final class WorkerPartCollector {
     pendingGroups.add(group);
     Message request =
         new TaskMessage.CollectPartLists(
-            location, group.stream().map(worker -> worker.getInfo().address()).toList());
+            new TaskMessage.ListParts(work.location(), work.markerRequired()),
+            group.stream().map(worker -> worker.getInfo().address()).toList());
     context.callWorker(
         group.get(context.random.nextInt(COLLECTORS_PER_GROUP)),
         request,
@@ -109,7 +107,7 @@ final class WorkerPartCollector {
         new SourceTask(
             workerStage,
             new SourceTask.Source(0, List.of(), List.of(worker), null, null),
-            _ -> new TaskWork.ListInput(location, maxListingBytes),
+            _ -> work,
             summary ->
                 table.addFiles(
                     worker, RecordCodec.decode(FileListing.class, summary).decompressFiles()));

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -62,31 +63,24 @@ final class WorkerPartListing {
   private boolean finished;
   private boolean logPending;
 
-  /**
-   * Starts the listing; {@code stage} shows its progress.
-   *
-   * @param maxListingBytes the limit for one worker's list
-   */
+  /** Starts to run {@code work} on every worker; {@code stage} shows the progress. */
   WorkerPartListing(
       DriverContext context,
       WorkerTable workers,
       TaskScheduler scheduler,
       Stage stage,
-      String location,
-      long maxListingBytes,
+      TaskWork.ListInput work,
       ListingPurpose purpose) {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
     this.stage = stage;
-    this.location = location;
+    location = work.location();
     this.purpose = purpose;
     mode = WorkerPartMode.parseMode(context.assignment.spec().inputOptions());
     loggedDigest = context.assignment.listingsByLocation().get(location);
-    table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, maxListingBytes);
-    collector =
-        new WorkerPartCollector(
-            context, workers, scheduler, stage, location, maxListingBytes, table);
+    table = new WorkerPartTable(location, mode == WorkerPartMode.DISTINCT, work.maxListingBytes());
+    collector = new WorkerPartCollector(context, workers, scheduler, stage, work, table);
     stepStartMillis = context.getTimeMillis();
   }
 

@@ -25,6 +25,9 @@ final class InputLister {
 
   /** Returns an encoded {@link FileListing}. An interrupt ends the wait for a permit. */
   byte[] listInput(TaskWork.ListInput work) {
+    if (work.markerRequired()) {
+      store.requireMarker(work.location());
+    }
     long smallBytes = Math.min(work.maxListingBytes(), InputPattern.SMALL_LISTING_BYTES);
     try {
       // Without a permit, so that a store that hangs does not block the listings of other stores.

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -19,6 +20,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -63,6 +65,9 @@ final class LeaderHarness implements LeaderEnvironment {
     ProcessState state = ProcessState.RUNNING;
     boolean rejectingDrivers;
     boolean unreachable;
+
+    /** The failure of a marker check, or null if the worker sees the marker. */
+    Reason markerFailure = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
 
     FakeWorker(WorkerInfo info, FakeBlockStore store) {
       this.store = store;
@@ -247,6 +252,11 @@ final class LeaderHarness implements LeaderEnvironment {
     if (request instanceof BlockMessage message) {
       return worker.store.handleRequest(
           message, address -> workers.get(address.split(":", 2)[0]).store);
+    }
+    if (request instanceof TaskMessage.CheckMarker) {
+      return worker.markerFailure == null
+          ? new Message.Ack()
+          : new Message.Failure(worker.markerFailure);
     }
     if (worker.rejectingDrivers) {
       return new Message.Failure(new Reason(ErrorCode.INTERNAL_ERROR, "injected failure"));

@@ -80,12 +80,15 @@ class InputListerTest {
   }
 
   private String listLocation(String location, long maxListingBytes) {
-    byte[] summary = lister.listInput(new TaskWork.ListInput(location, maxListingBytes));
+    byte[] summary = lister.listInput(new TaskWork.ListInput(location, maxListingBytes, false));
     return RecordCodec.decode(FileListing.class, summary).decompressFiles().getFirst().location();
   }
 
   /** A location that starts with "large" exceeds the small limit, and its full listing blocks. */
   private final class BlockingStore implements InputStore {
+    @Override
+    public void requireMarker(String location) {}
+
     @Override
     public List<InputFile> listFiles(String location, long maxListingBytes) {
       if (location.startsWith("large")) {

@@ -1,0 +1,128 @@
+package com.bilwater.winnow.bench.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.SuccessMarker;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Python client uploads exactly the files that a worker would read. */
+class PythonListingTest {
+  private static final String SCRIPT =
+      """
+      import sys
+      from winnow import WinnowError
+      from winnow.listing import has_marker, list_parts
+      for location in sys.stdin.read().splitlines():
+          try:
+              parts = " ".join(map(str, list_parts(location))) or "INPUT_NOT_FOUND"
+          except WinnowError as error:
+              parts = error.code
+          print(location, has_marker(location), parts)
+      """;
+  private static final List<String> FILES =
+      List.of(
+          "a.csv",
+          "B.csv",
+          "_SUCCESS",
+          ".a.crc",
+          "day=1/p-01.csv",
+          "day=1/p-10.csv",
+          "day=1/_SUCCESS",
+          "day=1-x/p.csv",
+          "day=2/hour=3/p.csv",
+          "day=2/hour=3/p.txt",
+          "day=2/_hidden/p.csv",
+          "[x]/].csv",
+          "[x]/!.csv",
+          "open/_temporary/p.csv",
+          "open/p.csv",
+          "table/_delta_log/0.json",
+          "table/p.csv",
+          "zip/p.csv",
+          "zip/p.csv.gz");
+  private static final List<String> SEGMENTS =
+      List.of(
+          "*",
+          "**",
+          "*.csv",
+          "?.csv",
+          "day=*",
+          "day=1",
+          "day=2",
+          "day={1,2}",
+          "p-{01..10}.csv",
+          "p-{1..10..9}*",
+          "{a..c}.csv",
+          "*.{csv,txt}",
+          "[a-z].csv",
+          "[!a]*",
+          "[^a-c]*.csv",
+          "[[:upper:]]*",
+          "[]]*",
+          "[!]]*",
+          "[!]*",
+          "[x]",
+          "\\[x]",
+          "_*",
+          "link",
+          "open",
+          "table",
+          "zip",
+          "{open,day=1/{p*,q}}",
+          "absent",
+          "");
+
+  @Test
+  void selectsTheSameFilesAndMarker(@TempDir Path directory) throws Exception {
+    Path root = directory.resolve("input");
+    for (String name : FILES) {
+      Files.createDirectories(root.resolve(name).getParent());
+      Files.writeString(root.resolve(name), "1,2\n");
+    }
+    Files.createSymbolicLink(root.resolve("link"), Path.of("day=1"));
+    Files.createSymbolicLink(root.resolve("day=1/parent"), Path.of(".."));
+    Files.createSymbolicLink(root.resolve("day=2/alias.csv"), Path.of("../a.csv"));
+    List<String> locations =
+        SEGMENTS.stream()
+            .flatMap(
+                first ->
+                    Stream.concat(
+                        Stream.of(first), SEGMENTS.stream().map(second -> first + "/" + second)))
+            .map(glob -> root + "/" + glob)
+            .toList();
+
+    Process python =
+        new ProcessBuilder("python3", "-B", "-c", SCRIPT)
+            .directory(CommandRunner.REPOSITORY.resolve("python").toFile())
+            .redirectInput(Files.write(directory.resolve("locations"), locations).toFile())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(python.inputReader().lines())
+        .containsExactlyElementsOf(
+            locations.stream().map(PythonListingTest::describeListing).toList());
+  }
+
+  private static String describeListing(String location) {
+    String parts;
+    try {
+      parts =
+          LocalInputFiles.listFiles(location).stream()
+              .map(InputFile::location)
+              .collect(Collectors.joining(" "));
+    } catch (WinnowException e) {
+      parts = e.getCode().name();
+    }
+    boolean marked = Files.exists(SuccessMarker.resolvePath(Path.of(location)));
+    return location + (marked ? " True " : " False ") + parts;
+  }
+}

@@ -1,0 +1,149 @@
+package com.bilwater.winnow.core.job;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a {@link JobSpec}. A null argument selects the default. */
+public final class JobSpecBuilder {
+  private final String type;
+  private final String input;
+  private final Map<String, String> parameters = new TreeMap<>();
+  private String name;
+  private InputOptions inputOptions = InputOptions.DEFAULTS;
+  private @Nullable String sideInput;
+  private long seed;
+  private int maxRounds = JobSpec.DEFAULT_MAX_ROUNDS;
+  private @Nullable Long taskMemoryBytes;
+  private @Nullable Double maxInputFraction;
+  private long minRecords;
+  private int priority;
+  private @Nullable Long timeoutSeconds;
+  private @Nullable Long waitForInputSeconds;
+
+  JobSpecBuilder(String type, String input) {
+    this.type = type;
+    this.input = input;
+    name = type;
+  }
+
+  JobSpecBuilder(JobSpec spec) {
+    this(spec.type(), spec.input());
+    name = spec.name();
+    inputOptions = spec.inputOptions();
+    sideInput = spec.sideInput();
+    seed = spec.seed();
+    maxRounds = spec.maxRounds();
+    taskMemoryBytes = spec.taskMemoryBytes();
+    maxInputFraction = spec.maxInputFraction();
+    minRecords = spec.minRecords();
+    priority = spec.priority();
+    timeoutSeconds = spec.timeoutSeconds();
+    parameters.putAll(spec.parameters());
+    waitForInputSeconds = spec.waitForInputSeconds();
+  }
+
+  /** Sets the name in lists and logs. Default: the type. */
+  public JobSpecBuilder name(@Nullable String name) {
+    this.name = Objects.requireNonNullElse(name, type);
+    return this;
+  }
+
+  /** Sets how the input is read. Default: detected. */
+  public JobSpecBuilder inputOptions(InputOptions inputOptions) {
+    this.inputOptions = inputOptions;
+    return this;
+  }
+
+  /** Sets the location of a small second input, such as the initial centers of k-means. */
+  public JobSpecBuilder sideInput(@Nullable String sideInput) {
+    this.sideInput = sideInput;
+    return this;
+  }
+
+  /** Sets the seed. Default: 0. */
+  public JobSpecBuilder seed(long seed) {
+    this.seed = seed;
+    return this;
+  }
+
+  /** Sets the round limit. Default: 6. */
+  public JobSpecBuilder maxRounds(int maxRounds) {
+    this.maxRounds = maxRounds;
+    return this;
+  }
+
+  /** Sets the memory budget of a task. Default: what a worker has. */
+  public JobSpecBuilder taskMemoryBytes(@Nullable Long taskMemoryBytes) {
+    this.taskMemoryBytes = taskMemoryBytes;
+    return this;
+  }
+
+  /** Sets the largest fraction of the input on one machine. Default: the cluster's. */
+  public JobSpecBuilder maxInputFraction(@Nullable Double maxInputFraction) {
+    this.maxInputFraction = maxInputFraction;
+    return this;
+  }
+
+  /** Refuses an input with fewer records. */
+  public JobSpecBuilder minRecords(long minRecords) {
+    this.minRecords = minRecords;
+    return this;
+  }
+
+  /** Sets the priority; higher values run first. Default: 0. */
+  public JobSpecBuilder priority(int priority) {
+    this.priority = priority;
+    return this;
+  }
+
+  /** Fails the job if it takes longer, not counting its wait for input. Default: no limit. */
+  public JobSpecBuilder timeout(@Nullable Duration timeout) {
+    timeoutSeconds = roundUpToSeconds(timeout);
+    return this;
+  }
+
+  /** Waits this long at most for the {@link SuccessMarker} of the input. Default: none required. */
+  public JobSpecBuilder waitForInput(@Nullable Duration waitForInput) {
+    waitForInputSeconds = roundUpToSeconds(waitForInput);
+    return this;
+  }
+
+  /** Sets one of the algorithm's options by its snake-case name, such as {@code k}. */
+  public JobSpecBuilder parameter(String key, Object value) {
+    parameters.put(key, value.toString());
+    return this;
+  }
+
+  /** Sets several of the algorithm's options. */
+  public JobSpecBuilder parameters(Map<String, String> valuesByKey) {
+    parameters.putAll(valuesByKey);
+    return this;
+  }
+
+  /** Returns the job. The cluster validates it on submission. */
+  public JobSpec build() {
+    return new JobSpec(
+        name,
+        type,
+        input,
+        inputOptions,
+        sideInput,
+        seed,
+        maxRounds,
+        taskMemoryBytes,
+        maxInputFraction,
+        minRecords,
+        priority,
+        timeoutSeconds,
+        Collections.unmodifiableMap(new TreeMap<>(parameters)),
+        waitForInputSeconds);
+  }
+
+  private static @Nullable Long roundUpToSeconds(@Nullable Duration duration) {
+    return duration == null ? null : duration.toSeconds() + (duration.toNanosPart() > 0 ? 1 : 0);
+  }
+}

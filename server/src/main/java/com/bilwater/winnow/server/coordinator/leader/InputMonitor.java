@@ -1,0 +1,225 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has workers look for the markers of the jobs that wait for their input, and releases or refuses
+ * those jobs. It keeps nothing that a new leader needs.
+ *
+ * <p>A release is only a hint: the driver's listing requires the marker again, and returns the job
+ * to this state without it. See journal/wait-for-input.md.
+ */
+final class InputMonitor {
+  private static final String WORKER_SCHEME = "worker://";
+  private static final long PROBE_INTERVAL_MILLIS = 1_000;
+  private static final long PROBE_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_CONCURRENT_PROBES = 32;
+
+  /** A location that this many workers reject in a row is itself at fault. */
+  private static final int MAX_REJECTION_COUNT = 8;
+
+  /** What this leader has observed of one job's marker. */
+  private static final class MarkerState {
+    /** For parts on the workers' disks, the workers that need no further probe. */
+    final Set<String> checkedWorkerIds = new HashSet<>();
+
+    String subject;
+    long nextProbeMillis = Long.MIN_VALUE;
+    int probeCount;
+    int pendingCount;
+    int rejectionCount;
+
+    /** Whether the last probe did not find the marker. */
+    boolean missing;
+
+    MarkerState(String subject) {
+      this.subject = subject;
+    }
+  }
+
+  private final Catalog catalog;
+  private final LeaderEnvironment environment;
+  private final RecordAppender appender;
+  private final Map<Long, MarkerState> statesByJobId = new HashMap<>();
+
+  InputMonitor(Catalog catalog, LeaderEnvironment environment, RecordAppender appender) {
+    this.catalog = catalog;
+    this.environment = environment;
+    this.appender = appender;
+  }
+
+  void checkInputs() {
+    statesByJobId.keySet().removeIf(jobId -> findWaitingJob(jobId) == null);
+    for (JobEntry job : catalog.getJobs()) {
+      if (job.isWaitingForInput()) {
+        checkInput(job);
+      }
+    }
+  }
+
+  /** Returns what a waiting job waits for. */
+  String describeWait(JobEntry job) {
+    return getState(job).subject;
+  }
+
+  private @Nullable JobEntry findWaitingJob(long jobId) {
+    JobEntry job = catalog.findJob(jobId);
+    return job != null && job.isWaitingForInput() ? job : null;
+  }
+
+  private MarkerState getState(JobEntry job) {
+    return statesByJobId.computeIfAbsent(
+        job.id(),
+        _ -> {
+          MarkerState state =
+              new MarkerState(
+                  "the %s of %s%s"
+                      .formatted(
+                          SuccessMarker.NAME,
+                          job.submission().spec().input(),
+                          isUploadForced(job) ? " at the client" : ""));
+          if (job.driver().epoch() > 0) {
+            // A driver has returned the job. The delay bounds the log entries if that repeats.
+            state.nextProbeMillis = environment.getTimeMillis() + PROBE_INTERVAL_MILLIS;
+          }
+          return state;
+        });
+  }
+
+  private static boolean isUploadForced(JobEntry job) {
+    UploadOffer offer = job.execution().upload();
+    return offer != null && offer.forced();
+  }
+
+  private void checkInput(JobEntry job) {
+    MarkerState state = getState(job);
+    long limitSeconds = Objects.requireNonNull(job.submission().spec().waitForInputSeconds());
+    boolean expired =
+        (appender.getClusterMillis() - job.submission().time().clusterMillis()) / 1_000
+            >= limitSeconds;
+    boolean probeDue =
+        state.pendingCount == 0 && environment.getTimeMillis() >= state.nextProbeMillis;
+    // Even after the deadline a marker that exists is found, unless a driver has already missed it.
+    if (expired && (state.missing || job.driver().epoch() > 0)) {
+      appender.proposeRecord(
+          new CatalogRecord.EndJob(
+              job.id(),
+              new Reason(
+                  ErrorCode.INPUT_INCOMPLETE,
+                  "The job waited %d s for %s; check the export, or increase --wait-for-input"
+                      .formatted(limitSeconds, state.subject))));
+    } else if (probeDue) {
+      state.nextProbeMillis = environment.getTimeMillis() + PROBE_INTERVAL_MILLIS;
+      sendProbes(job, state);
+    }
+  }
+
+  private void sendProbes(JobEntry job, MarkerState state) {
+    List<WorkerInfo> workers =
+        catalog.getWorkers().getEntries().stream()
+            .filter(worker -> worker.getState() == WorkerInfo.State.UP)
+            .map(WorkerEntry::getInfo)
+            .toList();
+    if (workers.isEmpty() || isUploadForced(job)) {
+      state.missing = true;
+    } else if (!isOnEveryWorker(job)) {
+      // Workers take turns, because one may lack the mount or the S3 key.
+      sendProbe(
+          job, state, workers.get(Math.floorMod(job.id() + state.probeCount++, workers.size())));
+    } else {
+      List<WorkerInfo> uncheckedWorkers =
+          workers.stream()
+              .filter(worker -> !state.checkedWorkerIds.contains(worker.id()))
+              .limit(state.missing ? 1 : MAX_CONCURRENT_PROBES)
+              .toList();
+      state.missing = false;
+      uncheckedWorkers.forEach(worker -> sendProbe(job, state, worker));
+      if (uncheckedWorkers.isEmpty()) {
+        releaseJob(job, "the workers");
+      }
+    }
+  }
+
+  private static boolean isOnEveryWorker(JobEntry job) {
+    return job.submission().spec().input().startsWith(WORKER_SCHEME);
+  }
+
+  private void sendProbe(JobEntry job, MarkerState state, WorkerInfo worker) {
+    state.pendingCount++;
+    environment.callWorker(
+        worker,
+        new TaskMessage.CheckMarker(job.id(), job.submission().spec().input()),
+        PROBE_TIMEOUT_MILLIS,
+        reply -> {
+          state.pendingCount--;
+          if (isOnEveryWorker(job)) {
+            handlePartReply(state, worker, reply);
+          } else {
+            handleSharedReply(job, state, worker, reply);
+          }
+        });
+  }
+
+  /** The listing decides about a worker that does not answer or that rejects the location. */
+  private static void handlePartReply(MarkerState state, WorkerInfo worker, Message reply) {
+    if (reply instanceof Message.Failure(Reason reason)
+        && reason.code() == ErrorCode.INPUT_NOT_READY) {
+      state.subject = "%s on every worker; %s lacks it".formatted(reason.message(), worker.id());
+      state.missing = true;
+    } else {
+      state.checkedWorkerIds.add(worker.id());
+      if (!state.missing) {
+        state.nextProbeMillis = Long.MIN_VALUE;
+      }
+    }
+  }
+
+  private void handleSharedReply(
+      JobEntry job, MarkerState state, WorkerInfo worker, Message reply) {
+    state.missing = !(reply instanceof Message.Ack);
+    if (!state.missing) {
+      releaseJob(job, worker.id());
+    }
+    if (!(reply instanceof Message.Failure(Reason reason))) {
+      return;
+    }
+    String input = job.submission().spec().input();
+    boolean rejected =
+        reason.code() == ErrorCode.INPUT_NOT_ALLOWED
+            || reason.code() == ErrorCode.INVALID_PARAMETER;
+    state.rejectionCount = rejected ? state.rejectionCount + 1 : 0;
+    if (reason.code() == ErrorCode.INPUT_NOT_READY) {
+      state.subject = reason.message();
+    } else if (rejected && !input.contains("://")) {
+      state.subject =
+          "the %s of %s at the client, because the workers may not read it"
+              .formatted(SuccessMarker.NAME, input);
+    } else {
+      state.subject = "the %s of %s (%s)".formatted(SuccessMarker.NAME, input, reason.message());
+      if (state.rejectionCount >= MAX_REJECTION_COUNT) {
+        appender.proposeRecord(new CatalogRecord.EndJob(job.id(), reason));
+      }
+    }
+  }
+
+  private void releaseJob(JobEntry job, String observer) {
+    appender.proposeRecord(new CatalogRecord.ReleaseJob(job.id(), observer));
+  }
+}

@@ -1,0 +1,149 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class InputMonitorTest {
+  private static final UploadOffer FILES =
+      new UploadOffer(List.of(new InputFile("/input/part.csv", 4, "1")), List.of(), false);
+
+  private final LeaderHarness harness = new LeaderHarness("a", "b", "c");
+
+  private long submitJob(String input, @Nullable UploadOffer offer) {
+    JobSpec spec =
+        JobSpec.builder("test", input)
+            .waitForInput(Duration.ofMinutes(1))
+            .timeout(Duration.ofSeconds(20))
+            .build();
+    harness.leader.submitJob(
+        new SubmitRequest(input, spec, offer), reason -> assertThat(reason).isNull());
+    harness.advanceTime(200);
+    return harness.catalog.findJobByRequestId(input).id();
+  }
+
+  private void createMarker(String... workerIds) {
+    Stream.of(workerIds).forEach(id -> harness.workers.get(id).markerFailure = null);
+    harness.advanceTime(3_500);
+  }
+
+  @Test
+  void waitsThroughAFailoverWithoutADriverAndThenStartsItsTimeout() throws IOException {
+    long jobId = submitJob("/input", null);
+    long otherJobId = harness.submitJob("");
+    harness.advanceTime(30_000);
+    harness.failOver();
+    harness.advanceTime(200);
+
+    assertThat(harness.assignments).extracting(job -> job.lease().jobId()).containsOnly(otherJobId);
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).isEqualTo("/input/_SUCCESS");
+
+    createMarker("b");
+    assertThat(harness.getDriverHost(jobId).leases).contains(harness.getLease(jobId));
+    assertThat(harness.getStatus(jobId).inputWaitSeconds()).isBetween(30.0, 34.0);
+    harness.advanceTime(15_000);
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
+    harness.advanceTime(6_000);
+    assertThat(harness.getStatus(jobId).reason().code()).isEqualTo(ErrorCode.JOB_TIMEOUT);
+  }
+
+  @Test
+  void refusesTheJobAtItsDeadline() {
+    long jobId = submitJob("/input", null);
+    harness.advanceTime(59_000);
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
+    harness.advanceTime(1_000);
+
+    JobStatus job = harness.getStatus(jobId);
+    assertThat(job.state()).isEqualTo(JobState.REFUSED);
+    assertThat(job.reason().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+    assertThat(job.reason().message()).contains("60 s", "/input/_SUCCESS", "--wait-for-input");
+  }
+
+  @Test
+  void requiresTheMarkerOfPartsOnEveryWorker() {
+    long jobId = submitJob("worker:///input", null);
+    createMarker("a", "c");
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("b lacks it");
+
+    createMarker("b");
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  void waitsAgainIfTheListingMissesTheMarker() {
+    long jobId = submitJob("/input", null);
+    createMarker("a", "b", "c");
+    Reason absence = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
+    harness.workers.values().forEach(worker -> worker.markerFailure = absence);
+
+    harness.sendAcknowledged(
+        new CatalogMessage.FailJob(harness.getLease(jobId), absence, JobCounters.ZERO));
+    harness.advanceTime(5_000);
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    createMarker("a");
+    assertThat(harness.assignments).extracting(job -> job.lease().epoch()).containsExactly(1, 2);
+  }
+
+  @Test
+  void forcedUploadWaitsForTheFilesOfTheClient() {
+    long jobId = submitJob("/input", new UploadOffer(List.of(), List.of(), true));
+    createMarker("a", "b", "c");
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).endsWith("at the client");
+
+    assertThat(submitJob("/input", FILES)).isEqualTo(jobId);
+    assertThat(harness.assignments).extracting(JobAssignment::upload).containsExactly(FILES);
+  }
+
+  @Test
+  void refusesAForbiddenLocationUnlessAClientCanUploadIt() {
+    Reason refusal = new Reason(ErrorCode.INPUT_NOT_ALLOWED, "outside the input roots");
+    harness.workers.values().forEach(worker -> worker.markerFailure = refusal);
+    long objectJobId = submitJob("s3://bucket/input", null);
+    long fileJobId = submitJob("/input", null);
+    harness.advanceTime(10_000);
+
+    assertThat(harness.getStatus(objectJobId).reason()).isEqualTo(refusal);
+    assertThat(harness.getStatus(fileJobId).isWaitingForInput()).isTrue();
+  }
+
+  @Test
+  void estimatesFromThePreviousWaitAndMarksALateExport() {
+    long firstJobId = submitJob("/first", null);
+    harness.advanceTime(10_000);
+    createMarker("a", "b", "c");
+    JobLease lease = harness.getLease(firstJobId);
+    harness.sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
+    harness.sendAcknowledged(CoordinatorFixtures.createPublication(lease, "a", "b", "c"));
+    JobStatus first = harness.getStatus(firstJobId);
+    long totalMillis = first.getEndMillis() - first.submittedAtMillis();
+
+    long jobId = submitJob("/second", new UploadOffer(List.of(), List.of(), true));
+    JobStatus second = harness.getStatus(jobId);
+    assertThat(second.estimatedFinishMillis()).isEqualTo(second.submittedAtMillis() + totalMillis);
+    assertThat(second.late()).isFalse();
+    harness.advanceTime(30_000);
+    assertThat(harness.getStatus(jobId).late()).isTrue();
+  }
+}
