@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.leader.FleetView;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -194,6 +196,22 @@ class HealthDetectionTest {
             event -> event.message().contains(host.address + " is degraded: its disk fails"))
         .extracting(JobEvent::type)
         .containsExactly("HEALTH_CHANGED", "DRIVER_ASSIGNED");
+  }
+
+  @Test
+  void movesADriverOffASlowWorkerAtItsNextCommit() {
+    startCluster(8, 0);
+    SimulatedWorker host = startJob();
+    WorkerFault.LOSSY_LINK.injectInto(host.health);
+    assertThat(loop.runUntil(() -> !getDegradedIds().isEmpty(), DETECTION_TIMEOUT_MILLIS)).isTrue();
+    int roundCount = cluster.catalog.getJob(1).execution().rounds().size();
+    boolean loading = cluster.catalog.getJob(1).getState() == JobState.LOADING;
+
+    assertThat(loop.runUntil(() -> cluster.catalog.getJob(1).driver().epoch() == 2, 60_000))
+        .isTrue();
+    JobEntry job = cluster.catalog.getJob(1);
+    assertThat(job.getState()).isNotEqualTo(JobState.LOADING);
+    assertThat(job.execution().rounds()).hasSize(roundCount + (loading ? 0 : 1));
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -251,6 +252,14 @@ public final class FleetHealth {
   public boolean isDegradedSince(WorkerInfo info, long timeMillis) {
     ObservedWorker worker = degradedWorkers.isEmpty() ? null : findWorker(info);
     return worker != null && worker.degraded && worker.degradedSinceMillis <= timeMillis;
+  }
+
+  /** Returns since when {@code info} is degraded, unless it is healthy or cannot work at all. */
+  public OptionalLong findSlowSinceMillis(WorkerInfo info) {
+    ObservedWorker worker = findWorker(info);
+    return worker != null && worker.degraded && !Objects.requireNonNull(worker.finding).failing()
+        ? OptionalLong.of(worker.degradedSinceMillis)
+        : OptionalLong.empty();
   }
 
   public Set<BrokenPath> getBrokenPaths() {

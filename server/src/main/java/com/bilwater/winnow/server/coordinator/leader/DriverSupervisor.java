@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class DriverSupervisor {
   private static final long START_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 250;
   private static final long SILENCE_PER_ATTEMPT_MILLIS = 1_000;
+  private static final int MOVE_DELAY_FACTOR = 3;
   private static final int MAX_FAILED_START_COUNT = 3;
   private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
   static final Comparator<JobEntry> QUEUE_ORDER =
@@ -55,6 +58,16 @@ final class DriverSupervisor {
     long observedMillis;
     @Nullable String failure;
     @Nullable DriverProgress progress;
+    int commitCount = -1;
+
+    /** When the driver started, or last committed its input or a round. */
+    long commitMillis;
+
+    void recordCommits(JobEntry job, long nowMillis) {
+      int count = job.execution().rounds().size() + (job.getState() == JobState.LOADING ? 0 : 1);
+      commitMillis = count == commitCount ? commitMillis : nowMillis;
+      commitCount = count;
+    }
   }
 
   private final Catalog catalog;
@@ -155,14 +168,26 @@ final class DriverSupervisor {
       return host.workerId() + " is unresponsive";
     }
     String problem = detector.getHealth().findHostingProblem(worker.getInfo());
-    if (problem != null) {
+    DriverState state = getState(host, job.getLease());
+    state.recordCommits(job, environment.getTimeMillis());
+    if (problem != null && isMoveDue(worker.getInfo(), state)) {
       return problem;
     }
-    DriverState state = getState(host, job.getLease());
     return environment.getTimeMillis() - state.observedMillis
             >= (attemptCount - 1) * RETRY_DELAY_MILLIS
         ? state.failure
         : null;
+  }
+
+  /**
+   * A move discards the work since the last commit. So a driver on a host that is only slow moves
+   * at its next commit, unless that takes several times as long as the work that it would discard.
+   */
+  private boolean isMoveDue(WorkerInfo host, DriverState state) {
+    OptionalLong slowMillis = detector.getHealth().findSlowSinceMillis(host);
+    return slowMillis.isEmpty()
+        || environment.getTimeMillis() - slowMillis.getAsLong()
+            >= MOVE_DELAY_FACTOR * (slowMillis.getAsLong() - state.commitMillis);
   }
 
   /** Returns false if no driver slot is free. */

@@ -167,7 +167,8 @@ final class WorkerPartListing {
       return false;
     }
     // The copies of a healthy worker are alternative sources, so it is awaited for a while.
-    boolean late = overdue || task.getFailure() != null;
+    boolean late =
+        overdue || task.getFailure() != null || (comparison != null && worker.isDegraded());
     if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
       return late || !worker.isHealthy();
     }
