@@ -35,10 +35,16 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     SLOW_LINK,
     UNREADABLE_DISK,
     HUNG_DISK,
-    SLOW_DISK;
+    SLOW_DISK,
+    LOSSY_LINK;
 
     boolean usesNetworkNamespaces() {
-      return name().endsWith("PARTITION") || this == SLOW_LINK;
+      return name().endsWith("PARTITION") || name().endsWith("LINK");
+    }
+
+    /** Returns whether the workers stay alive, so that only their probes show the fault. */
+    boolean degradesWorkers() {
+      return usesDiskLibrary() || name().endsWith("LINK") || this == RACK_PARTITION;
     }
 
     boolean usesDiskLibrary() {

@@ -172,6 +172,11 @@ final class FaultInjector {
         holdFault(duration);
         applyToNodes(targets, node -> cluster.getNetwork().setRateLimited(node, false));
       }
+      case LOSSY_LINK -> {
+        applyToNodes(targets, node -> cluster.getNetwork().setLossy(node, true));
+        holdFault(duration);
+        applyToNodes(targets, node -> cluster.getNetwork().setLossy(node, false));
+      }
       case UNREADABLE_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.UNREADABLE, duration);
       case HUNG_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.HUNG, duration);
       case SLOW_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.SLOW, duration);

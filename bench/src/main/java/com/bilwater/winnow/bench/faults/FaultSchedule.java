@@ -83,13 +83,10 @@ final class FaultSchedule {
 
   private static boolean isSurvivable(Fault fault, List<Fault> earlierFaults) {
     boolean onCoordinator = fault.target().isCoordinator();
-    boolean degrading =
-        fault.kind().usesDiskLibrary()
-            || fault.kind() == Fault.Kind.SLOW_LINK
-            || fault.kind() == Fault.Kind.RACK_PARTITION;
     // A rack is more than the share of the workers that the leader may exclude.
     if ((onCoordinator && fault.kind().damagesBlocks())
-        || (degrading && (onCoordinator || fault.target() == Fault.Target.RACK))) {
+        || (fault.kind().degradesWorkers()
+            && (onCoordinator || fault.target() == Fault.Target.RACK))) {
       return false;
     }
     return !fault.kind().destroysData()

@@ -97,6 +97,19 @@ final class NodeNetwork implements AutoCloseable {
         String.join(" ", getCommandPrefix(node.getIndex())) + " " + command.formatted("eth0"));
   }
 
+  /**
+   * Starts or stops dropping one in 8 packets that {@code node} sends. Many kernels lack netem, so
+   * the packets are selected by the low bits of their IP identification.
+   */
+  void setLossy(NodeProcess node, boolean lossy) throws IOException {
+    String command =
+        lossy
+            ? "tc qdisc add dev %1$s ingress && tc filter add dev %1$s ingress protocol ip"
+                + " u32 match u8 3 7 at 5 action mirred egress redirect dev lo"
+            : "tc qdisc delete dev %1$s ingress";
+    shell.runCommand(command.formatted("node" + node.getIndex()));
+  }
+
   private void runIpCommands(int nodeIndex, List<String> commands) throws IOException {
     shell.runCommand(
         "%s ip -batch - <<<'%s'"

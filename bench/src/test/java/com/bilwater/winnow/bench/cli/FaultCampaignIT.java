@@ -29,6 +29,18 @@ class FaultCampaignIT {
         .contains("4 schedules without a violation");
   }
 
+  /** The schedules of these two seeds include all six kinds. */
+  @Test
+  void seededSchedulesKeepEveryPromiseBesideDegradedWorkers() throws Exception {
+    String kinds = "RACK_PARTITION,SLOW_LINK,LOSSY_LINK,UNREADABLE_DISK,HUNG_DISK,SLOW_DISK";
+    assertThat(
+            runFaults(
+                "run --output run --workload shapes --scale 0.002 --seed 6038 --schedules 2"
+                    + " --faults "
+                    + kinds))
+        .contains("2 schedules without a violation");
+  }
+
   @Test
   void resultsAreIdenticalOnAnotherClusterSize() throws Exception {
     CommandRunner runner = CommandRunner.create(directory);

@@ -38,7 +38,8 @@ public record HealthReport(
   public record Load(boolean cpuBusy, long sentBytesPerSecond, long receivedBytesPerSecond) {}
 
   /**
-   * The data segments of the worker's TCP connections in the last few probe intervals.
+   * The data segments of the worker's TCP connections in the last {@link #INTERVAL_COUNT} probe
+   * intervals.
    *
    * @param localHosts the IP addresses by which its peers know it
    * @param lostCountsByHost the sent segments that were lost, for the IP addresses with the most
@@ -47,7 +48,9 @@ public record HealthReport(
       Set<String> localHosts,
       long sentCount,
       long receivedCount,
-      Map<String, Integer> lostCountsByHost) {}
+      Map<String, Integer> lostCountsByHost) {
+    public static final int INTERVAL_COUNT = 3;
+  }
 
   /**
    * The time in which the peer at {@code address} sent {@link ProbePlan#getTransferBytes} bytes.

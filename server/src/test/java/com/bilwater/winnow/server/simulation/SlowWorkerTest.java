@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -53,6 +54,25 @@ class SlowWorkerTest extends ScriptedScenario {
         .anyMatch(report -> report.slowAddresses().contains("worker-3"));
     assertThat(getEntry().getResult().holderIds()).doesNotContain("worker-3");
     cluster.network.delayRule = (_, _, _) -> 0;
+    assertJobSucceeds();
+  }
+
+  @Test
+  void duplicatesAListingThatHangsOnOneWorker() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    List<Attempt> listings = new ArrayList<>();
+    cluster.attemptDelayMillis =
+        attempt ->
+            attempt.work() instanceof TaskWork.ListInput
+                    && listings.add(attempt)
+                    && listings.size() == 1
+                ? HANG_MILLIS
+                : 0;
+    submitJob(new JobShape(1, 8, 1, 1, false, 8), 1_000_000, 1);
+    waitForAcceptance();
+
+    assertThat(listings).hasSize(2);
+    assertThat(loop.getTimeMillis()).isLessThan(10_000);
     assertJobSucceeds();
   }
 

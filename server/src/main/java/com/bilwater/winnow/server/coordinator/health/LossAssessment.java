@@ -21,8 +21,10 @@ final class LossAssessment {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
   private static final double MIN_LOST_SHARE = 0.025;
   private static final double MIN_LOSS_RATIO = 5;
-  private static final int MIN_LOST_COUNT = 5;
-  private static final long PERSISTENCE_MILLIS = 1_500;
+  private static final int MIN_LOST_COUNT = 3;
+
+  /** Longer than one burst of losses stays in the reports. */
+  private static final double PERSISTENCE_INTERVALS = HealthReport.Loss.INTERVAL_COUNT + 0.5;
 
   /** A link that carries this much loses packets to congestion. */
   private static final long CONGESTED_BYTES_PER_SECOND = 100_000_000;
@@ -66,7 +68,8 @@ final class LossAssessment {
               lossy ? Math.min(worker.lossySinceMillis, nowMillis) : Long.MAX_VALUE;
           if (lossy
               && (worker.finding != null
-                  || nowMillis - worker.lossySinceMillis >= PERSISTENCE_MILLIS)) {
+                  || (double) (nowMillis - worker.lossySinceMillis)
+                      >= PERSISTENCE_INTERVALS * worker.plan.intervalMillis())) {
             findings.putIfAbsent(
                 worker,
                 new Finding(

@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
  * samples, and any may read the report.
  */
 final class LossMeter {
-  private static final int SAMPLES_PER_WINDOW = 4;
   private static final int MAX_REPORTED_HOSTS = 32;
 
   private final Deque<HealthReport.Loss> samples = new ArrayDeque<>();
@@ -53,7 +52,7 @@ final class LossMeter {
     }
     countedById = newCountedById;
     samples.add(new HealthReport.Loss(localHosts, sentCount, receivedCount, lostCountsByHost));
-    if (samples.size() > SAMPLES_PER_WINDOW) {
+    if (samples.size() > HealthReport.Loss.INTERVAL_COUNT) {
       samples.removeFirst();
     }
     report =

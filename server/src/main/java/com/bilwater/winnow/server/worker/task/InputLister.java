@@ -7,18 +7,28 @@ import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /**
  * Runs one worker's listing tasks, and bounds the heap that they take together. The drivers of all
  * workers may request a listing at once, so one beyond {@link InputPattern#SMALL_LISTING_BYTES}
- * needs a permit. A smaller one never waits.
+ * needs a permit. A smaller one never waits, and one that hangs gives up its permit.
  */
 final class InputLister {
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+
   private final InputStore store;
+  private final Duration stallTimeout;
   private final Semaphore permits;
 
   InputLister(InputStore store, long heapBytes) {
+    this(store, heapBytes, STALL_TIMEOUT);
+  }
+
+  /** Creates a lister for which a listing hangs once it uses no CPU for {@code stallTimeout}. */
+  InputLister(InputStore store, long heapBytes, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     this.store = store;
     permits = new Semaphore(InputPattern.getMaxConcurrentListings(heapBytes), true);
   }
@@ -44,8 +54,25 @@ final class InputLister {
       Thread.currentThread().interrupt();
       throw new WinnowException(AttemptContext.CANCELLATION);
     }
+    ThreadStateProbe probe = new ThreadStateProbe();
+    Thread watchdog = Thread.startVirtualThread(() -> releasePermitOnStall(probe));
     try {
       return encodeListing(work.location(), work.maxListingBytes());
+    } finally {
+      watchdog.interrupt();
+    }
+  }
+
+  /** Releases a permit when the probed thread has stalled, or when this one is interrupted. */
+  private void releasePermitOnStall(ThreadStateProbe probe) {
+    try (probe) {
+      long ticks;
+      do {
+        ticks = probe.readCpuTicks();
+        Thread.sleep(stallTimeout);
+      } while (ticks < 0 || probe.readCpuTicks() != ticks || probe.isRunnable());
+    } catch (InterruptedException _) {
+      // The listing has ended.
     } finally {
       permits.release();
     }

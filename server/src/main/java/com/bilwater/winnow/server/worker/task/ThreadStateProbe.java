@@ -34,6 +34,22 @@ final class ThreadStateProbe implements AutoCloseable {
     return buffer[index + 2] == 'R';
   }
 
+  /** Returns the CPU time of the thread in clock ticks, or -1 if the kernel does not report it. */
+  synchronized long readCpuTicks() {
+    if (statusFile == null) {
+      return -1;
+    }
+    try {
+      statusFile.seek(0);
+      String line = statusFile.readLine();
+      // The user and system times are the 12th and 13th fields after the name.
+      String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 14);
+      return Long.parseLong(fields[11]) + Long.parseLong(fields[12]);
+    } catch (IOException e) {
+      return -1;
+    }
+  }
+
   @Override
   public synchronized void close() {
     try {

@@ -19,13 +19,13 @@ class LossMeterTest {
   private final LossMeter meter = new LossMeter();
 
   @Test
-  void sumsTheLossesOfTheLastFourSamples() {
+  void sumsTheLossesOfTheLastThreeSamples() {
     for (int sample = 1; sample <= 6; sample++) {
       meter.addSample(List.of(createConnection(1, "a", 100 * sample, 10 * sample, false)));
     }
 
     assertThat(meter.getReport())
-        .isEqualTo(new HealthReport.Loss(Set.of("local"), 400, 0, Map.of("a", 40)));
+        .isEqualTo(new HealthReport.Loss(Set.of("local"), 300, 0, Map.of("a", 30)));
   }
 
   @Test

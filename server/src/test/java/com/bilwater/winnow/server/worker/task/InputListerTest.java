@@ -12,6 +12,7 @@ import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
@@ -20,6 +21,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
 class InputListerTest {
@@ -28,7 +31,8 @@ class InputListerTest {
 
   private final BlockingQueue<String> startedLocations = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
-  private final InputLister lister = new InputLister(new BlockingStore(), HEAP_BYTES);
+  private InputLister lister =
+      new InputLister(new BlockingStore(), HEAP_BYTES, Duration.ofHours(1));
 
   private record RunningListing(Thread thread, Future<String> location) {}
 
@@ -61,6 +65,20 @@ class InputListerTest {
         .cause()
         .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNREADABLE);
     assertThat(waiting.location().get()).isEqualTo("large");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void startsTheNextLargeListingWhileOneHangs() throws Exception {
+    lister = new InputLister(new BlockingStore(), HEAP_BYTES, Duration.ofMillis(20));
+    RunningListing hung = startListing("large-hung");
+    RunningListing next = startListing("large-next");
+
+    assertThat(List.of(startedLocations.take(), startedLocations.take()))
+        .containsExactly("large-hung", "large-next");
+    finishPermits.release(2);
+    assertThat(hung.location().get()).isEqualTo("large-hung");
+    assertThat(next.location().get()).isEqualTo("large-next");
   }
 
   @Test
