@@ -7,8 +7,8 @@ import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.HealthReport;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.leader.FleetView;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -201,17 +201,21 @@ class HealthDetectionTest {
   @Test
   void movesADriverOffASlowWorkerAtItsNextCommit() {
     startCluster(8, 0);
+    long loadEndMillis = loop.getTimeMillis() + 7_000;
+    cluster.attemptDelayMillis =
+        attempt ->
+            attempt.work() instanceof TaskWork.LoadInput
+                ? Math.max(0, loadEndMillis - loop.getTimeMillis())
+                : 0;
     SimulatedWorker host = startJob();
     WorkerFault.LOSSY_LINK.injectInto(host.health);
     assertThat(loop.runUntil(() -> !getDegradedIds().isEmpty(), DETECTION_TIMEOUT_MILLIS)).isTrue();
-    int roundCount = cluster.catalog.getJob(1).execution().rounds().size();
-    boolean loading = cluster.catalog.getJob(1).getState() == JobState.LOADING;
+    assertThat(cluster.catalog.getJob(1).getState()).isEqualTo(JobState.LOADING);
 
     assertThat(loop.runUntil(() -> cluster.catalog.getJob(1).driver().epoch() == 2, 60_000))
         .isTrue();
-    JobEntry job = cluster.catalog.getJob(1);
-    assertThat(job.getState()).isNotEqualTo(JobState.LOADING);
-    assertThat(job.execution().rounds()).hasSize(roundCount + (loading ? 0 : 1));
+    assertThat(cluster.catalog.getJob(1).getState()).isNotEqualTo(JobState.LOADING);
+    assertThat(cluster.catalog.getJob(1).execution().rounds()).isEmpty();
   }
 
   @Test
