@@ -118,7 +118,11 @@ final class MatchingPlan {
     }
     costModel =
         new WindowCostModel(
-            oneLevelSizes, widest, recordCount, limits.machineCount(), options.prefersLightEdges());
+            oneLevelSizes,
+            widest,
+            recordCount,
+            limits.getNetworkModel(),
+            options.prefersLightEdges());
     schedule =
         costModel.chooseSchedule(
             candidate ->

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.algorithms.matching;
 
+import com.bilwater.winnow.core.job.NetworkModel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,19 +14,11 @@ import java.util.function.Predicate;
  * consecutive ends satisfy x'' = x' (1 + (x' / x)^2) / 2, so only the first end is searched for.
  */
 final class WindowCostModel {
-  private static final double ROUND_NANOSECONDS = 50e6;
   private static final double SCAN_EDGE_NANOSECONDS = 6;
   private static final double MERGE_EDGE_NANOSECONDS = 15;
-  private static final double FETCH_NANOSECONDS = 200e3;
+  private static final double EDGE_BYTES = 8;
   private static final double SPARSE_EDGE_FACTOR = 3;
   private static final double SPARSE_VERTEX_NANOSECONDS = 25;
-
-  /** Larger clusters span machines, where the greedy task's network link limits merging. */
-  private static final int MAX_LOCAL_MACHINE_COUNT = 64;
-
-  private static final double REMOTE_ROUND_NANOSECONDS = 400e6;
-  private static final double REMOTE_EDGE_NANOSECONDS = 100;
-  private static final double REMOTE_TASK_NANOSECONDS = 3e6;
 
   /** Some graphs need every planned window, so each costs this fraction of a round. */
   private static final double PLANNED_WINDOW_COST = 0.25;
@@ -37,7 +30,7 @@ final class WindowCostModel {
 
   private final TaskSizes sizes;
   private final RankSchedule widest;
-  private final boolean remote;
+  private final double fetchNanoseconds;
   private final double roundNanoseconds;
   private final double edgeNanoseconds;
   private final double initialVerticesPerUnmatched;
@@ -46,20 +39,23 @@ final class WindowCostModel {
       TaskSizes sizes,
       RankSchedule widest,
       long recordCount,
-      int machineCount,
+      NetworkModel network,
       boolean followsWeightPhase) {
     this.sizes = sizes;
     this.widest = widest;
-    remote = machineCount > MAX_LOCAL_MACHINE_COUNT;
+    // Requests for large pages from nearby workers overlap the merge.
+    fetchNanoseconds =
+        NetworkModel.REQUEST_NANOS * (sizes.hasSmallPages() ? 1 : network.getDistantShare());
     boolean dense = sizes.graph().hasDenseIds();
     roundNanoseconds =
-        (remote
-                ? REMOTE_ROUND_NANOSECONDS + REMOTE_TASK_NANOSECONDS * sizes.mapTaskCount()
-                : ROUND_NANOSECONDS)
+        network.estimateRoundNanos()
+            + network.estimateDispatchNanos(sizes.mapTaskCount())
+            + network.estimateHandshakeNanos(sizes.mapTaskCount())
             + SCAN_EDGE_NANOSECONDS * recordCount / sizes.getSplitCount()
             + (dense ? 0 : SPARSE_VERTEX_NANOSECONDS * widest.vertexCount());
     edgeNanoseconds =
-        (remote ? REMOTE_EDGE_NANOSECONDS : MERGE_EDGE_NANOSECONDS)
+        (MERGE_EDGE_NANOSECONDS
+                + network.getDistantShare() * network.estimateTransferNanos(EDGE_BYTES))
             * (dense ? 1 : SPARSE_EDGE_FACTOR);
     initialVerticesPerUnmatched =
         followsWeightPhase ? VERTICES_PER_UNMATCHED_AFTER_WEIGHT_PHASE : 1;
@@ -134,8 +130,6 @@ final class WindowCostModel {
   private double estimateWindowNanoseconds(double liveEdges) {
     return roundNanoseconds
         + liveEdges * edgeNanoseconds
-        + (remote || sizes.hasSmallPages()
-            ? sizes.estimateFetchCount(liveEdges) * FETCH_NANOSECONDS
-            : 0);
+        + sizes.estimateFetchCount(liveEdges) * fetchNanoseconds;
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 
 /**
@@ -26,11 +27,8 @@ final class CostModel {
   /** A lookup in a table of this size takes half as long again as one in the cache. */
   private static final double CACHE_BYTES = 8 << 20;
 
-  /** Sending or receiving an edge with narrow ids: between loopback (10) and a network. */
-  private static final double TRANSFER_NANOS = 30;
-
-  /** The same at 70 MB/s, on more than {@link #CONNECTED_PEER_COUNT} machines. */
-  private static final double FLEET_TRANSFER_NANOS = 100;
+  /** The encoded size of an edge with narrow ids. */
+  private static final double EDGE_BYTES = 8;
 
   private static final double WIDE_ID_TRANSFER_FACTOR = 2;
 
@@ -39,25 +37,11 @@ final class CostModel {
   /** A merge of smaller pages spends its time on requests, one per page. */
   static final int MIN_EFFICIENT_PAGE_ROWS = 512;
 
-  private static final double SMALL_PAGE_NANOS = 2e5;
-
-  /** The round trips of a block that the input-fraction cap sends to another machine. */
-  private static final double REMOTE_BLOCK_NANOS = 1e7;
-
-  /** A worker is expected to have open connections to this many others. */
-  static final int CONNECTED_PEER_COUNT = 32;
-
-  private static final double HANDSHAKE_NANOS = 5e6;
-
   /** The edges that a {@link ContractionFilter} keeps. */
   private static final double SORTED_EDGES_PER_LABEL = 8;
 
-  private static final double RUN_NANOS = 2e5;
   private static final double SPLIT_SCAN_NANOS = 5e7;
   private static final double TASK_NANOS = 5e6;
-
-  /** The driver's time per task, which is sequential. */
-  private static final double DISPATCH_NANOS = 5e5;
 
   /** Above the cost of a task, so that a merge is split only for a clear gain. */
   private static final double RANGE_NANOS = 1.5e7;
@@ -69,7 +53,7 @@ final class CostModel {
   private static final double MERGE_THREAD_EFFICIENCY = 0.7;
 
   /** A machine receives about this many times what one connection carries. */
-  private static final double MAX_FLEET_MERGE_SPEEDUP = 4;
+  private static final double LINKS_PER_MACHINE = 3.2;
 
   /** The time of a range that reads {@linkplain JoinRuns join runs}, relative to that without. */
   private static final double JOIN_RUN_FRACTION = 0.85;
@@ -77,23 +61,20 @@ final class CostModel {
   private static final int MAX_RANGE_COUNT = 32;
   private static final long MIN_RANGE_RECORDS = 8192;
 
-  /** Above the time of a commit, so that a round is added only for a clear gain. */
-  private static final double ROUND_NANOS = 8e7;
-
-  private static final double FLEET_ROUND_NANOS = 2e8;
+  /** Added to the time of a round, so that one is added only for a clear gain. */
+  private static final double ROUND_MARGIN_NANOS = 3e7;
 
   private final ClusterLimits limits;
   private final RecordCap cap;
   private final double edgeTransferNanos;
-  private final double roundNanos;
+  private final NetworkModel network;
   private final double maxMergeSpeedup;
 
   CostModel(ClusterLimits limits, RecordCap cap, VertexDomain domain) {
-    boolean fleet = limits.machineCount() > CONNECTED_PEER_COUNT;
-    maxMergeSpeedup = fleet ? MAX_FLEET_MERGE_SPEEDUP : Double.MAX_VALUE;
-    roundNanos = fleet ? FLEET_ROUND_NANOS : ROUND_NANOS;
+    network = limits.getNetworkModel();
+    maxMergeSpeedup = LINKS_PER_MACHINE / network.getDistantShare();
     edgeTransferNanos =
-        (fleet ? FLEET_TRANSFER_NANOS : TRANSFER_NANOS)
+        network.estimateTransferNanos(EDGE_BYTES)
             * (domain.hasNarrowIds() ? 1 : WIDE_ID_TRANSFER_FACTOR);
     this.limits = limits;
     this.cap = cap;
@@ -143,7 +124,7 @@ final class CostModel {
           Math.min(records, taskCount * groups.getPartitionDomain().maxVertexCount());
       int pageRows = pass.getOutputPageRows(index - 1);
       double requestNanos =
-          runCount * RUN_NANOS
+          runCount * NetworkModel.REQUEST_NANOS
               + estimateHandshakes(runCount + countRemoteBlocks(records, runCount), taskCount);
       double readNanos = records * edgeTransferNanos + requestNanos;
       double transferNanos =
@@ -152,7 +133,7 @@ final class CostModel {
               + estimateRemoteWrites(outputRecords, taskCount)
               + records
                   / pageRows
-                  * (pageRows < MIN_EFFICIENT_PAGE_ROWS ? SMALL_PAGE_NANOS : PAGE_NANOS);
+                  * (pageRows < MIN_EFFICIENT_PAGE_ROWS ? NetworkModel.REQUEST_NANOS : PAGE_NANOS);
       double taskNanos =
           estimateTask(pass.scope(), stage.operation(), groups, records / taskCount)
               + transferNanos / taskCount;
@@ -193,11 +174,13 @@ final class CostModel {
       records = outputRecords;
       runCount = taskCount;
     }
-    return pass.withRangeCount(rangeCount).withCost(cost + pass.getRoundCount() * roundNanos);
+    return pass.withRangeCount(rangeCount)
+        .withCost(
+            cost + pass.getRoundCount() * (network.estimateRoundNanos() + ROUND_MARGIN_NANOS));
   }
 
   private double estimateRemoteWrites(double outputRecords, double taskCount) {
-    return countRemoteBlocks(outputRecords, taskCount) * REMOTE_BLOCK_NANOS;
+    return countRemoteBlocks(outputRecords, taskCount) * NetworkModel.REMOTE_WRITE_NANOS;
   }
 
   private double countRemoteBlocks(double outputRecords, double taskCount) {
@@ -207,7 +190,7 @@ final class CostModel {
   private double estimateHandshakes(double runCount, double taskCount) {
     double machineCount = limits.machineCount();
     double connectionCount = Math.min(runCount, Math.min(taskCount, machineCount) * machineCount);
-    return connectionCount * Math.max(0, 1 - CONNECTED_PEER_COUNT / machineCount) * HANDSHAKE_NANOS;
+    return network.estimateHandshakeNanos(connectionCount);
   }
 
   /** Each level of the broadcast tree forwards the labels once it has all of them. */
@@ -253,7 +236,7 @@ final class CostModel {
                 + estimateCombination(scope, operation)
                 + TASK_NANOS)
             * (Math.ceil(waveCount) + waveCount)
-        + taskCount * DISPATCH_NANOS;
+        + network.estimateDispatchNanos(taskCount);
   }
 
   private static double estimateTask(

@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.msf;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -275,7 +276,7 @@ final class PassPlanner {
       if (groups.groupCount() == 1
           && reduce.operation() instanceof Operation.Merge merge
           && (merge.merger().pageRows() < CostModel.MIN_EFFICIENT_PAGE_ROWS
-              || map.runCount() > CostModel.CONNECTED_PEER_COUNT)) {
+              || map.runCount() > NetworkModel.CONNECTED_PEER_COUNT)) {
         // Two levels of merging have far larger pages, and fewer peers per task, than one.
         long fanIn = (long) Math.ceil(Math.sqrt((double) map.runCount()));
         Stage narrow = map.createNext(sizer.sizeMerge(fanIn, map.getReadRecords()), groups, load);

@@ -19,6 +19,10 @@ public record ClusterLimits(
     return RecordCap.create(maxInputFraction, recordCount, machineCount);
   }
 
+  public NetworkModel getNetworkModel() {
+    return new NetworkModel(machineCount);
+  }
+
   /** Returns the threads of a task that has a worker to itself. */
   public int getWorkerSlotCount() {
     return Math.max(1, slotCount / workerCount);

@@ -3,37 +3,26 @@ package com.bilwater.winnow.algorithms.kmeans.planning;
 import com.bilwater.winnow.algorithms.kmeans.search.FloatCenters;
 import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.NetworkModel;
 
 /**
  * Chooses the numbers of tasks and threads from rough times. A stage has at most one task per
  * worker, so a shuffle grows with neither the row count nor the cores of a worker.
  */
 public class CostModel {
-  /** The estimated serial cost of one more map task: its dispatch, and one fetch per reducer. */
-  private static final double TASK_OVERHEAD_NANOS = 2.5e5;
-
-  /** In a larger cluster, more of a task's requests need a new connection. */
-  private static final double TASK_NANOS_PER_WORKER = 750;
-
-  /** The request for one of the blocks that the input-fraction cap scatters. */
-  private static final double REMOTE_BLOCK_NANOS = 5e5;
+  /** The requests for each of the blocks that the input-fraction cap scatters. */
+  private static final double REQUESTS_PER_BLOCK = 2.5;
 
   private static final double MIN_THREAD_NANOS = 8e6;
 
   /** The time of a round's map tasks for which one reducer merges their totals. */
   private static final double MAP_NANOS_PER_REDUCER = 2e9;
 
-  /** The time to read one value from another machine. */
-  private static final double REMOTE_VALUE_NANOS = 100;
-
   /** The time to fetch and merge one value of the totals. */
   private static final double MERGED_VALUE_NANOS = 55;
 
   /** The time that a second reducer adds, besides its connections. */
   private static final double REDUCER_OVERHEAD_NANOS = 1e8;
-
-  /** The TLS handshake of a reducer with a worker that ran a map task. */
-  private static final double CONNECTION_NANOS = 1.6e6;
 
   /** Reclustering takes about as long as this many searches per candidate. */
   private static final double RECLUSTER_SEARCH_COUNT = 4;
@@ -48,10 +37,12 @@ public class CostModel {
 
   private final Schedule schedule;
   private final ClusterLimits limits;
+  private final NetworkModel network;
 
   public CostModel(Schedule schedule, ClusterLimits limits) {
     this.schedule = schedule;
     this.limits = limits;
+    network = limits.getNetworkModel();
   }
 
   /**
@@ -68,7 +59,7 @@ public class CostModel {
 
   private int estimateMapTasks(int searchedCount, int outputCount) {
     double nanos = estimateScanNanos(searchedCount);
-    double overheadNanos = TASK_OVERHEAD_NANOS + limits.workerCount() * TASK_NANOS_PER_WORKER;
+    double overheadNanos = network.estimateDispatchNanos(1);
     if (schedule.isDense()) {
       // Merging a task's wide totals can take longer than dispatching it.
       overheadNanos +=
@@ -77,7 +68,11 @@ public class CostModel {
     }
     // Fewer tasks than workers must read most of their rows from other machines.
     double remoteNanos =
-        (double) schedule.rowCount() * schedule.space().getInputColumnCount() * REMOTE_VALUE_NANOS;
+        2
+            * network.estimateTransferNanos(
+                (double) schedule.rowCount()
+                    * schedule.space().getInputColumnCount()
+                    * Double.BYTES);
     double balancedCount =
         Math.sqrt((nanos / limits.getWorkerSlotCount() + remoteNanos) / overheadNanos);
     long taskCount = (long) Math.min(balancedCount, countMapThreads(searchedCount, outputCount));
@@ -103,7 +98,7 @@ public class CostModel {
    */
   public int countReducers(Phase phase, int cellCount, int taskCount) {
     // Every reducer connects to every worker, so each needs at least that much merging to do.
-    double reducerNanos = REDUCER_OVERHEAD_NANOS + taskCount * CONNECTION_NANOS;
+    double reducerNanos = REDUCER_OVERHEAD_NANOS + network.estimateHandshakeNanos(taskCount);
     double mergeNanos =
         estimateMergeNanos(
             schedule.getFormat(phase, 1), schedule.getMaxShuffledCount(cellCount, taskCount));
@@ -149,7 +144,8 @@ public class CostModel {
   private double estimateScanNanos(int searchedCount) {
     double rowCount = (double) schedule.rowCount();
     double blockCount = rowCount / (double) limits.getRecordCap(schedule.rowCount()).blockRecords();
-    return rowCount * estimateRowNanos(searchedCount) + blockCount * REMOTE_BLOCK_NANOS;
+    return rowCount * estimateRowNanos(searchedCount)
+        + blockCount * REQUESTS_PER_BLOCK * NetworkModel.REQUEST_NANOS;
   }
 
   /** Returns the time to decode one row, search {@code searchedCount} centers and add it. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.cluster;
 
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 
 /**
@@ -8,7 +9,6 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
  */
 public final class WorkerState {
   private static final long LOOPBACK_BYTES_PER_MILLI = 2_000_000;
-  private static final long NETWORK_BYTES_PER_MILLI = 80_000;
   private static final long UNREADABLE_MILLIS = 2000;
   private static final long MAX_FAULTY_DISK_BACKOFF_MILLIS = 30_000;
 
@@ -188,6 +188,6 @@ public final class WorkerState {
 
   public long estimateTransferMillis(long byteCount) {
     boolean loopback = info.address().startsWith("127.");
-    return byteCount / (loopback ? LOOPBACK_BYTES_PER_MILLI : NETWORK_BYTES_PER_MILLI);
+    return byteCount / (loopback ? LOOPBACK_BYTES_PER_MILLI : NetworkModel.LINK_BYTES_PER_MILLI);
   }
 }

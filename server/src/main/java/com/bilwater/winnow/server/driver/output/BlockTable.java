@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.output;
 
 import static java.util.Objects.requireNonNull;
 
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class BlockTable {
 
   private static final long DELETE_TIMEOUT_MILLIS = 10_000;
-  private static final int MIN_DEFERRING_WORKERS = 64;
   private static final long MAX_DEFERRED_BYTES = 1 << 20;
 
   /**
@@ -219,7 +219,7 @@ public final class BlockTable {
         deletions.keySet().stream()
             .filter(worker -> isDeletionPending(worker) && worker.isHealthy())
             .count();
-    boolean deferring = deletionDeferrable && deletions.size() >= MIN_DEFERRING_WORKERS;
+    boolean deferring = deletionDeferrable && deletions.size() > NetworkModel.CONNECTED_PEER_COUNT;
     for (Map.Entry<WorkerState, Deletions> entry : deletions.entrySet()) {
       WorkerState worker = entry.getKey();
       if (pendingCount < context.settings.requestLimits().getDeletionCount()

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
@@ -23,8 +24,6 @@ public final class Placement {
   private static final int SCATTER_WIDTH = 3;
 
   private static final int MAX_SUCCESSOR_DISTANCE = 64;
-
-  private static final int MIN_FIRST_FIT_MACHINES = 48;
 
   /** About as many records as a reader's buffer holds. */
   private static final long MAX_PREFETCH_RECORDS = 1 << 18;
@@ -189,9 +188,11 @@ public final class Placement {
     return chooseWorker(origin, replicas, cappedRecords, Integer.MAX_VALUE);
   }
 
-  /** Returns whether the cluster is large and a third of its workers are at most half full. */
+  /**
+   * Returns whether some peers need a handshake, and a third of its workers are at most half full.
+   */
   public boolean hasSpareMachines() {
-    return workers.getUpMachineCount() >= MIN_FIRST_FIT_MACHINES
+    return workers.getUpMachineCount() > NetworkModel.CONNECTED_PEER_COUNT
         && workers.countSpareWorkers(Math.ceilDiv(cap.storedRecords(), 2))
             >= workers.getRing().size() / 3;
   }
