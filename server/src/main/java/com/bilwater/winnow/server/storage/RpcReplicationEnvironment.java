@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.storage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.node.CallFailures;
+import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.storage.output.ReplicationEnvironment;
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -29,7 +30,7 @@ final class RpcReplicationEnvironment implements ReplicationEnvironment, AutoClo
 
   @Override
   public long getTimeMillis() {
-    return System.nanoTime() / 1_000_000;
+    return MonotonicClock.getTimeMillis();
   }
 
   @Override

@@ -19,6 +19,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.node.CallFailures;
+import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import java.time.Duration;
@@ -193,7 +194,7 @@ final class DriverHost implements AutoCloseable {
 
     @Override
     public long getTimeMillis() {
-      return System.nanoTime() / 1_000_000;
+      return MonotonicClock.getTimeMillis();
     }
 
     @Override

@@ -31,11 +31,15 @@ import org.slf4j.LoggerFactory;
  * which reads no clock, so replaying the log reproduces it. Not thread-safe.
  */
 public final class Catalog {
-  /** The state that belongs to no job or worker. */
+  /**
+   * The state that belongs to no job or worker.
+   *
+   * @param reserved ignored; it keeps the component order of format version 1
+   */
   record Header(
       double maxInputFraction,
       long lastJobId,
-      long retirementVersion,
+      long reserved,
       long clusterMillis,
       int workerCount,
       int jobCount,
@@ -53,7 +57,6 @@ public final class Catalog {
   private @Nullable ReplicatedSettings settings;
   private @Nullable CatalogLineage lineage;
   private long lastJobId;
-  private long retirementVersion;
   private long clusterMillis;
 
   /**
@@ -190,9 +193,6 @@ public final class Catalog {
     }
     JobEntry job = transition.apply(previous);
     jobs.put(jobId, job);
-    if (isRetired(job) && !isRetired(previous)) {
-      retirementVersion++;
-    }
     int firstNewIndex = job.events().lastIndexOf(previous.events().getLast()) + 1;
     job.events().stream().skip(firstNewIndex).forEach(event -> logEvent(job, event));
   }
@@ -217,7 +217,6 @@ public final class Catalog {
     if (job != null && job.isFinished()) {
       jobs.remove(jobId);
       jobIdsByRequestId.remove(job.submission().requestId());
-      retirementVersion++;
     }
   }
 
@@ -382,7 +381,7 @@ public final class Catalog {
     return new Header(
         maxInputFraction,
         lastJobId,
-        retirementVersion,
+        0,
         clusterMillis,
         workers.getEntries().size(),
         jobs.size(),
@@ -396,7 +395,6 @@ public final class Catalog {
     settings = header.settings();
     lineage = header.lineage();
     lastJobId = header.lastJobId();
-    retirementVersion = header.retirementVersion();
     clusterMillis = header.clusterMillis();
     workers.clear();
     jobs.clear();

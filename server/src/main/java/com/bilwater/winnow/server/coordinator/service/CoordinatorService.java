@@ -20,6 +20,7 @@ import com.bilwater.winnow.server.coordinator.leader.LeaderSettings;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.node.CallFailures;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
+import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.node.ProcessInfo;
 import java.time.Duration;
 import java.util.HashSet;
@@ -335,7 +336,7 @@ public final class CoordinatorService implements AutoCloseable {
   private final class Environment implements LeaderEnvironment {
     @Override
     public long getTimeMillis() {
-      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+      return MonotonicClock.getTimeMillis();
     }
 
     @Override

@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.node.MonotonicClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -102,7 +103,7 @@ public final class HealthAgent implements AutoCloseable {
   public HealthReport createReport(boolean runningTasks) {
     return new HealthReport(
         getDiskReport(),
-        loadMeter.measureLoad(System.nanoTime() / 1_000_000, runningTasks),
+        loadMeter.measureLoad(MonotonicClock.getTimeMillis(), runningTasks),
         lossMeter.getReport(),
         peerProber.takeTransfers(),
         List.copyOf(peerProber.getUnreachableAddresses()));
@@ -158,7 +159,7 @@ public final class HealthAgent implements AutoCloseable {
   private final class ProbeEnvironment implements PeerProber.Environment {
     @Override
     public long getTimeMillis() {
-      return System.nanoTime() / 1_000_000;
+      return MonotonicClock.getTimeMillis();
     }
 
     @Override

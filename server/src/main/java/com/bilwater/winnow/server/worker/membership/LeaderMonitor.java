@@ -3,13 +3,13 @@ package com.bilwater.winnow.server.worker.membership;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.node.MonotonicClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -43,7 +43,7 @@ final class LeaderMonitor implements AutoCloseable {
     private MonitoredCall(String address, long queryIntervalMillis) {
       this.address = address;
       this.queryIntervalMillis = queryIntervalMillis;
-      nextQueryMillis = getTimeMillis() + queryIntervalMillis;
+      nextQueryMillis = MonotonicClock.getTimeMillis() + queryIntervalMillis;
     }
 
     @Override
@@ -97,7 +97,7 @@ final class LeaderMonitor implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL_MILLIS);
-        long nowMillis = getTimeMillis();
+        long nowMillis = MonotonicClock.getTimeMillis();
         for (MonitoredCall call : calls) {
           if (nowMillis >= call.nextQueryMillis) {
             call.nextQueryMillis = nowMillis + call.queryIntervalMillis;
@@ -116,7 +116,8 @@ final class LeaderMonitor implements AutoCloseable {
 
   private void scheduleStandbyQueries(long minDelayMillis, long maxDelayMillis) {
     nextStandbyQueryMillis =
-        getTimeMillis() + ThreadLocalRandom.current().nextLong(minDelayMillis, maxDelayMillis);
+        MonotonicClock.getTimeMillis()
+            + ThreadLocalRandom.current().nextLong(minDelayMillis, maxDelayMillis);
   }
 
   private void redirectCall(MonitoredCall call, String successorAddress) {
@@ -148,9 +149,5 @@ final class LeaderMonitor implements AutoCloseable {
     } finally {
       queriedAddresses.remove(address);
     }
-  }
-
-  private static long getTimeMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

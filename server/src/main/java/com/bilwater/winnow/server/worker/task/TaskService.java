@@ -15,6 +15,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.time.Duration;
 import java.util.Collections;
@@ -132,7 +133,7 @@ public final class TaskService implements AutoCloseable {
 
   /** Returns whether tasks have recently kept the cores busy. */
   public boolean isSaturated() {
-    return saturation.isSaturated(System.nanoTime() / 1_000_000);
+    return saturation.isSaturated(MonotonicClock.getTimeMillis());
   }
 
   /** Returns the number of finished attempts by "SUCCEEDED" or reason code. */
