@@ -39,6 +39,8 @@ class MainTest {
       "worker --id w --machine-id w --advertise w --data-directory DIR --credentials DIR"
           + " --coordinators 127.0.0.1";
 
+  private static final String VERIFY_COMPONENTS =
+      "verify msf --input DIR/edges.csv --result DIR/forest.csv --list-components --max-weight 5";
   private static final String VERIFY_UNMATCHED =
       "verify matching --input DIR/edges.csv --result DIR/pairs.csv --list-unmatched";
 
@@ -335,6 +337,35 @@ class MainTest {
     writeFile("pairs.csv", "source,target,weight\n1,2,1\n");
     writeFile("pairs.unmatched.csv", lines.replace(' ', '\n'));
     assertThat(runCommand(expectedStatus, VERIFY_UNMATCHED + " --max-weight 5"))
+        .contains(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          integer | 1,1 2,1 3,3 4,4 5,5 6,6     | : valid
+          string  | 6,6 2,2 1,2 3,3 4,4 5,5     | : valid
+          integer | 1,1 2,1 3,3 4,4 5,5         | omits an endpoint
+          string  | 1,1 2,1 3,3 5,5 6,6         | omits an endpoint
+          integer | 1,1 2,1 3,3 4,4 5,5 6,6 7,7 | not in the input
+          integer | 1,1 2,1 2,1 3,3 4,4 5,5 6,6 | listed twice
+          integer | 1,1 2,1 4,4 3,3 5,5 6,6     | follows a greater vertex
+          integer | 1,2 2,2 3,3 4,4 5,5 6,6     | not the lowest vertex
+          string  | 1,x 2,x 3,3 4,4 5,5 6,6     | not the lowest vertex
+          integer | 1,1 2,2 3,3 4,3 5,5 6,6     | separates the endpoints
+          integer | 1,1 2,1 3,1 4,4 5,5 6,6     | has 4 components, but the input has 5
+          """)
+  void verifyChecksTheComponentTable(String idType, String rows, String expectedText)
+      throws IOException {
+    writeFile("edges.csv", "source,target,weight\n1,2,1\n2,3,9\n4,4,1\n3,5,NaN\n,6,1\n");
+    writeFile("forest.csv", "source,target,weight\n1,2,1\n");
+    writeFile("forest.components.csv", "vertex,component\n" + rows.replace(' ', '\n'));
+    assertThat(
+            runCommand(
+                expectedText.equals(": valid") ? 0 : 1,
+                VERIFY_COMPONENTS + " --max-invalid-fraction 0.5 --id-type " + idType))
         .contains(expectedText);
   }
 

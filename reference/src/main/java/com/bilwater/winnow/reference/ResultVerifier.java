@@ -8,8 +8,10 @@ import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a result file against the input files and options of its job. */
 public final class ResultVerifier {
@@ -77,6 +79,8 @@ public final class ResultVerifier {
   public static void verifyTable(
       InputStore store, JobSpec job, String resultLocation, String tableName, Path tableFile) {
     switch (tableName) {
+      case "components" ->
+          verifyComponents(store, job, resultLocation, tableFile.toAbsolutePath().toString());
       case "unmatched" -> verifyUnmatchedList(store, job, resultLocation, tableFile);
       case "assignments" ->
           verifyAssignments(store, job, resultLocation, tableFile.toAbsolutePath().toString());
@@ -84,6 +88,15 @@ public final class ResultVerifier {
           throw new WinnowException(
               ErrorCode.INVALID_PARAMETER, "Table '" + tableName + "' has no checker");
     }
+  }
+
+  private static void verifyComponents(
+      InputStore store, JobSpec job, String resultLocation, String tableLocation) {
+    FileInput input = new FileInput(store, job.input(), InputShape.EDGES, job.inputOptions());
+    InputSchema schema = input.getSchema();
+    int forestEdgeCount = readGraph(store, resultLocation, schema).getEdges().size;
+    new ComponentChecker(readGraph(store, tableLocation, schema, List.of("vertex", "component")))
+        .checkInput(input, WeightRange.fromJob(job, schema), forestEdgeCount);
   }
 
   private static void verifyUnmatchedList(
@@ -107,7 +120,13 @@ public final class ResultVerifier {
   }
 
   private static GraphResult readGraph(InputStore store, String location, InputSchema inputSchema) {
+    return readGraph(store, location, inputSchema, null);
+  }
+
+  private static GraphResult readGraph(
+      InputStore store, String location, InputSchema inputSchema, @Nullable List<String> columns) {
     String idType = inputSchema.getTypes().getFirst() == ColumnType.STRING ? "string" : "integer";
-    return new GraphResult(FileInput.openResult(store, location, InputShape.EDGES, null, idType));
+    return new GraphResult(
+        FileInput.openResult(store, location, InputShape.EDGES, columns, idType));
   }
 }

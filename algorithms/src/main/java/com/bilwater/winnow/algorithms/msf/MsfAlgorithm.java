@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
  * hold for every degree distribution; see {@link Stage} and {@link VertexGroups}.
  */
 public final class MsfAlgorithm implements Algorithm {
+  private static final Parameter LIST_COMPONENTS =
+      Parameter.createTableFlag(
+          ComponentProgram.TABLE_NAME,
+          "Forests: also list the component of each vertex, in NAME.components.csv.");
+
   private final Function<MsfPlanner, MsfPlan> planSelector;
   private final Function<List<Pass>, Pass> secondPassSelector;
 
@@ -74,7 +79,7 @@ public final class MsfAlgorithm implements Algorithm {
 
   @Override
   public List<Parameter> getParameters() {
-    return WeightRange.declareParameters();
+    return WeightRange.declareParameters(LIST_COMPONENTS);
   }
 
   @Override
@@ -94,7 +99,10 @@ public final class MsfAlgorithm implements Algorithm {
         throw WeightRange.createMissingWeightsError(name, spec.parameters().get(name));
       }
     }
-    return planSelector.apply(new MsfPlanner(spec, statistics, limits)).toJobPlan();
+    JobPlan plan = planSelector.apply(new MsfPlanner(spec, statistics, limits)).toJobPlan();
+    return LIST_COMPONENTS.parseFlag(spec.parameters())
+        ? new ComponentPlanner(spec, statistics, limits).extendPlan(plan)
+        : plan;
   }
 
   @Override
@@ -106,17 +114,27 @@ public final class MsfAlgorithm implements Algorithm {
       List<Run> sideInput) {
     MsfPlanner planner = new MsfPlanner(spec, statistics, limits);
     MsfPlan plan = planSelector.apply(planner);
-    return new MsfProgram(
-        plan,
-        contraction -> secondPassSelector.apply(planner.listSecondPasses(plan, contraction)),
-        spec,
-        statistics,
-        input);
+    MsfProgram forest =
+        new MsfProgram(
+            plan,
+            contraction -> secondPassSelector.apply(planner.listSecondPasses(plan, contraction)),
+            spec,
+            statistics,
+            input);
+    return LIST_COMPONENTS.parseFlag(spec.parameters())
+        ? new ComponentProgram(forest, new ComponentPlanner(spec, statistics, limits))
+        : forest;
   }
 
   @Override
   public byte[] runTask(byte[] arguments, TaskContext context) {
-    MsfTask task = RecordCodec.decode(MsfTask.class, arguments);
+    return switch (RecordCodec.decode(ForestJobTask.class, arguments)) {
+      case MsfTask task -> runForestTask(task, context);
+      case ComponentTask task -> task.listComponents(context);
+    };
+  }
+
+  private static byte[] runForestTask(MsfTask task, TaskContext context) {
     return switch (task.operation()) {
       case Operation.Select select -> new SelectTask(task, select, context).selectEdges();
       case Operation.Scan scan -> new ForestTask(task, context).scanInputs(scan);

@@ -98,6 +98,22 @@ final class MsfProgram implements JobProgram {
     return startPass(secondPass);
   }
 
+  PassProgram getPass() {
+    return program;
+  }
+
+  /**
+   * If the latest stage is the job's last, returns edges with the same columns that have all
+   * vertices and components of the input. Otherwise returns no runs.
+   */
+  List<Run> getSpanningRuns() {
+    if (!program.isFinished() || program.isPrefix()) {
+      return List.of();
+    }
+    List<Run> runs = program.getStageInput();
+    return runs.equals(input) ? input : concatenateRuns(prefix.forest(), runs);
+  }
+
   private Step startPass(Pass pass) {
     program = programFactory.apply(pass);
     return createRound(program.planMapTasks(input));

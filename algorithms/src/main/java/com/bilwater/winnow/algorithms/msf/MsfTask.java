@@ -37,7 +37,8 @@ record MsfTask(
     int outputPageRows,
     boolean isLastStage,
     boolean reportsQuantiles,
-    boolean writesLabels) {
+    boolean writesLabels)
+    implements ForestJobTask {
   /**
    * What each last task of a pass reports. That of the highest range has seen every vertex.
    *

@@ -35,6 +35,7 @@ final class PassProgram {
   /** The input of the latest stage. All of its ranges have the threads of the highest. */
   private long stageRecords;
 
+  private List<Run> stageInput = List.of();
   private boolean lastStage;
 
   /** Whether the tasks of the latest stage report quantiles. */
@@ -65,6 +66,19 @@ final class PassProgram {
     return stageIndex == 1;
   }
 
+  /** Returns all runs that the latest stage reads. */
+  List<Run> getStageInput() {
+    return stageInput;
+  }
+
+  WeightRange getWeightRange() {
+    return weightRange;
+  }
+
+  long getExcludedKey() {
+    return excludedKey;
+  }
+
   /** Returns the name of the latest stage's round. */
   String getRoundName() {
     return pass.getRoundName(stageIndex);
@@ -73,6 +87,7 @@ final class PassProgram {
   List<TaskPlan> planMapTasks(List<Run> input) {
     Stage map = pass.stages().getFirst();
     lastStage = map.isLast();
+    stageInput = input;
     return createWholeRangeTasks(
         map.groups(), Runs.splitEvenly(input, Math.toIntExact(map.taskCount())));
   }
@@ -92,6 +107,7 @@ final class PassProgram {
       end = sortedRuns.getEnd();
     }
     Stage stage = pass.stages().get(++stageIndex);
+    stageInput = runs;
     stageRecords = Runs.countRecords(runs);
     lastStage = stage.canFinishEarly(stageRecords, runs.size());
     VertexGroups groups = lastStage ? stage.groups().withGroupCount(1) : stage.groups();
@@ -193,7 +209,7 @@ final class PassProgram {
               lastStage && isPrefix() && input.end().equals(end));
       tasks.add(
           new TaskPlan(
-              RecordCodec.encode(MsfTask.class, task),
+              RecordCodec.encode(ForestJobTask.class, task),
               inputs,
               operation.getMemoryBytes(groups) + scope.getExtraBytes(),
               operation.getBufferedRecords() + pageRows,

@@ -129,9 +129,13 @@ public final class NamedVertexAlgorithm implements Algorithm {
             Math.min(edgeCount, statistics.maxVertexCount()),
             (graphPlan.storedRecords() - 2 * edgeCount) / 3);
     long storedRecords = Math.max(graphPlan.storedRecords(), 2 * edgeCount + 4 * resultEdges);
-    // Names are stored in the bindings, the shuffle, the dictionary and the result.
+    // Names are stored in the bindings, the shuffle, the dictionary and the result, whose further
+    // tables have at most two per vertex.
     long storedNames =
-        2 * bindings.count() + bindings.count() + 2 * nameCount + 3 * (2 * resultEdges);
+        2 * bindings.count()
+            + bindings.count()
+            + 2 * nameCount
+            + 3 * (2 * resultEdges + 2 * nameCount * listExtraTables(spec).size());
     long nameBytes =
         Integer.BYTES + Math.ceilDiv(bindings.nameBytes(), Math.max(1, bindings.count()));
     return new JobPlan(rounds, storedRecords, graphPlan.diskBytes() + storedNames * nameBytes);

@@ -103,23 +103,15 @@ final class NamedVertexProgram implements JobProgram {
       return metrics == null ? graphProgram.planReduceTasks(mapOutput) : List.of();
     }
     List<TaskPlan> tasks =
-        new ArrayList<>(graphProgram.planReduceTasks(selectTasks(mapOutput, 0, graphMapTaskCount)));
+        new ArrayList<>(graphProgram.planReduceTasks(mapOutput.selectTasks(0, graphMapTaskCount)));
     graphReduceTaskCount = tasks.size();
     DictionaryPlan partitionPlan = plan.limitNames(plan.maxNameCount() >> plan.partitionBits());
     Runs.groupByPartition(
-            selectTasks(mapOutput, graphMapTaskCount, mapOutput.summaries().size()).runs())
+            mapOutput.selectTasks(graphMapTaskCount, mapOutput.summaries().size()).runs())
         .forEach(
             (partition, runs) ->
                 tasks.add(plan.planTask(new DictionaryTask(partitionPlan, partition), runs)));
     return tasks;
-  }
-
-  private static StageOutput selectTasks(StageOutput output, int fromTask, int toTask) {
-    return new StageOutput(
-        output.runs().stream()
-            .filter(run -> run.task() >= fromTask && run.task() < toTask)
-            .toList(),
-        output.summaries().subList(fromTask, toTask));
   }
 
   @Override
@@ -137,7 +129,7 @@ final class NamedVertexProgram implements JobProgram {
   private Step finishFirstRound(StageOutput mapOutput, StageOutput reduceOutput) {
     dictionaryBuilt = true;
     StageOutput dictionary =
-        selectTasks(reduceOutput, graphReduceTaskCount, reduceOutput.summaries().size());
+        reduceOutput.selectTasks(graphReduceTaskCount, reduceOutput.summaries().size());
     Map<Integer, List<Run>> runs = Runs.groupByPartition(dictionary.runs());
     allNames = runs.getOrDefault(DictionaryTask.ALL_NAMES, List.of());
     collidingNames = runs.getOrDefault(DictionaryTask.COLLIDING_NAMES, List.of());
@@ -154,8 +146,8 @@ final class NamedVertexProgram implements JobProgram {
     }
     graphProgram = wrapProgram(wrappedProgram, dictionary.runs());
     return graphProgram.planNextStep(
-        selectTasks(mapOutput, 0, graphMapTaskCount),
-        selectTasks(reduceOutput, 0, graphReduceTaskCount));
+        mapOutput.selectTasks(0, graphMapTaskCount),
+        reduceOutput.selectTasks(0, graphReduceTaskCount));
   }
 
   private Step planResolveRound(Step.Finish finish) {
@@ -219,7 +211,7 @@ final class NamedVertexProgram implements JobProgram {
     for (PendingTable pending : pendingTables) {
       tables.add(
           ResolveNamesTask.createNamedTable(
-              pending.table(), selectTasks(output, pending.fromTask(), pending.toTask()).runs()));
+              pending.table(), output.selectTasks(pending.fromTask(), pending.toTask()).runs()));
     }
     return new Step.Finish(tables, resultMetrics);
   }

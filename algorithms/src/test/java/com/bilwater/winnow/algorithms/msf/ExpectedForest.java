@@ -7,14 +7,17 @@ import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.algorithms.testing.RecordTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jgrapht.alg.util.UnionFind;
 
 /** The result of a sequential Kruskal that shares no code with the algorithm. */
-record ExpectedForest(RecordTable edges, long vertexCount, double totalWeight) {
+record ExpectedForest(RecordTable edges, RecordTable componentTable, double totalWeight) {
   private record Row(double weight, long lowerId, long higherId) {}
 
   static ExpectedForest computeForest(JobInput input) {
@@ -55,11 +58,29 @@ record ExpectedForest(RecordTable edges, long vertexCount, double totalWeight) {
                 forest.stream().mapToLong(Row::lowerId).toArray(),
                 forest.stream().mapToLong(Row::higherId).toArray(),
                 forest.stream().mapToDouble(Row::weight).toArray())),
-        vertices.size(),
+        createComponentTable(vertices, components),
         totalWeight.doubleValue());
   }
 
+  private static RecordTable createComponentTable(Set<Long> vertices, UnionFind<Long> components) {
+    long[] ids = vertices.stream().mapToLong(Long::longValue).sorted().toArray();
+    Map<Long, Long> lowestIds = new HashMap<>();
+    long[] labels =
+        Arrays.stream(ids)
+            .map(id -> lowestIds.computeIfAbsent(components.find(id), _ -> id))
+            .toArray();
+    return RecordTable.fromColumns(List.of(ids, labels));
+  }
+
+  long vertexCount() {
+    return componentTable.getRowCount();
+  }
+
   void assertMatches(JobOutcome outcome) {
+    long vertexCount = vertexCount();
+    if (outcome.tables().size() > 1) {
+      assertThat(outcome.getTable("components")).isEqualTo(componentTable);
+    }
     assertThat(outcome.getResult()).isEqualTo(edges);
     assertThat(outcome.getValue("total_weight")).isEqualTo(totalWeight);
     assertThat(outcome.getCount("vertex_count")).isEqualTo(vertexCount);

@@ -86,7 +86,9 @@ class MsfPlanCoverageTest {
 
     @Override
     public byte[] runTask(byte[] arguments, TaskContext context) {
-      tasks.add(RecordCodec.decode(MsfTask.class, arguments));
+      if (RecordCodec.decode(ForestJobTask.class, arguments) instanceof MsfTask task) {
+        tasks.add(task);
+      }
       return algorithm.runTask(arguments, context);
     }
   }
@@ -210,7 +212,7 @@ class MsfPlanCoverageTest {
       int seed,
       Function<MsfPlanner, MsfPlan> planSelector,
       Function<List<Pass>, Pass> secondPassSelector) {
-    JobSpec spec = createSpec("msf", seed, Map.of()).withMaxRounds(64);
+    JobSpec spec = createSpec("msf", seed, Map.of("list_components", "true")).withMaxRounds(64);
     MsfPlan plan =
         allowThreads(planSelector.apply(new MsfPlanner(spec, input.computeStatistics(), limits)));
     List<MsfTask> tasks = new ArrayList<>();
@@ -304,7 +306,7 @@ class MsfPlanCoverageTest {
   private static List<Run> writeLargestOutput(List<TaskPlan> tasks) {
     List<Run> runs = new ArrayList<>();
     for (TaskPlan plan : tasks) {
-      MsfTask task = RecordCodec.decode(MsfTask.class, plan.arguments());
+      MsfTask task = (MsfTask) RecordCodec.decode(ForestJobTask.class, plan.arguments());
       long recordCount = Runs.countRecords(plan.inputs());
       int groupCount = task.outputGroupCount();
       if (!(task.operation() instanceof Operation.Scan scan) || scan.pruned()) {

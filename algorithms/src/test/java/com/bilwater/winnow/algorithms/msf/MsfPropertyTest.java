@@ -42,7 +42,9 @@ class MsfPropertyTest {
             workerCount,
             drawLogUniform(random, 250_000, 3_000_000),
             Math.min(1, random.nextDouble(4, 20) / workerCount));
-    JobSpec spec = createSpec("msf", seed, Map.of()).withMaxRounds(random.nextInt(1, 5));
+    JobSpec spec =
+        createSpec("msf", seed, Map.of("list_components", Boolean.toString(seed % 3 != 0)))
+            .withMaxRounds(random.nextInt(1, 5));
     ExpectedForest expected = ExpectedForest.computeForest(input);
     try {
       Admission.admitJob(new MsfAlgorithm(), spec, input.computeStatistics(), limits);
@@ -81,7 +83,9 @@ class MsfPropertyTest {
     JobInput input = drawGraph(random, edgeCount, seed);
     int workerCount = drawLogUniform(random, 25, 500);
     ClusterLimits limits = createLimits(workerCount, 16 << 20, 24.0 / workerCount);
-    JobSpec spec = createSpec("msf", seed, Map.of()).withMaxRounds(64);
+    JobSpec spec =
+        createSpec("msf", seed, Map.of("list_components", Boolean.toString(seed % 3 != 0)))
+            .withMaxRounds(64);
     MsfPlanner planner = new MsfPlanner(spec, input.computeStatistics(), limits);
     List<MsfPlan> plans = new ArrayList<>(planner.listPrefixPlans());
     plans.add(planner.choosePlan());

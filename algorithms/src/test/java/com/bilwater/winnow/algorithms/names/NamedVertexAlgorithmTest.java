@@ -27,6 +27,7 @@ import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jgrapht.Graph;
 import org.jgrapht.Graphs;
+import org.jgrapht.alg.connectivity.ConnectivityInspector;
 import org.jgrapht.alg.interfaces.SpanningTreeAlgorithm.SpanningTree;
 import org.jgrapht.alg.spanning.KruskalMinimumSpanningTree;
 import org.jgrapht.graph.DefaultWeightedEdge;
@@ -50,7 +52,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NamedVertexAlgorithmTest {
   private static final ClusterLimits EVERYDAY = createLimits(16, WORKER_TASK_BYTES, 0.75);
 
-  private static final JobSpec FOREST = createSpec("msf", 1, Map.of()).withMaxRounds(12);
+  private static final JobSpec FOREST =
+      createSpec("msf", 1, Map.of("list_components", "true")).withMaxRounds(12);
   private static final JobSpec MATCHING =
       createSpec("matching", 1, Map.of("list_unmatched", "true"));
 
@@ -95,6 +98,21 @@ class NamedVertexAlgorithmTest {
           graph, edges.getString(row, 0), edges.getString(row, 1), edges.getDouble(row, 2));
     }
     return graph;
+  }
+
+  private static void assertComponents(
+      Graph<String, DefaultWeightedEdge> graph, RecordTable table) {
+    Map<String, Set<String>> components = new HashMap<>();
+    for (int row = 0; row < table.getRowCount(); row++) {
+      components
+          .computeIfAbsent(table.getString(row, 1), _ -> new HashSet<>())
+          .add(table.getString(row, 0));
+    }
+    assertEquals(graph.vertexSet().size(), table.getRowCount());
+    assertEquals(
+        new HashSet<>(new ConnectivityInspector<>(graph).connectedSets()),
+        new HashSet<>(components.values()));
+    components.forEach((label, vertices) -> assertTrue(vertices.contains(label), label));
   }
 
   private static Algorithm createAlgorithm(JobSpec spec, int hashBits) {
@@ -168,7 +186,9 @@ class NamedVertexAlgorithmTest {
     JobInput input = createInput(edgeCount, vertexCount);
     Graph<String, DefaultWeightedEdge> graph = readGraph(input.records());
 
-    RecordTable forest = runJob(FOREST, hashBits, input, graph).getResult();
+    JobOutcome outcome = runJob(FOREST, hashBits, input, graph);
+    assertComponents(graph, outcome.getTable("components"));
+    RecordTable forest = outcome.getResult();
     SpanningTree<DefaultWeightedEdge> expected =
         new KruskalMinimumSpanningTree<>(graph).getSpanningTree();
     SpanningTree<DefaultWeightedEdge> actual =
@@ -265,7 +285,9 @@ class NamedVertexAlgorithmTest {
         graph
             .vertexSet()
             .containsAll(runJob(MATCHING, 63, input, graph).getTable("unmatched").getStrings(0)));
-    assertEquals(1, runEncoded(FOREST.withMaxRounds(1), 63, input).rounds().size());
+    JobOutcome outcome = runEncoded(FOREST.withMaxRounds(1), 63, input);
+    assertEquals(1, outcome.rounds().size());
+    assertComponents(graph, outcome.getTable("components"));
   }
 
   @Test

@@ -12,6 +12,13 @@ import java.util.List;
  * @param summaries what each task returned, by task index
  */
 public record StageOutput(List<Run> runs, List<byte[]> summaries) {
+  /** Returns the output of tasks {@code fromTask} to {@code toTask}, exclusive. */
+  public StageOutput selectTasks(int fromTask, int toTask) {
+    return new StageOutput(
+        runs.stream().filter(run -> run.task() >= fromTask && run.task() < toTask).toList(),
+        summaries.subList(fromTask, toTask));
+  }
+
   /** Returns the runs of one {@code kind}. */
   public List<Run> getRuns(OutputKind kind) {
     return runs.stream().filter(run -> run.kind() == kind).toList();

@@ -25,6 +25,10 @@ public sealed interface Step {
     public Round(String name, List<TaskPlan> mapTasks, List<Run> broadcast, List<Run> retained) {
       this(name, mapTasks, broadcast, retained, List.of());
     }
+
+    public Round withMapTasks(List<TaskPlan> tasks) {
+      return new Round(name, tasks, broadcast, retained, resultPrefixes);
+    }
   }
 
   /** The end of the job. */

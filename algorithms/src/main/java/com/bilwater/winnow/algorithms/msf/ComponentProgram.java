@@ -1,0 +1,95 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.ResultMetrics;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.core.round.StageOutput;
+import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Adds the table of components to a forest, without a further round. The edges that the last stage
+ * reads have the input's vertices and components, so {@link ComponentTask}s read them too, as
+ * further tasks of that stage.
+ */
+final class ComponentProgram implements JobProgram {
+  static final String TABLE_NAME = "components";
+
+  private final MsfProgram forest;
+  private final ComponentPlanner planner;
+
+  // The tasks that this program has appended to the stages of the current round.
+  private int mapTaskCount;
+  private int reduceTaskCount;
+
+  ComponentProgram(MsfProgram forest, ComponentPlanner planner) {
+    this.forest = forest;
+    this.planner = planner;
+  }
+
+  @Override
+  public Step planFirstStep() {
+    return extendStep(forest.planFirstStep(), List.of());
+  }
+
+  @Override
+  public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    List<TaskPlan> tasks =
+        new ArrayList<>(forest.planReduceTasks(removeLastTasks(mapOutput, mapTaskCount)));
+    reduceTaskCount = mapTaskCount > 0 ? 0 : appendTasks(tasks);
+    return tasks;
+  }
+
+  @Override
+  public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    StageOutput forestMapOutput = removeLastTasks(mapOutput, mapTaskCount);
+    StageOutput forestReduceOutput = removeLastTasks(reduceOutput, reduceTaskCount);
+    StageOutput output = mapTaskCount > 0 ? mapOutput : reduceOutput;
+    int taskCount = output.summaries().size();
+    return extendStep(
+        forest.planNextStep(forestMapOutput, forestReduceOutput),
+        output.selectTasks(taskCount - mapTaskCount - reduceTaskCount, taskCount).runs());
+  }
+
+  private static StageOutput removeLastTasks(StageOutput output, int taskCount) {
+    return output.selectTasks(0, output.summaries().size() - taskCount);
+  }
+
+  /** Appends the component tasks if {@code tasks} are the job's last, and returns their count. */
+  private int appendTasks(List<TaskPlan> tasks) {
+    List<Run> runs = forest.getSpanningRuns();
+    List<TaskPlan> added = runs.isEmpty() ? List.of() : planner.planTasks(runs, forest.getPass());
+    tasks.addAll(added);
+    return added.size();
+  }
+
+  private Step extendStep(Step step, List<Run> componentRuns) {
+    return switch (step) {
+      case Step.Round round -> {
+        List<TaskPlan> tasks = new ArrayList<>(round.mapTasks());
+        mapTaskCount = appendTasks(tasks);
+        yield round.withMapTasks(tasks);
+      }
+      case Step.Finish finish -> addTable(finish, componentRuns);
+    };
+  }
+
+  private static Step addTable(Step.Finish finish, List<Run> runs) {
+    List<ResultTable> tables = new ArrayList<>(finish.tables());
+    tables.add(new ResultTable(TABLE_NAME, ComponentTask.COLUMNS, runs));
+    ResultMetrics metrics = finish.metrics();
+    Map<String, Long> counts = new TreeMap<>(metrics.counts());
+    // A header may declare vertices whose ids are in no row.
+    long unlistedCount = counts.getOrDefault("vertex_count", 0L) - Runs.countRecords(runs);
+    if (unlistedCount > 0) {
+      counts.put("unlisted_vertex_count", unlistedCount);
+    }
+    return new Step.Finish(tables, new ResultMetrics(counts, metrics.values(), metrics.labels()));
+  }
+}
