@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,41 @@ class TextFuzzTest {
       assertThat(readLastRow(layout, header + regularRow.repeat(100) + row))
           .as(row)
           .isEqualTo(readLastRow(layout, header + row));
+    }
+  }
+
+  /** Addresses take the column decoder, until a field of the batch is something else. */
+  @Test
+  void returnsAddressesAndSimilarNamesAsGiven() {
+    List<String> oddOctets =
+        List.of("", "00", "01", "256", "1000", "-0", "1a", "1.1", "12345678", "1 1", "é");
+    for (int seed = 0; seed < 60 * SCALE; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      String format = FIELD_FORMATS.get(seed % FIELD_FORMATS.size());
+      int period = 200 << random.nextInt(9);
+      Supplier<String> octets =
+          () ->
+              random.nextInt(period) == 0
+                  ? oddOctets.get(random.nextInt(oddOctets.size()))
+                  : Integer.toString(random.nextInt(256) >> random.nextInt(8));
+      Supplier<String> ids =
+          () ->
+              Stream.generate(octets)
+                  .limit(random.nextInt(period) == 0 ? 3 : 4)
+                  .collect(Collectors.joining("."));
+      StringBuilder text = new StringBuilder("source,target\n");
+      List<List<Object>> expected = new ArrayList<>();
+      for (int row = 0; row < 5000; row++) {
+        List<Object> values = List.of(ids.get(), ids.get());
+        text.append(format.replace("%s", (String) values.get(0)))
+            .append(',')
+            .append(format.replace("%s", (String) values.get(1)));
+        text.append(seed % 2 == 0 ? "\n" : "\r\n").append(random.nextInt(period) == 0 ? "\n" : "");
+        expected.add(values);
+      }
+      MemoryInput input = MemoryInput.createEdges(text.toString());
+      assertRowsEqual(
+          seed, input.readRows(input.inspectInput(), random.nextInt(1000, 400_000)), expected);
     }
   }
 

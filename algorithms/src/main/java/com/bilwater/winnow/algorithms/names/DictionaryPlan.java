@@ -13,7 +13,7 @@ import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,14 +61,14 @@ record DictionaryPlan(
             Math.min(limits.slotCount(), MAX_MAP_TASK_COUNT));
 
     long tableCapacity = tableSize.getCapacity(TYPICAL_NAME_BYTES);
-    long shuffledNames =
-        nameCount > tableCapacity ? bindingCount : Math.min(bindingCount, mapTaskCount * nameCount);
-    long runsPerPartition = Math.max(mapTaskCount, shuffledNames / tableCapacity);
+    long runsPerPartition = Math.max(mapTaskCount, bindingCount / tableCapacity);
+    // A map task gives half of its memory to the partitions, or all of it.
+    long maxRegionCount = tableSize.getRequiredBytes() / (2 * NamePartitioner.MIN_REGION_BYTES);
     int partitionCount =
         Math.clamp(
-            Math.min(shuffledNames / MIN_TASK_RECORDS, MAX_SHUFFLE_RUN_COUNT / runsPerPartition),
+            Math.min(bindingCount / MIN_TASK_RECORDS, MAX_SHUFFLE_RUN_COUNT / runsPerPartition),
             1,
-            Math.min(limits.slotCount(), MAX_PARTITION_COUNT));
+            (int) Math.min(maxRegionCount, Math.min(limits.slotCount(), MAX_PARTITION_COUNT)));
     DictionaryPlan plan =
         new DictionaryPlan(
             hash,
@@ -117,18 +117,20 @@ record DictionaryPlan(
   }
 
   /**
-   * Reads a range of a task's inputs into {@code batch}, and passes each row's index in the batch
-   * to {@code visitor}. Returns false as soon as the visitor does.
+   * Reads a range of a task's inputs into {@code batch}, and passes it to {@code visitor}. Returns
+   * false as soon as the visitor does.
    */
-  boolean scanRows(
-      TaskContext context, int fromInput, int toInput, RecordBatch batch, IntPredicate visitor) {
+  boolean scanBatches(
+      TaskContext context,
+      int fromInput,
+      int toInput,
+      RecordBatch batch,
+      Predicate<RecordBatch> visitor) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     try (RecordReader reader = context.openInputs(fromInput, toInput, readerBytes, readerRecords)) {
       while (reader.readBatch(batch)) {
-        for (int row = 0; row < batch.getRowCount(); row++) {
-          if (!visitor.test(row)) {
-            return false;
-          }
+        if (!visitor.test(batch)) {
+          return false;
         }
       }
       return true;

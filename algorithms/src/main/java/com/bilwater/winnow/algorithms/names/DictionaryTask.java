@@ -1,8 +1,8 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.RecordBatch;
-import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.names.StringIdHasher;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -28,24 +28,23 @@ record DictionaryTask(DictionaryPlan plan, int partition) implements NameTask {
   private void writeHashRange(
       TaskContext context, NameTable table, NamePageWriter writer, long prefix, int prefixBits) {
     table.clearEntries(prefixBits);
+    StringIdHasher hasher = new StringIdHasher(plan.hash());
     RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
-    StringColumn names = batch.getStrings(0);
-    PrefetchedIds hashes = new PrefetchedIds(table, batch, row -> plan.hash().hashName(names, row));
+    long[] hashes = new long[batch.getCapacity()];
     boolean fits =
-        plan.scanRows(
+        plan.scanBatches(
             context,
             0,
             context.getInputs().size(),
             batch,
-            row -> {
-              long hash = hashes.getId(row);
-              return hash >>> (NameHash.BIT_COUNT - prefixBits) != prefix
-                  || table.addName(hash, names, row);
+            names -> {
+              hasher.computeIds(names.getStrings(0), names.getRowCount(), hashes);
+              return table.addNames(hashes, names.getStrings(0), names.getRowCount(), prefix);
             });
     if (fits) {
-      writer.writeNames(0, 0, _ -> true, context.startRun(OutputKind.ROUND_STATE, ALL_NAMES));
+      writer.writeNames(_ -> true, context.startRun(OutputKind.ROUND_STATE, ALL_NAMES));
       writer.writeNames(
-          0, 0, table::hasCollision, context.startRun(OutputKind.ROUND_STATE, COLLIDING_NAMES));
+          table::hasCollision, context.startRun(OutputKind.ROUND_STATE, COLLIDING_NAMES));
     } else if (prefixBits == NameHash.BIT_COUNT) {
       throw NameIds.createCollisionError();
     } else {

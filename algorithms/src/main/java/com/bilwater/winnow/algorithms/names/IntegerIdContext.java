@@ -1,9 +1,10 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
+import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.names.StringIdHasher;
 import com.bilwater.winnow.core.round.DelegatingTaskContext;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
@@ -44,7 +45,7 @@ final class IntegerIdContext extends DelegatingTaskContext {
       CollidingBindings bindings = new CollidingBindings(plan.hash(), ids, context, inputRunCount);
       converter = source -> new CorrectingReader(source, bindings);
     } else {
-      converter = source -> new TextIdReader(source, textTypes, ids);
+      converter = source -> new TextIdReader(source, textTypes, ids, plan.hash());
     }
     return new IntegerIdContext(
         context,
@@ -124,11 +125,12 @@ final class IntegerIdContext extends DelegatingTaskContext {
 
   private static final class TextIdReader extends ConvertingReader {
     private final NameIds ids;
-    private final Ipv4Parser parser = new Ipv4Parser();
+    private final StringIdHasher hasher;
     private RecordBatch namedEdges;
 
-    TextIdReader(RecordReader source, List<ColumnType> types, NameIds ids) {
+    TextIdReader(RecordReader source, List<ColumnType> types, NameIds ids, NameHash hash) {
       super(source);
+      hasher = new StringIdHasher(hash);
       this.ids = ids;
       namedEdges = new RecordBatch(types, 0);
     }
@@ -145,7 +147,7 @@ final class IntegerIdContext extends DelegatingTaskContext {
       int rowCount = namedEdges.getRowCount();
       for (int column = 0; column < types.size(); column++) {
         if (types.get(column) == ColumnType.STRING) {
-          ids.computeIds(parser, namedEdges.getStrings(column), rowCount, batch.getLongs(column));
+          ids.computeIds(hasher, namedEdges.getStrings(column), rowCount, batch.getLongs(column));
         } else {
           System.arraycopy(namedEdges.getDoubles(column), 0, batch.getDoubles(column), 0, rowCount);
         }

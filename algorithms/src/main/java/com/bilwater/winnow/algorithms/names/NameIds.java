@@ -1,13 +1,13 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.names.NameHash;
+import com.bilwater.winnow.core.names.StringIdHasher;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,8 +16,8 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The one-to-one map from a job's string ids to integers: {@link NameHash#computeIds}, except that
- * names that share a hash are numbered -1, -2 and so on, in sorted order.
+ * The one-to-one map from a job's string ids to integers: {@link StringIdHasher}, except that names
+ * that share a hash are numbered -1, -2 and so on, in sorted order.
  */
 final class NameIds {
   static final List<ColumnType> NAME_TYPES = List.of(ColumnType.STRING);
@@ -52,9 +52,9 @@ final class NameIds {
   }
 
   /** Stores the ids of the first {@code count} values, which may be addresses. */
-  void computeIds(Ipv4Parser parser, StringColumn values, int count, long[] ids) {
-    hash.computeIds(parser, values, count, ids);
-    for (int row = 0; row < count; row++) {
+  void computeIds(StringIdHasher hasher, StringColumn values, int count, long[] ids) {
+    hasher.computeIds(values, count, ids);
+    for (int row = 0; row < count && !collidingNames.isEmpty(); row++) {
       int index = findCollidingName(values, row);
       ids[row] = index >= 0 ? -1L - index : ids[row];
     }

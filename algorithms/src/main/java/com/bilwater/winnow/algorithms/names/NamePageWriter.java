@@ -10,7 +10,7 @@ import java.util.function.LongPredicate;
 final class NamePageWriter {
   private final RecordBatch page;
   private final NameTable table;
-  private final byte[] addressText = new byte[Ipv4Addresses.MAX_TEXT_BYTES];
+  private final byte[] addressText = new byte[Ipv4Addresses.MAX_TEXT_BYTES + Long.BYTES];
   private int pageNameBytes;
   private long totalNameBytes;
 
@@ -19,14 +19,14 @@ final class NamePageWriter {
     this.table = table;
   }
 
-  /** Sets {@code column} of the next row to the address or the resolved name of {@code id}. */
-  void setVertex(int column, long id) {
+  /** Sets {@code column} of the next row to the address {@code id}, or the name in {@code slot}. */
+  void setVertex(int column, long id, long slot) {
     if (Ipv4Addresses.isAddress(id)) {
-      StringColumn names = page.getStrings(column);
-      Ipv4Addresses.formatAddress(id, addressText, names, page.getRowCount());
-      pageNameBytes += names.getLength(page.getRowCount());
+      int length = Ipv4Addresses.writeAddress(addressText, 0, id);
+      page.getStrings(column).setValue(page.getRowCount(), addressText, 0, length);
+      pageNameBytes += length;
     } else {
-      setName(column, table.findIdSlot(id));
+      setName(column, slot);
     }
   }
 
@@ -47,11 +47,9 @@ final class NamePageWriter {
     }
   }
 
-  /** Writes the selected names of a {@linkplain NameTable#forEachSlot partition}, one per row. */
-  void writeNames(int partition, int bitCount, LongPredicate selectsSlot, RecordWriter run) {
+  /** Writes the selected names of the table, one per row. */
+  void writeNames(LongPredicate selectsSlot, RecordWriter run) {
     table.forEachSlot(
-        partition,
-        bitCount,
         slot -> {
           if (selectsSlot.test(slot)) {
             setName(0, slot);

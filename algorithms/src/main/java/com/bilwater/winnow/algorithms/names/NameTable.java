@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
  * An off-heap multimap from id to name with a fixed capacity. Its methods return false when it is
  * full, and callers then work in several passes, so no bound on the total name length is needed.
  *
- * <p>It uses linear probing on the high bits of a key. {@link #addName} takes a name's hash as the
+ * <p>It uses linear probing on the high bits of a key. {@link #addNames} takes a name's hash as the
  * key, so hashes with one prefix are adjacent. The methods for resolving ids hash them again: a
  * slice of a result that is sorted by id has a narrow range of them, which would form one cluster.
  */
@@ -78,7 +78,7 @@ final class NameTable {
   private final MemorySegment text;
   private final int slotBits;
   private final long slotMask;
-  private final long[] prefetchedBytes = new long[PREFETCHED_SLOT_COUNT];
+  private final long[] prefetchedValues = new long[PREFETCHED_SLOT_COUNT];
   private byte[] nameBuffer = new byte[256];
   private int prefixBits;
   private long entryCount;
@@ -100,8 +100,19 @@ final class NameTable {
     textEnd = FIRST_TEXT_OFFSET;
   }
 
-  /** Adds the name in {@code row} under {@code id}, unless it is present. */
-  boolean addName(long id, StringColumn names, int row) {
+  /** Adds the absent ones of {@code count} names whose hashes start with {@code prefix}. */
+  boolean addNames(long[] hashes, StringColumn names, int count, long prefix) {
+    for (int row = 0; row < count; row++) {
+      prefetchGroup(hashes, row, count, true);
+      if (hashes[row] >>> (NameHash.BIT_COUNT - prefixBits) == prefix
+          && !addName(hashes[row], names, row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean addName(long id, StringColumn names, int row) {
     long slot = findSlot(id);
     while (getTextOffset(slot) != EMPTY) {
       long offset = getTextOffset(slot);
@@ -116,26 +127,53 @@ final class NameTable {
     return occupySlot(slot, id) && storeName(slot, names, row);
   }
 
-  /** Adds {@code id} without a name, unless it is present. */
-  boolean addId(long id) {
-    long slot = findIdSlot(id);
-    return getTextOffset(slot) != EMPTY || occupySlot(slot, getIdKey(id));
+  /** Adds the absent ones of {@code count} ids without names. Replaces the ids with their keys. */
+  boolean addIds(long[] ids, int count) {
+    convertToKeys(ids, count);
+    for (int row = 0; row < count; row++) {
+      prefetchGroup(ids, row, count, false);
+      long slot = findSlot(ids[row]);
+      if (getTextOffset(slot) == EMPTY && !occupySlot(slot, ids[row])) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** Returns the key under which {@link #addId} stores {@code id}. */
-  static long getIdKey(long id) {
-    return Hashing.mixBits(id);
+  /** Stores the names of the ids that are present without one. Replaces the ids with their keys. */
+  boolean resolveIds(long[] ids, StringColumn names, int count) {
+    convertToKeys(ids, count);
+    for (int row = 0; row < count; row++) {
+      prefetchGroup(ids, row, count, false);
+      long slot = findSlot(ids[row]);
+      if (getTextOffset(slot) == UNNAMED && !storeName(slot, names, row)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** Returns the slot of an id that {@link #addId} has added. */
-  long findIdSlot(long id) {
-    return findSlot(getIdKey(id));
+  /** Finds the slots of {@code count} ids that {@link #addIds} has added, and loads their names. */
+  void findIdSlots(long[] ids, int count, long[] idSlots) {
+    System.arraycopy(ids, 0, idSlots, 0, count);
+    convertToKeys(idSlots, count);
+    for (int row = 0; row < count; row++) {
+      prefetchGroup(idSlots, row, count, false);
+      idSlots[row] = findSlot(idSlots[row]);
+    }
+    for (int start = 0; start < count; start += PREFETCHED_SLOT_COUNT) {
+      int groupSize = Math.min(PREFETCHED_SLOT_COUNT, count - start);
+      for (int index = 0; index < groupSize; index++) {
+        prefetchedValues[index] = getTextOffset(idSlots[start + index]);
+      }
+      prefetchNames(groupSize);
+    }
   }
 
-  /** Stores the name in {@code row} if the id with {@code idKey} is present without a name. */
-  boolean resolveId(long idKey, StringColumn names, int row) {
-    long slot = findSlot(idKey);
-    return getTextOffset(slot) != UNNAMED || storeName(slot, names, row);
+  private static void convertToKeys(long[] ids, int count) {
+    for (int row = 0; row < count; row++) {
+      ids[row] = Hashing.mixBits(ids[row]);
+    }
   }
 
   /** Returns the first slot with {@code id}, or the empty slot where it belongs. */
@@ -143,13 +181,30 @@ final class NameTable {
     return probeSlots(getHome(id), id);
   }
 
-  /** Loads the home slots of {@code count} ids and their names, with overlapping cache misses. */
-  void prefetchEntries(long[] ids, int count, long[] scratch) {
-    for (int index = 0; index < count; index++) {
-      scratch[index] = getTextOffset(getHome(ids[index]));
+  /** If {@code row} starts a group, loads its home slots, with overlapping cache misses. */
+  private void prefetchGroup(long[] keys, int row, int rowCount, boolean loadsNames) {
+    if (row % PREFETCHED_SLOT_COUNT == 0) {
+      int count = Math.min(PREFETCHED_SLOT_COUNT, rowCount - row);
+      prefetchSlots(keys, row, count);
+      prefetchNames(loadsNames ? count : 0);
     }
+  }
+
+  private void prefetchSlots(long[] keys, int startRow, int count) {
     for (int index = 0; index < count; index++) {
-      scratch[index] = text.get(JAVA_BYTE, scratch[index]);
+      prefetchedValues[index] = getTextOffset(getHome(keys[startRow + index]));
+    }
+  }
+
+  /**
+   * Loads the names at the offsets in {@link #prefetchedValues}, which may span two cache lines.
+   */
+  private void prefetchNames(int count) {
+    long lastOffset = text.byteSize() - 1;
+    for (int index = 0; index < count; index++) {
+      long offset = prefetchedValues[index];
+      prefetchedValues[index] =
+          text.get(JAVA_BYTE, offset) ^ text.get(JAVA_BYTE, Math.min(lastOffset, offset + 31));
     }
   }
 
@@ -163,28 +218,12 @@ final class NameTable {
     return getTextOffset(probeSlots(findSlot(id) + 1, id)) != EMPTY;
   }
 
-  /** Visits the slots of the names whose next {@code bitCount} hash bits are {@code partition}. */
-  void forEachSlot(int partition, int bitCount, LongConsumer visitor) {
-    long homeCount = 1L << (slotBits - bitCount);
-    long start = partition * homeCount;
-    int shift = NameHash.BIT_COUNT - prefixBits - bitCount;
-    for (long index = 0;
-        index <= slotMask && (index < homeCount || getTextOffset(start + index) != EMPTY);
-        index++) {
-      long slot = start + index;
-      if (index % PREFETCHED_SLOT_COUNT == 0) {
-        prefetchNames(slot);
-      }
-      if (getTextOffset(slot) > UNNAMED
-          && ((getId(slot) >>> shift) & ((1 << bitCount) - 1)) == partition) {
+  /** Visits the slots that have a name. */
+  void forEachSlot(LongConsumer visitor) {
+    for (long slot = 0; slot <= slotMask; slot++) {
+      if (getTextOffset(slot) > UNNAMED) {
         visitor.accept(slot);
       }
-    }
-  }
-
-  private void prefetchNames(long firstSlot) {
-    for (int index = 0; index < PREFETCHED_SLOT_COUNT; index++) {
-      prefetchedBytes[index] = text.get(JAVA_BYTE, getTextOffset(firstSlot + index));
     }
   }
 

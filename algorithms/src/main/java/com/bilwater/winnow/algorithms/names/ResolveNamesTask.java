@@ -4,15 +4,13 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.names.StringIdHasher;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * A map task that replaces the ids in a slice of a result table with names, keeping the row order.
@@ -26,6 +24,14 @@ import java.util.stream.IntStream;
  */
 record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRunCount)
     implements NameTask {
+  /** The slots and names of a batch stay in the CPU cache until they are copied. */
+  private static final int BATCH_ROWS = 256;
+
+  private interface RowVisitor {
+    /** Visits a range of a batch, which it may modify; returns false to stop the scan. */
+    boolean visitRows(RecordBatch rows, int fromRow, int toRow);
+  }
+
   /** Returns {@code table} with string ids, which {@code runs} hold. */
   static ResultTable createNamedTable(ResultTable table, List<Run> runs) {
     return new ResultTable(
@@ -44,16 +50,8 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
   public byte[] runTask(Algorithm graphAlgorithm, TaskContext context) {
     NameIds ids = new NameIds(plan.hash(), context, 0);
     NameTable table = new NameTable(context.getMemory(), plan.tableSize());
-    RecordBatch rows = new RecordBatch(types);
-    PrefetchedIds[] idKeys =
-        IntStream.range(0, types.size())
-            .filter(column -> types.get(column) == ColumnType.INT64)
-            .mapToObj(
-                column ->
-                    new PrefetchedIds(
-                        table, rows, row -> NameTable.getIdKey(rows.getLongs(column)[row])))
-            .toArray(PrefetchedIds[]::new);
-    int pageRows = (int) Math.min(rows.getCapacity(), plan.readerRecords());
+    long[][] slots = new long[types.size()][BATCH_ROWS];
+    int pageRows = (int) Math.min(RecordBatch.getMaxCapacity(types.size()), plan.readerRecords());
     NamePageWriter writer =
         new NamePageWriter(
             new RecordBatch(types.stream().map(ResolveNamesTask::getNamedType).toList(), pageRows),
@@ -65,17 +63,16 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
     while (start < rowCount) {
       long end = Math.min(rowCount, start + chunkRows);
       table.clearEntries(0);
-      if (scanSlice(context, start, end, rows, idKeys, row -> addIds(rows, row, table))
+      if (scanSlice(
+              context, start, end, (rows, fromRow, toRow) -> addIds(rows, fromRow, toRow, table))
           && resolveIds(context, ids, table)) {
         scanSlice(
             context,
             start,
             end,
-            rows,
-            idKeys,
-            row -> {
-              copyRow(rows, row, writer);
-              writer.finishRow(run);
+            (rows, fromRow, toRow) -> {
+              findSlots(rows, toRow, table, slots);
+              copyRows(rows, fromRow, toRow, slots, writer, run);
               return true;
             });
         start = end;
@@ -90,57 +87,77 @@ record ResolveNamesTask(DictionaryPlan plan, List<ColumnType> types, int sliceRu
   }
 
   /** Visits rows {@code start} to {@code end}, exclusive; returns whether all were accepted. */
-  private boolean scanSlice(
-      TaskContext context,
-      long start,
-      long end,
-      RecordBatch rows,
-      PrefetchedIds[] idKeys,
-      IntPredicate visitor) {
+  private boolean scanSlice(TaskContext context, long start, long end, RowVisitor visitor) {
     long[] position = {0};
-    plan.scanRows(
+    plan.scanBatches(
         context,
         0,
         sliceRunCount,
-        rows,
-        row -> {
-          for (PrefetchedIds keys : idKeys) {
-            keys.prefetchGroup(row);
+        new RecordBatch(types, BATCH_ROWS),
+        rows -> {
+          int fromRow = Math.clamp(start - position[0], 0, rows.getRowCount());
+          int toRow = Math.clamp(end - position[0], 0, rows.getRowCount());
+          if (fromRow < toRow && !visitor.visitRows(rows, fromRow, toRow)) {
+            return false;
           }
-          return (position[0] < start || visitor.test(row)) && ++position[0] < end;
+          position[0] += toRow;
+          return position[0] < end;
         });
     return position[0] == end;
   }
 
-  private boolean addIds(RecordBatch rows, int row, NameTable table) {
+  private boolean addIds(RecordBatch rows, int fromRow, int toRow, NameTable table) {
     for (int column = 0; column < types.size(); column++) {
-      if (types.get(column) == ColumnType.INT64 && !table.addId(rows.getLongs(column)[row])) {
-        return false;
+      if (types.get(column) == ColumnType.INT64) {
+        long[] ids = rows.getLongs(column);
+        System.arraycopy(ids, fromRow, ids, 0, toRow - fromRow);
+        if (!table.addIds(ids, toRow - fromRow)) {
+          return false;
+        }
       }
     }
     return true;
   }
 
-  private boolean resolveIds(TaskContext context, NameIds ids, NameTable table) {
+  private boolean resolveIds(TaskContext context, NameIds nameIds, NameTable table) {
+    StringIdHasher hasher = new StringIdHasher(plan.hash());
     RecordBatch batch = new RecordBatch(NameIds.NAME_TYPES);
-    StringColumn names = batch.getStrings(0);
-    PrefetchedIds idKeys =
-        new PrefetchedIds(table, batch, row -> NameTable.getIdKey(ids.getId(names, row)));
-    return plan.scanRows(
+    long[] ids = new long[batch.getCapacity()];
+    return plan.scanBatches(
         context,
         sliceRunCount,
         context.getInputs().size(),
         batch,
-        row -> table.resolveId(idKeys.getId(row), names, row));
+        names -> {
+          nameIds.computeIds(hasher, names.getStrings(0), names.getRowCount(), ids);
+          return table.resolveIds(ids, names.getStrings(0), names.getRowCount());
+        });
   }
 
-  private void copyRow(RecordBatch rows, int row, NamePageWriter writer) {
+  private void findSlots(RecordBatch rows, int rowCount, NameTable table, long[][] slots) {
     for (int column = 0; column < types.size(); column++) {
       if (types.get(column) == ColumnType.INT64) {
-        writer.setVertex(column, rows.getLongs(column)[row]);
-      } else {
-        writer.setNumber(column, rows.getDoubles(column)[row]);
+        table.findIdSlots(rows.getLongs(column), rowCount, slots[column]);
       }
+    }
+  }
+
+  private void copyRows(
+      RecordBatch rows,
+      int fromRow,
+      int toRow,
+      long[][] slots,
+      NamePageWriter writer,
+      RecordWriter run) {
+    for (int row = fromRow; row < toRow; row++) {
+      for (int column = 0; column < types.size(); column++) {
+        if (types.get(column) == ColumnType.INT64) {
+          writer.setVertex(column, rows.getLongs(column)[row], slots[column][row]);
+        } else {
+          writer.setNumber(column, rows.getDoubles(column)[row]);
+        }
+      }
+      writer.finishRow(run);
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.algorithms.testing.CheckedTaskMemory;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,9 +19,12 @@ class NameTableTest {
         new CheckedTaskMemory(Arena.ofConfined(), size.getRequiredBytes(), 1)) {
       NameTable table = new NameTable(memory, size);
       table.clearEntries(0);
-      for (long index = 0; index < 8000; index++) {
-        assertThat(table.addId(index << strideBits)).isTrue();
-        idCounts[(int) (table.findIdSlot(index << strideBits) >>> 10) % idCounts.length]++;
+      long[] ids = LongStream.range(0, 8000).map(index -> index << strideBits).toArray();
+      assertThat(table.addIds(ids.clone(), ids.length)).isTrue();
+      long[] slots = new long[ids.length];
+      table.findIdSlots(ids, ids.length, slots);
+      for (long slot : slots) {
+        idCounts[(int) (slot >>> 10) % idCounts.length]++;
       }
     }
 

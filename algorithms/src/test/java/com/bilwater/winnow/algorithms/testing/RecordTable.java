@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.util.ArrayList;
@@ -124,11 +123,7 @@ public final class RecordTable {
     for (int column = 0; column < types.size(); column++) {
       ColumnType batchType = batch.getTypes().get(column);
       if (types.get(column) == ColumnType.INT64 && batchType == ColumnType.STRING) {
-        byte[] text = new byte[Ipv4Addresses.MAX_TEXT_BYTES];
-        for (int row = 0; row < count; row++) {
-          Ipv4Addresses.formatAddress(
-              numbers[column][start + row], text, batch.getStrings(column), row);
-        }
+        batch.getStrings(column).setAddresses(0, count, numbers[column], start);
         continue;
       }
       assertEquals(types.get(column), batchType, "column type of the reader's batch");

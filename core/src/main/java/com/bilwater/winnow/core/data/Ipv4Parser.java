@@ -42,6 +42,7 @@ public final class Ipv4Parser {
   /** Not 0 where a value is no address. */
   private final long[] defects = new long[GROUP_ROWS];
 
+  private final int[] starts = new int[GROUP_ROWS + 1];
   private int count;
 
   /**
@@ -49,11 +50,16 @@ public final class Ipv4Parser {
    * Ipv4Addresses#NO_ADDRESS} for any other text.
    */
   public void parseAddresses(StringColumn values, int rowCount, long[] target) {
-    values.ensureCapacity(values.getOffset(rowCount) + READ_BYTES);
+    if (values.hasAddresses(rowCount)) {
+      System.arraycopy(values.getAddresses(), 0, target, 0, rowCount);
+      return;
+    }
+    byte[] bytes = values.getPaddedBytes(rowCount, READ_BYTES);
     for (int start = 0; start < rowCount; start += GROUP_ROWS) {
       count = Math.min(GROUP_ROWS, rowCount - start);
-      if (hasShortValue(values, start)) {
-        parseGroup(values, start);
+      values.copyOffsets(start, count + 1, starts);
+      if (hasShortValue()) {
+        parseGroup(bytes);
         System.arraycopy(first, 0, target, start, count);
       } else {
         Arrays.fill(target, start, start + count, Ipv4Addresses.NO_ADDRESS);
@@ -61,19 +67,19 @@ public final class Ipv4Parser {
     }
   }
 
-  private boolean hasShortValue(StringColumn values, int startRow) {
-    int row = 0;
-    while (row < count && values.getLength(startRow + row) > Ipv4Addresses.MAX_TEXT_BYTES) {
-      row++;
+  private boolean hasShortValue() {
+    int minLength = Integer.MAX_VALUE;
+    for (int row = 0; row < count; row++) {
+      minLength = Math.min(minLength, starts[row + 1] - starts[row]);
     }
-    return row < count;
+    return minLength <= Ipv4Addresses.MAX_TEXT_BYTES;
   }
 
-  private void parseGroup(StringColumn values, int startRow) {
-    loadWords(values, startRow);
+  private void parseGroup(byte[] bytes) {
+    loadWords(bytes);
     markDots(first);
     markDots(second);
-    loadOctets(values, startRow);
+    loadOctets(bytes);
     findNonDigits();
     combineDigits(first);
     combineDigits(second);
@@ -84,10 +90,9 @@ public final class Ipv4Parser {
     markDefects();
   }
 
-  private void loadWords(StringColumn values, int startRow) {
-    byte[] bytes = values.getBytes();
+  private void loadWords(byte[] bytes) {
     for (int row = 0; row < count; row++) {
-      int start = values.getOffset(startRow + row);
+      int start = starts[row];
       first[row] = (long) LONGS.get(bytes, start);
       second[row] = (long) LONGS.get(bytes, start + Long.BYTES);
     }
@@ -106,11 +111,10 @@ public final class Ipv4Parser {
    * Splits each value at its first three dots. Dots after its end, which belong to the next value,
    * or the three that are assumed after 16 bytes, leave the last octet without digits.
    */
-  private void loadOctets(StringColumn values, int startRow) {
-    byte[] bytes = values.getBytes();
+  private void loadOctets(byte[] bytes) {
     for (int row = 0; row < count; row++) {
-      int start = values.getOffset(startRow + row);
-      int length = values.getLength(startRow + row);
+      int start = starts[row];
+      int length = starts[row + 1] - start;
       int dots = (int) (first[row] | second[row] << Long.BYTES) | 0x70000;
       int secondStart = Integer.numberOfTrailingZeros(dots) + 1;
       dots &= dots - 1;

@@ -37,7 +37,7 @@ public final class InputStatisticsCollector {
   private long recordCount;
   private long bindingCount;
   private long nameBytes;
-  private long[] addresses = new long[0];
+
   private long minId = Long.MAX_VALUE;
   private long maxId = Long.MIN_VALUE;
 
@@ -70,11 +70,7 @@ public final class InputStatisticsCollector {
     int valueIndex = 0;
     for (int column = 0; column < types.size(); column++) {
       switch (types.get(column)) {
-        case INT64 -> {
-          long[] ids = batch.getLongs(column);
-          extendIdRange(ids, rowCount);
-          vertexSketches.forEach(sketch -> sketch.addLongs(ids, rowCount));
-        }
+        case INT64 -> addIds(batch.getLongs(column), rowCount);
         case FLOAT64 -> extendValueRange(valueIndex++, batch.getDoubles(column), rowCount);
         case STRING -> addAddresses(batch.getLongs(column), rowCount);
       }
@@ -83,18 +79,28 @@ public final class InputStatisticsCollector {
 
   /** The other ids are hashes, which may collide, so {@link #addBindings} counts their names. */
   private void addAddresses(long[] ids, int count) {
-    if (addresses.length < count) {
-      addresses = new long[count];
-    }
-    int addressCount = 0;
+    long union = 0;
+    long minimum = Long.MAX_VALUE;
     for (int row = 0; row < count; row++) {
-      addresses[addressCount] = ids[row];
-      addressCount += Ipv4Addresses.isAddress(ids[row]) ? 1 : 0;
+      union |= ids[row];
+      minimum = Math.min(minimum, ids[row]);
     }
-    extendIdRange(addresses, addressCount);
-    for (DistinctCountSketch sketch : vertexSketches) {
-      sketch.addLongs(addresses, addressCount);
+    if (Ipv4Addresses.isAddress(union)) {
+      addIds(ids, count);
+    } else if (Ipv4Addresses.isAddress(minimum)) {
+      long[] addresses = new long[count];
+      int addressCount = 0;
+      for (int row = 0; row < count; row++) {
+        addresses[addressCount] = ids[row];
+        addressCount += Ipv4Addresses.isAddress(ids[row]) ? 1 : 0;
+      }
+      addIds(addresses, addressCount);
     }
+  }
+
+  private void addIds(long[] ids, int count) {
+    extendIdRange(ids, count);
+    vertexSketches.forEach(sketch -> sketch.addLongs(ids, count));
   }
 
   public void addBindings(RecordBatch bindings) {

@@ -1,159 +1,245 @@
 package com.bilwater.winnow.core.names;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import com.bilwater.winnow.core.data.StringColumn;
-import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * An off-heap cache of the latest name of each hash, which empties itself when it is full.
+ * An off-heap cache of the latest name of each id, which empties itself when it is full. A lookup
+ * is exact, and takes one cache miss, because names are stored in the slots.
  *
- * <p>A slot holds the low 32 bits of a hash and the offset of a name. The first slot with those
- * bits is the hash's only entry, so a name that collides with an earlier one always replaces it.
+ * <p>A slot holds the name's 64-bit hash, then its words except the first, with its length in the
+ * last 2 bytes. The hash is a bijection of the first word when the length and the other words are
+ * given, so equal slots mean equal names. With linear probing, the first slot whose hash has the
+ * same id is the id's only entry, so a name that collides with an earlier one always replaces it.
+ *
+ * <p>All slots have one width. A longer name is never found, and slots widen once such names have
+ * missed more often than the entries would after emptying the cache.
  */
 final class NameCache {
-  /** The offset of an absent entry. */
-  static final int ABSENT = 0;
+  private static final int LENGTH_BYTES = 2;
+  private static final int LENGTH_SHIFT = Long.SIZE - LENGTH_BYTES * Byte.SIZE;
+  private static final int MIN_SLOT_WORDS = 2;
+  private static final long EMPTY = 0;
 
-  /** The most hashes of one call to {@link #findEntries}. */
-  static final int MAX_GROUP_SIZE = 512;
-
-  private static final int LOADED_ENTRY_BYTES = 30;
-  private static final int FIRST_TEXT_OFFSET = Character.BYTES;
+  /** The longest names of a group, which do not determine the width of the slots. */
+  private static final int OUTLIER_RATIO = 64;
 
   private final MemorySegment slots;
-  private final MemorySegment text;
-  private final int slotMask;
-  private final int maxEntryCount;
-  private final int[] pendingIndexes = new int[MAX_GROUP_SIZE];
-  private final long[] loadedValues = new long[MAX_GROUP_SIZE];
-  private int entryCount;
-  private int textEnd;
+
+  /** Hashes that have the same id are equal in these bits. */
+  private final long keyMask;
+
+  private final long[] offsets = new long[NameGroup.MAX_SIZE];
+  private final long[] differences = new long[NameGroup.MAX_SIZE];
+  private final int[] pendingIndexes = new int[NameGroup.MAX_SIZE];
+  private int slotWords;
+  private long slotBytes;
+  private long slotCount;
+  private long entryCount;
+  private long overlongCount;
   private long generation;
 
-  /** Allocates at most {@code byteCount} bytes, between a sixth and a third of them for slots. */
-  NameCache(TaskMemory memory, int byteCount) {
-    int slotBytes = Integer.highestOneBit(byteCount / 3);
-    slots = memory.allocateBytes("name cache slots", slotBytes);
-    text =
-        memory.allocateBytes(
-            "name cache text", (byteCount - slotBytes) & -TaskMemory.ALIGNMENT_BYTES);
-    slotMask = slotBytes / Long.BYTES - 1;
-    maxEntryCount = slotMask / 4 * 3;
-    clearEntries();
+  /** Uses {@code slots}, which it does not touch before {@link #chooseSlotWords}. */
+  NameCache(MemorySegment slots, NameHash hash) {
+    this.slots = slots;
+    keyMask = hash.mask() & ~Ipv4Addresses.ADDRESS_COUNT;
+  }
+
+  /** Widens the slots if that is due, and returns the words to load for the names of the groups. */
+  int chooseSlotWords(List<NameGroup> groups) {
+    if (slotWords == 0 || overlongCount > entryCount) {
+      long[] lengths =
+          groups.stream()
+              .flatMapToLong(group -> Arrays.stream(group.getLengths(), 0, group.getSize()))
+              .sorted()
+              .toArray();
+      long length = lengths[(lengths.length - 1) - lengths.length / OUTLIER_RATIO];
+      int wordCount =
+          Math.max(MIN_SLOT_WORDS, (int) Math.ceilDiv(length + LENGTH_BYTES, Long.BYTES));
+      overlongCount = 0;
+      if (wordCount > slotWords) {
+        slotWords = wordCount;
+        slotBytes = (long) slotWords * Long.BYTES;
+        slotCount = slots.byteSize() / slotBytes;
+        clearEntries();
+      }
+    }
+    return slotWords;
   }
 
   private void clearEntries() {
     slots.fill((byte) 0);
-    // No name is empty, so none equals the text of an absent entry.
-    text.set(JAVA_CHAR_UNALIGNED, ABSENT, (char) 0);
     entryCount = 0;
-    textEnd = FIRST_TEXT_OFFSET;
     generation++;
   }
 
-  /** Returns a number that changes whenever the offsets of {@link #findEntries} become invalid. */
+  /** Returns a number that changes whenever a name that was found may have been removed. */
   long getGeneration() {
     return generation;
   }
 
   /**
-   * Finds the text offsets of {@code count} hashes, and loads their cache lines. Loads have loops
-   * of their own, so that the cache misses overlap, and no loop has an unpredictable branch.
+   * Lists the indexes of the names that the cache lacks, and counts them. Loads have loops of their
+   * own, so that the cache misses overlap, and no loop has an unpredictable branch.
    */
-  void findEntries(long[] hashes, int count, int[] offsets) {
+  int findMisses(NameGroup group, int[] missIndexes) {
+    int count = group.getSize();
+    long[] hashes = group.getHashes();
+    computeHomes(hashes, count);
+    loadHashes(count);
+    for (int pendingCount = selectDisplaced(hashes, count); pendingCount > 0; ) {
+      loadNextHashes(pendingCount);
+      pendingCount = keepDisplaced(hashes, pendingCount);
+    }
+    combineHashes(hashes, count);
+    for (int word = 1; word < slotWords - 1; word++) {
+      compareWords(group.getWords(word), word * Long.BYTES, count);
+    }
+    return selectMisses(group.getWords(slotWords - 1), group.getLengths(), count, missIndexes);
+  }
+
+  private void computeHomes(long[] hashes, int count) {
     for (int index = 0; index < count; index++) {
-      pendingIndexes[index] = index;
-    }
-    for (int step = 0, pendingCount = count; pendingCount > 0; step++) {
-      loadSlots(hashes, pendingCount, step);
-      pendingCount = selectMismatches(hashes, pendingCount, offsets);
-    }
-    loadNames(offsets, count);
-  }
-
-  private void loadSlots(long[] hashes, int pendingCount, int step) {
-    for (int pending = 0; pending < pendingCount; pending++) {
-      int slot = (getHome(hashes[pendingIndexes[pending]]) + step) & slotMask;
-      loadedValues[pending] = slots.get(JAVA_LONG_UNALIGNED, (long) slot * Long.BYTES);
+      offsets[index] = getHome(hashes[index]);
     }
   }
 
-  /** Keeps the hashes pending whose slots belong to other hashes, and counts them. */
-  private int selectMismatches(long[] hashes, int pendingCount, int[] offsets) {
-    int mismatchCount = 0;
+  private void loadHashes(int count) {
+    for (int index = 0; index < count; index++) {
+      differences[index] = getWord(offsets[index]);
+    }
+  }
+
+  private int selectDisplaced(long[] hashes, int count) {
+    int pendingCount = 0;
+    for (int index = 0; index < count; index++) {
+      pendingIndexes[pendingCount] = index;
+      pendingCount += countOtherId(differences[index], hashes[index]);
+    }
+    return pendingCount;
+  }
+
+  private void loadNextHashes(int pendingCount) {
     for (int pending = 0; pending < pendingCount; pending++) {
       int index = pendingIndexes[pending];
-      long entry = loadedValues[pending];
-      offsets[index] = (int) entry;
-      pendingIndexes[mismatchCount] = index;
-      long difference = (entry ^ (hashes[index] << Integer.SIZE)) >>> Integer.SIZE;
-      mismatchCount += ((int) (-difference >> Integer.SIZE) & -(int) entry) >>> 31;
+      long offset = getNextOffset(offsets[index]);
+      offsets[index] = offset;
+      differences[index] = getWord(offset);
     }
-    return mismatchCount;
   }
 
-  /** Loads the first bytes of each entry, which may lie in two cache lines. */
-  private void loadNames(int[] offsets, int count) {
+  private int keepDisplaced(long[] hashes, int pendingCount) {
+    int keptCount = 0;
+    for (int pending = 0; pending < pendingCount; pending++) {
+      int index = pendingIndexes[pending];
+      pendingIndexes[keptCount] = index;
+      keptCount += countOtherId(differences[index], hashes[index]);
+    }
+    return keptCount;
+  }
+
+  /** Returns 1 if a slot with {@code storedHash} belongs to another id, and otherwise 0. */
+  private int countOtherId(long storedHash, long hash) {
+    return (int) ((-((storedHash ^ hash) & keyMask) & (storedHash | -storedHash)) >>> 63);
+  }
+
+  private void combineHashes(long[] hashes, int count) {
     for (int index = 0; index < count; index++) {
-      long offset = offsets[index];
-      loadedValues[index] =
-          text.get(JAVA_BYTE, offset) ^ text.get(JAVA_BYTE, offset + LOADED_ENTRY_BYTES - 1);
+      differences[index] ^= hashes[index];
     }
   }
 
-  /** Returns whether the entry at {@code offset} has the name in {@code row}. */
-  boolean hasName(int offset, StringColumn names, int row) {
-    int length = names.getLength(row);
-    return text.get(JAVA_CHAR_UNALIGNED, offset) == length
-        && NameWords.isEqual(
-            text, (long) offset + Character.BYTES, names.getBytes(), names.getOffset(row), length);
+  private void compareWords(long[] words, int wordOffset, int count) {
+    for (int index = 0; index < count; index++) {
+      differences[index] |= getWord(offsets[index] + wordOffset) ^ words[index];
+    }
   }
 
-  /**
-   * Makes the name in {@code row} the latest one of {@code hash}; returns false if it already was.
-   */
-  boolean putName(long hash, StringColumn names, int row) {
-    int slot = findSlot(hash);
-    int offset = (int) getSlot(slot);
-    if (hasName(offset, names, row)) {
-      return false;
+  private int selectMisses(long[] lastWords, long[] lengths, int count, int[] missIndexes) {
+    long wordOffset = slotBytes - Long.BYTES;
+    long maxLength = slotBytes - LENGTH_BYTES;
+    int missCount = 0;
+    for (int index = 0; index < count; index++) {
+      long difference =
+          differences[index]
+              | (getWord(offsets[index] + wordOffset)
+                  ^ addLength(lastWords[index], lengths[index]));
+      missIndexes[missCount] = index;
+      missCount += (int) ((difference | -difference | (maxLength - lengths[index])) >>> 63);
     }
-    int length = names.getLength(row);
-    if (entryCount == maxEntryCount
-        || textEnd + Character.BYTES + length > text.byteSize() - LOADED_ENTRY_BYTES) {
+    return missCount;
+  }
+
+  /** The result is never 0, so no name equals an empty or invalidated slot. */
+  private static long addLength(long lastWord, long length) {
+    return lastWord | (length + 1) << LENGTH_SHIFT;
+  }
+
+  /** Makes a name of {@code group} the latest one of its id; returns false if it already was. */
+  boolean putName(NameGroup group, int index) {
+    long hash = group.getHashes()[index];
+    long offset = findSlot(hash);
+    boolean occupied = getWord(offset) != EMPTY;
+    if (group.getLengths()[index] > slotBytes - LENGTH_BYTES || hash == EMPTY) {
+      overlongCount++;
+      if (occupied) {
+        setWord(offset + slotBytes - Long.BYTES, 0);
+        generation++;
+      }
+      return true;
+    }
+    if (!occupied && 4 * ++entryCount > 3 * slotCount) {
       clearEntries();
-      slot = findSlot(hash);
-    } else if (offset != ABSENT) {
-      generation++;
+      return putName(group, index);
     }
-    slots.setAtIndex(JAVA_LONG_UNALIGNED, slot, hash << Integer.SIZE | textEnd);
-    text.set(JAVA_CHAR_UNALIGNED, textEnd, (char) length);
-    NameWords.writeName(
-        text, (long) textEnd + Character.BYTES, names.getBytes(), names.getOffset(row), length);
-    textEnd += Character.BYTES + length;
-    entryCount++;
-    return true;
-  }
-
-  /** Returns the slot of {@code hash}, or the empty slot where it belongs. */
-  private int findSlot(long hash) {
-    int slot = getHome(hash);
-    for (long entry = getSlot(slot); entry != 0 && (int) (entry >>> Integer.SIZE) != (int) hash; ) {
-      slot = (slot + 1) & slotMask;
-      entry = getSlot(slot);
+    long changedBits = replaceWord(offset, hash);
+    for (int word = 1; word < slotWords - 1; word++) {
+      changedBits |= replaceWord(offset + (long) word * Long.BYTES, group.getWords(word)[index]);
     }
-    return slot;
+    changedBits |=
+        replaceWord(
+            offset + slotBytes - Long.BYTES,
+            addLength(group.getWords(slotWords - 1)[index], group.getLengths()[index]));
+    generation += occupied && changedBits != 0 ? 1 : 0;
+    return changedBits != 0;
   }
 
-  private int getHome(long hash) {
-    return (int) (hash >>> Integer.SIZE) & slotMask;
+  /** Returns the offset of the slot of {@code hash}, or of the empty slot where it belongs. */
+  private long findSlot(long hash) {
+    long offset = getHome(hash);
+    while (countOtherId(getWord(offset), hash) > 0) {
+      offset = getNextOffset(offset);
+    }
+    return offset;
   }
 
-  private long getSlot(int slot) {
-    return slots.getAtIndex(JAVA_LONG_UNALIGNED, slot);
+  private long getHome(long hash) {
+    long key = hash & keyMask;
+    // Pairs of slots start together, so that the second probe is often in the same cache line.
+    return (((((key ^ (key >>> 31)) & 0xffffffffL) * slotCount) >>> Integer.SIZE) & -2) * slotBytes;
+  }
+
+  private long getNextOffset(long offset) {
+    long nextOffset = offset + slotBytes;
+    return nextOffset == slotCount * slotBytes ? 0 : nextOffset;
+  }
+
+  /** Returns the bits that changed. */
+  private long replaceWord(long offset, long word) {
+    long previousWord = getWord(offset);
+    setWord(offset, word);
+    return previousWord ^ word;
+  }
+
+  private long getWord(long offset) {
+    return slots.get(JAVA_LONG_UNALIGNED, offset);
+  }
+
+  private void setWord(long offset, long word) {
+    slots.set(JAVA_LONG_UNALIGNED, offset, word);
   }
 }

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.core.names;
 
 import com.bilwater.winnow.core.data.Ipv4Addresses;
-import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.hash.Hashing;
 
@@ -21,26 +20,22 @@ public record NameHash(long key, long mask) {
   }
 
   public long hashName(StringColumn names, int row) {
-    long hash =
-        Hashing.hashBytes(key, names.getBytes(), names.getOffset(row), names.getLength(row)) & mask;
-    return Ipv4Addresses.isAddress(hash) ? hash + Ipv4Addresses.ADDRESS_COUNT : hash;
+    return convertToId(
+        Hashing.hashBytes(key, names.getBytes(), names.getOffset(row), names.getLength(row)));
   }
 
-  /**
-   * Stores the id of each of the first {@code count} values: the number of an address, or the hash
-   * of any other string.
-   *
-   * @return the bitwise OR of the ids
-   */
-  public long computeIds(Ipv4Parser parser, StringColumn values, int count, long[] ids) {
-    parser.parseAddresses(values, count, ids);
-    long union = 0;
-    for (int row = 0; row < count; row++) {
-      if (ids[row] == Ipv4Addresses.NO_ADDRESS) {
-        ids[row] = hashName(values, row);
-      }
-      union |= ids[row];
+  /** Returns the id of a name with the 64-bit {@code hash}. */
+  long convertToId(long hash) {
+    long id = hash & mask;
+    return id | (((id - Ipv4Addresses.ADDRESS_COUNT) >> 63) & Ipv4Addresses.ADDRESS_COUNT);
+  }
+
+  /** Stores the ids of the names of {@code group} where {@code ids} has no address. */
+  void storeIds(NameGroup group, long[] ids, int startRow) {
+    long[] hashes = group.getHashes();
+    for (int index = 0; index < group.getSize(); index++) {
+      long address = ids[startRow + index];
+      ids[startRow + index] = address ^ ((address ^ convertToId(hashes[index])) & (address >> 63));
     }
-    return union;
   }
 }

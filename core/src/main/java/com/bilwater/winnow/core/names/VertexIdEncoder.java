@@ -6,14 +6,14 @@ import com.bilwater.winnow.core.data.Ipv4Parser;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.data.StringColumn;
-import com.bilwater.winnow.core.round.StackMemory;
 import com.bilwater.winnow.core.round.TaskMemory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the string ids of one load task's edges with {@linkplain NameHash#computeIds integers},
+ * Replaces the string ids of one load task's edges with {@linkplain StringIdHasher integers},
  * without losing information.
  *
  * <p>An address needs nothing else. For names, a second stream holds <em>bindings</em>: a name and
@@ -28,22 +28,27 @@ public final class VertexIdEncoder implements RecordWriter {
   public static final int MIN_CACHE_BYTES = 64 << 10;
   public static final int MAX_CACHE_BYTES = 1 << 30;
 
-  private static final int GROUP_ROWS = NameCache.MAX_GROUP_SIZE / 2;
+  private static final int ID_COLUMN_COUNT = 2;
 
   private final NameHash hash;
-  private final Supplier<NameCache> cacheFactory;
+  private final NameCache cache;
   private final RecordWriter edgeWriter;
   private final RecordWriter bindingWriter;
   private final RecordBatch edges;
   private final Ipv4Parser parser = new Ipv4Parser();
   private final RecordBatch bindings = new RecordBatch(BINDING_TYPES);
 
-  // The endpoints of a group of rows that are names, in position order.
-  private final long[] hashes = new long[2 * GROUP_ROWS];
-  private final int[] positions = new int[2 * GROUP_ROWS];
-  private final int[] offsets = new int[2 * GROUP_ROWS];
+  private final NameGroup[] groups = new NameGroup[ID_COLUMN_COUNT];
 
-  private @Nullable NameCache cache;
+  // The columns of the current batch that have names, and their groups.
+  private final boolean[] hasNames = new boolean[ID_COLUMN_COUNT];
+  private final List<NameGroup> nameGroups = new ArrayList<>();
+
+  private final int[] missIndexes = new int[NameGroup.MAX_SIZE];
+
+  /** The endpoints of a group of rows that may need a binding, by position in the group. */
+  private final BitSet misses = new BitSet(ID_COLUMN_COUNT * NameGroup.MAX_SIZE);
+
   private long rowCount;
 
   /**
@@ -60,9 +65,8 @@ public final class VertexIdEncoder implements RecordWriter {
     this.edgeWriter = edgeWriter;
     this.bindingWriter = bindingWriter;
     edges = new RecordBatch(getEncodedTypes(types));
-    // An input of addresses never touches the memory.
-    TaskMemory cacheMemory = new StackMemory(memory.allocateBytes("name cache", cacheBytes));
-    cacheFactory = () -> new NameCache(cacheMemory, cacheBytes);
+    cache = new NameCache(memory.allocateBytes("name cache", cacheBytes), hash);
+    Arrays.setAll(groups, _ -> new NameGroup(hash.key()));
   }
 
   /** Returns the stored types of an input with the column types {@code types}. */
@@ -73,18 +77,21 @@ public final class VertexIdEncoder implements RecordWriter {
   @Override
   public void writeBatch(RecordBatch batch) {
     int count = batch.getRowCount();
-    long idUnion =
-        hash.computeIds(parser, batch.getStrings(0), count, edges.getLongs(0))
-            | hash.computeIds(parser, batch.getStrings(1), count, edges.getLongs(1));
-    if (!Ipv4Addresses.isAddress(idUnion)) {
-      if (cache == null) {
-        cache = cacheFactory.get();
-      }
-      for (int start = 0; start < count; start += GROUP_ROWS) {
-        bindNames(cache, batch, selectNames(start, Math.min(count, start + GROUP_ROWS)));
+    nameGroups.clear();
+    for (int column = 0; column < ID_COLUMN_COUNT; column++) {
+      StringColumn values = batch.getStrings(column);
+      parser.parseAddresses(values, count, edges.getLongs(column));
+      hasNames[column] = !values.hasAddresses(count) && containsName(edges.getLongs(column), count);
+      if (hasNames[column]) {
+        nameGroups.add(groups[column]);
       }
     }
-    for (int column = 2; column < batch.getTypes().size(); column++) {
+    for (int start = 0; start < count && !nameGroups.isEmpty(); start += NameGroup.MAX_SIZE) {
+      int groupSize = Math.min(NameGroup.MAX_SIZE, count - start);
+      hashNames(batch, start, groupSize);
+      bindNames(batch, start, groupSize);
+    }
+    for (int column = ID_COLUMN_COUNT; column < batch.getTypes().size(); column++) {
       System.arraycopy(batch.getDoubles(column), 0, edges.getDoubles(column), 0, count);
     }
     edges.setRowCount(count);
@@ -92,43 +99,61 @@ public final class VertexIdEncoder implements RecordWriter {
     rowCount += count;
   }
 
-  private int selectNames(int startRow, int endRow) {
-    long[] sources = edges.getLongs(0);
-    long[] targets = edges.getLongs(1);
-    int count = 0;
-    for (int row = startRow; row < endRow; row++) {
-      hashes[count] = sources[row];
-      positions[count] = 2 * row;
-      count += Long.signum(sources[row] >>> Integer.SIZE);
-      hashes[count] = targets[row];
-      positions[count] = 2 * row + 1;
-      count += Long.signum(targets[row] >>> Integer.SIZE);
+  private static boolean containsName(long[] addresses, int count) {
+    int row = 0;
+    while (row < count && addresses[row] != Ipv4Addresses.NO_ADDRESS) {
+      row++;
     }
-    return count;
+    return row < count;
   }
 
-  private void bindNames(NameCache names, RecordBatch batch, int count) {
-    names.findEntries(hashes, count, offsets);
-    long generation = names.getGeneration();
-    StringColumn[] columns = {batch.getStrings(0), batch.getStrings(1)};
-    for (int index = 0; index < count; index++) {
-      StringColumn column = columns[positions[index] & 1];
-      int row = positions[index] >>> 1;
-      if (names.getGeneration() != generation || !names.hasName(offsets[index], column, row)) {
-        bindName(names, column, index);
+  /** Stores the ids of the names in {@code count} rows, and sets their {@link #misses}. */
+  private void hashNames(RecordBatch batch, int startRow, int count) {
+    for (int column = 0; column < ID_COLUMN_COUNT; column++) {
+      if (hasNames[column]) {
+        groups[column].selectNames(batch.getStrings(column), startRow, count);
+      }
+    }
+    int wordCount = cache.chooseSlotWords(nameGroups);
+    misses.clear();
+    for (int column = 0; column < ID_COLUMN_COUNT; column++) {
+      if (hasNames[column]) {
+        NameGroup group = groups[column];
+        group.hashNames(
+            batch.getStrings(column).getPaddedBytes(startRow + count, wordCount * Long.BYTES),
+            wordCount);
+        hash.storeIds(group, edges.getLongs(column), startRow);
+        int missCount = cache.findMisses(group, missIndexes);
+        for (int miss = 0; miss < missCount; miss++) {
+          misses.set(ID_COLUMN_COUNT * missIndexes[miss] + column);
+        }
       }
     }
   }
 
-  private void bindName(NameCache names, StringColumn column, int index) {
-    int row = positions[index] >>> 1;
-    if (!names.putName(hashes[index], column, row)) {
-      return;
+  /** Visits the misses in order. Once one has removed a name, all later endpoints are checked. */
+  private void bindNames(RecordBatch batch, int startRow, int count) {
+    long generation = cache.getGeneration();
+    for (int position = misses.nextSetBit(0);
+        position >= 0;
+        position = misses.nextSetBit(position + 1)) {
+      int index = position / ID_COLUMN_COUNT;
+      int column = position % ID_COLUMN_COUNT;
+      if (!Ipv4Addresses.isAddress(edges.getLongs(column)[startRow + index])
+          && cache.putName(groups[column], index)) {
+        writeBinding(batch.getStrings(column), startRow + index, column);
+        if (cache.getGeneration() != generation) {
+          misses.set(position, ID_COLUMN_COUNT * count);
+        }
+      }
     }
+  }
+
+  private void writeBinding(StringColumn names, int row, int column) {
     int binding = bindings.getRowCount();
     StringColumn boundNames = bindings.getStrings(0);
-    boundNames.setValue(binding, column.getBytes(), column.getOffset(row), column.getLength(row));
-    bindings.getLongs(1)[binding] = 2 * rowCount + positions[index];
+    boundNames.setValue(binding, names.getBytes(), names.getOffset(row), names.getLength(row));
+    bindings.getLongs(1)[binding] = ID_COLUMN_COUNT * (rowCount + row) + column;
     bindings.setRowCount(binding + 1);
     if (binding + 1 == bindings.getCapacity()
         || boundNames.getOffset(binding + 1) >= RecordBatch.MAX_STRING_BYTES) {

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.core.page;
 
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.lang.foreign.MemorySegment;
@@ -48,7 +47,7 @@ public final class PageDecoder {
 
   /**
    * Replaces the contents of {@code batch} with as many of the remaining rows as it holds. An INT64
-   * column of the page that is a STRING column of the batch holds {@link Ipv4Addresses}.
+   * column of the page that is a STRING column of the batch holds IPv4 addresses.
    *
    * @throws IllegalArgumentException if the column types of the batch and the page differ
    */
@@ -87,7 +86,7 @@ public final class PageDecoder {
       if (type == ColumnType.FLOAT64) {
         decodeDoubles(header, integers, count, offset, batch.getDoubles(column));
       } else if (addresses) {
-        formatAddresses(integers, count, batch.getStrings(column));
+        batch.getStrings(column).setAddresses(0, count, integers, 0);
       } else if (type == ColumnType.STRING) {
         StringColumn strings = batch.getStrings(column);
         strings.setValues(integers, count, page, offset + prefixSums[column]);
@@ -97,13 +96,6 @@ public final class PageDecoder {
     }
     nextRow += count;
     batch.setRowCount(count);
-  }
-
-  private static void formatAddresses(long[] addresses, int count, StringColumn strings) {
-    byte[] text = new byte[Ipv4Addresses.MAX_TEXT_BYTES];
-    for (int row = 0; row < count; row++) {
-      Ipv4Addresses.formatAddress(addresses[row], text, strings, row);
-    }
   }
 
   private void decodeDoubles(

@@ -1,7 +1,9 @@
 package com.bilwater.winnow.core.result;
 
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.StringColumn;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,12 +11,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Formats numeric CSV rows one column at a time, in loops that the compiler vectorizes. The text
- * equals that of {@link NumberFormatter}.
+ * Formats CSV rows one column at a time, in loops that the compiler vectorizes. The text equals
+ * that of {@link NumberFormatter}.
  *
- * <p>A value becomes a few fragments: a sign, groups of 7 digits, and a fraction. A fragment is a
- * word of up to 8 adjacent characters, the first in the lowest byte, with zero bytes around them.
- * Only the concatenation of the fragments is sequential.
+ * <p>A value becomes a few fragments: a sign, groups of 7 digits, a fraction, two octets of an
+ * address, or 8 bytes of a string. A fragment is a word of up to 8 adjacent characters, the first
+ * in the lowest byte, with zero bytes around them. Only the concatenation of the fragments is
+ * sequential.
  */
 final class ColumnarFormatter {
   static final int MAX_ROWS = 1024;
@@ -22,14 +25,11 @@ final class ColumnarFormatter {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Bounds the scratch arrays to about 200 KiB. */
+  /** Bounds the scratch arrays to about 200 KiB, or 400 KiB with strings. */
   private static final int MAX_COLUMNS = 3;
 
   private static final int MAX_COLUMN_FRAGMENTS = 4;
-  private static final int MAX_VALUE_BYTES = 21;
-
-  /** The space that {@link #writeRows} needs. */
-  static final int MAX_BYTES = MAX_ROWS * MAX_COLUMNS * MAX_VALUE_BYTES + Long.BYTES;
+  private static final int MAX_STRING_FRAGMENTS = 8;
 
   private static final long GROUP_RADIX = 10_000_000;
   private static final double FRACTION_RADIX = 1e6;
@@ -49,24 +49,31 @@ final class ColumnarFormatter {
   private final long[] precedingDigits = new long[MAX_ROWS];
   private final double[] doubles = new double[MAX_ROWS];
   private final double[] roundedDoubles = new double[MAX_ROWS];
+  private final int[] offsets = new int[MAX_ROWS + 1];
   private int fragmentCount;
   private int rowCount;
 
   ColumnarFormatter(List<ColumnType> types) {
     this.types = types;
-    fragments = new long[types.size() * MAX_COLUMN_FRAGMENTS][MAX_ROWS];
+    fragments =
+        new long
+            [types.stream()
+                .mapToInt(
+                    type -> type == ColumnType.STRING ? MAX_STRING_FRAGMENTS : MAX_COLUMN_FRAGMENTS)
+                .sum()]
+            [MAX_ROWS];
     rowMajorFragments = new long[fragments.length * MAX_ROWS];
   }
 
   static boolean supportsTypes(List<ColumnType> types) {
-    return types.size() <= MAX_COLUMNS && !types.contains(ColumnType.STRING);
+    return types.size() <= MAX_COLUMNS;
   }
 
   /**
    * Prepares at most {@link #MAX_ROWS} rows for {@link #writeRows}.
    *
-   * @return false if an integer is {@link Long#MIN_VALUE}, or a double has more than 6 decimals or
-   *     more than 9 integer digits
+   * @return false if an integer is {@link Long#MIN_VALUE}, a string has 64 bytes or may need
+   *     quotes, or a double has more than 6 decimals or more than 9 integer digits
    */
   boolean formatRows(RecordBatch batch, int firstRow, int count) {
     rowCount = count;
@@ -74,7 +81,9 @@ final class ColumnarFormatter {
     for (int column = 0; column < types.size(); column++) {
       long separator = column == types.size() - 1 ? '\n' : ',';
       boolean formatted;
-      if (types.get(column) == ColumnType.INT64) {
+      if (types.get(column) == ColumnType.STRING) {
+        formatted = formatStrings(batch.getStrings(column), firstRow, separator);
+      } else if (types.get(column) == ColumnType.INT64) {
         System.arraycopy(batch.getLongs(column), firstRow, magnitudes, 0, count);
         formatted = formatIntegers(separator);
       } else {
@@ -86,6 +95,57 @@ final class ColumnarFormatter {
       }
     }
     return true;
+  }
+
+  private boolean formatStrings(StringColumn strings, int firstRow, long separator) {
+    if (strings.hasAddresses(firstRow + rowCount)) {
+      System.arraycopy(strings.getAddresses(), firstRow, magnitudes, 0, rowCount);
+      formatOctets(Short.SIZE, '.', fragments[fragmentCount++]);
+      formatOctets(0, separator, fragments[fragmentCount++]);
+      return Ipv4Addresses.isAddress(combineBits(magnitudes));
+    }
+    byte[] bytes = strings.getPaddedBytes(firstRow + rowCount, MAX_STRING_FRAGMENTS * Long.BYTES);
+    strings.copyOffsets(firstRow, rowCount + 1, offsets);
+    int wordCount = measurePlainStrings(bytes) / Long.BYTES + 1;
+    if (wordCount > MAX_STRING_FRAGMENTS
+        || !CsvWriter.hasOnlyBytesAboveComma(bytes, offsets[0], offsets[rowCount])) {
+      return false;
+    }
+    for (int word = 0; word < wordCount; word++) {
+      loadFragments(bytes, word * Long.BYTES, separator, fragments[fragmentCount++]);
+    }
+    return true;
+  }
+
+  private void formatOctets(int shift, long suffix, long[] words) {
+    for (int row = 0; row < rowCount; row++) {
+      words[row] = Ipv4Addresses.formatOctets((int) magnitudes[row] >>> shift, suffix);
+    }
+  }
+
+  /** Returns the greatest length, or an excessive one if a string is empty or starts specially. */
+  private int measurePlainStrings(byte[] bytes) {
+    int maxLength = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int length = offsets[row + 1] - offsets[row];
+      if (length == 0 || CsvWriter.isSpecialFirstByte(bytes[offsets[row]])) {
+        return Integer.MAX_VALUE;
+      }
+      maxLength = Math.max(maxLength, length);
+    }
+    return maxLength;
+  }
+
+  /** Loads the word at {@code offset} of each string, as if {@code separator} ended it. */
+  private void loadFragments(byte[] bytes, int offset, long separator, long[] words) {
+    for (int row = 0; row < rowCount; row++) {
+      int start = offsets[row] + offset;
+      long length = (long) offsets[row + 1] - start;
+      long endBit = (1L << (length * Byte.SIZE)) & ((length - Long.BYTES) >> 63);
+      words[row] =
+          (((long) WORDS.get(bytes, start) & (endBit - 1)) | (endBit * separator))
+              & ~(length >> 63);
+    }
   }
 
   private boolean formatIntegers(long separator) {
@@ -245,6 +305,11 @@ final class ColumnarFormatter {
       masks[row] =
           (((fractions[row] >>> Byte.SIZE) | POINT_AND_ZEROS) & mask) | ((mask + 1) * separator);
     }
+  }
+
+  /** Returns the space that {@link #writeRows} needs. */
+  int getMaxByteCount() {
+    return (rowCount * fragmentCount + 1) * Long.BYTES;
   }
 
   /** Writes the formatted rows at {@code position} and returns the end position. */

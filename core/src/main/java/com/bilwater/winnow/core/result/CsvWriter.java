@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * is quoted if a reader could otherwise split it, trim it or take it for a comment.
  */
 public final class CsvWriter implements ResultWriter {
-  private static final int BUFFER_BYTES = 2 * ColumnarFormatter.MAX_BYTES;
+  private static final int BUFFER_BYTES = 128 << 10;
   private static final long ONES = 0x0101010101010101L;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -85,7 +85,7 @@ public final class CsvWriter implements ResultWriter {
     for (int start = 0; start < batch.getRowCount(); start += ColumnarFormatter.MAX_ROWS) {
       int rowCount = Math.min(ColumnarFormatter.MAX_ROWS, batch.getRowCount() - start);
       if (columnarFormatter != null && columnarFormatter.formatRows(batch, start, rowCount)) {
-        reserveBytes(ColumnarFormatter.MAX_BYTES);
+        reserveBytes(columnarFormatter.getMaxByteCount());
         position = columnarFormatter.writeRows(buffer, position);
       } else {
         for (int row = start; row < start + rowCount; row++) {
@@ -137,7 +137,7 @@ public final class CsvWriter implements ResultWriter {
     if (start == end || isSpecialFirstByte(bytes[start]) || bytes[end - 1] == ' ') {
       return true;
     }
-    if (end - start >= Long.BYTES && hasOnlyBytesAboveComma(bytes, start, end)) {
+    if (hasOnlyBytesAboveComma(bytes, start, end)) {
       return false;
     }
     for (int index = start; index < end; index++) {
@@ -149,12 +149,15 @@ public final class CsvWriter implements ResultWriter {
     return false;
   }
 
-  private static boolean isSpecialFirstByte(byte value) {
+  static boolean isSpecialFirstByte(byte value) {
     return value == ' ' || value == '#' || value == '%' || value == '`' || value == '/';
   }
 
-  /** Checks at least 8 bytes, a word at a time. It holds for host names and addresses. */
-  private static boolean hasOnlyBytesAboveComma(byte[] bytes, int start, int end) {
+  /** Checks a word at a time, and is false for fewer bytes. It holds for host names. */
+  static boolean hasOnlyBytesAboveComma(byte[] bytes, int start, int end) {
+    if (end - start < Long.BYTES) {
+      return false;
+    }
     long borrows = 0;
     for (int index = start; index < end; index += Long.BYTES) {
       long word = (long) WORDS.get(bytes, Math.min(index, end - Long.BYTES));

@@ -46,8 +46,7 @@ class Ipv4AddressesTest {
             addresses[row] != Ipv4Addresses.NO_ADDRESS,
             texts[row]);
         if (addresses[row] != Ipv4Addresses.NO_ADDRESS) {
-          Ipv4Addresses.formatAddress(
-              addresses[row], new byte[Ipv4Addresses.MAX_TEXT_BYTES], formatted, 0);
+          formatted.setAddresses(0, 1, addresses, row);
           assertEquals(
               texts[row], new String(formatted.getBytes(), 0, formatted.getLength(0), UTF_8));
         }

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,45 @@ class CsvWriterTest {
       int rowCount = Math.min(batch.getRowCount(), ColumnarFormatter.MAX_ROWS);
       assertThat(new ColumnarFormatter(batch.getTypes()).formatRows(batch, 0, rowCount)).isTrue();
       assertThat(formatBatch()).as("seed %d", seed).isEqualTo(expected.toString());
+    }
+  }
+
+  @Test
+  void formatsAddressesAndStringsOfEveryLength() {
+    List<Column> columns =
+        List.of(new Column("address", ColumnType.STRING), new Column("name", ColumnType.STRING));
+    RecordBatch rows = new RecordBatch(Column.getTypes(columns));
+    List<String> quotedNames = List.of("", "/a", "a,b", "#a", " a", "a\tb");
+    for (int maxLength = 1; maxLength < 80; maxLength++) {
+      SplittableRandom random = new SplittableRandom(maxLength);
+      rows.setRowCount(random.nextInt(1, 2 * ColumnarFormatter.MAX_ROWS));
+      StringBuilder expected = new StringBuilder();
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        byte[] octets = new byte[Integer.BYTES];
+        random.nextBytes(octets);
+        long[] address = {Integer.toUnsignedLong(ByteBuffer.wrap(octets).getInt())};
+        rows.getStrings(0).setAddresses(row, 1, address, 0);
+        boolean quoted = random.nextInt(3000) == 0;
+        String name =
+            quoted
+                ? quotedNames.get(maxLength % quotedNames.size())
+                : "é.-0".repeat(20).substring(80 - random.nextInt(1, maxLength + 1));
+        byte[] bytes = name.getBytes(UTF_8);
+        rows.getStrings(1).setValue(row, bytes, 0, bytes.length);
+        for (int index = 0; index < octets.length; index++) {
+          expected.append(Byte.toUnsignedInt(octets[index])).append(index < 3 ? '.' : ',');
+        }
+        expected.append(quoted ? '"' + name + '"' : name).append('\n');
+      }
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      CsvWriter writer = new CsvWriter(columns, output);
+
+      writer.writeBatch(rows);
+      writer.finish();
+
+      assertThat(output.toString(UTF_8))
+          .as("maxLength %d", maxLength)
+          .isEqualTo(expected.toString());
     }
   }
 

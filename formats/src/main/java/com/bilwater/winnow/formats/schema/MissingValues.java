@@ -30,7 +30,7 @@ public final class MissingValues {
     return switch (batch.getTypes().get(column)) {
       case INT64 -> batch.getLongs(column)[row] == MISSING_ID;
       case FLOAT64 -> !Double.isFinite(batch.getDoubles(column)[row]);
-      case STRING -> batch.getStrings(column).getLength(row) == 0;
+      case STRING -> batch.getStrings(column).isEmpty(row);
     };
   }
 }

@@ -8,11 +8,13 @@ import static com.bilwater.winnow.formats.text.FieldBounds.ENDS;
 import static com.bilwater.winnow.formats.text.FieldBounds.STARTS;
 import static com.bilwater.winnow.formats.text.FieldBounds.VECTOR_STRIDE;
 
+import com.bilwater.winnow.core.data.StringColumn;
 import java.util.Arrays;
 
 /**
- * Decodes the plain numbers of one column from right to left with SIMD instructions, and so finds
- * the starts of their fields. A number may be quoted, and may follow one space.
+ * Decodes the plain numbers or IPv4 addresses of one column from right to left with SIMD
+ * instructions, and so finds the starts of their fields. A number may be quoted, and may follow one
+ * space.
  *
  * <p>A scalar loop copies the word before each field's start to a vector, with its last character
  * in the lowest byte. Most other loops are element-wise arithmetic, which C2 vectorizes as long as
@@ -96,6 +98,51 @@ final class ColumnDecoder {
       decodeFixedScale(scale, target, startRow);
     } else {
       decodeVariableScale(target, startRow);
+    }
+  }
+
+  /**
+   * Decodes canonical IPv4 addresses that follow {@code separator} into {@code target}. If any
+   * field is something else, it returns false and leaves the fields empty.
+   */
+  boolean decodeAddresses(int fieldCount, byte separator, StringColumn target, int startRow) {
+    startColumn(fieldCount, separator);
+    Arrays.fill(cells, VALUES, VALUES + count, 0);
+    decodeOctets(0);
+    for (int shift = Byte.SIZE; shift < Integer.SIZE; shift += Byte.SIZE) {
+      if (checkForDefects('.' ^ '0')) {
+        return resetStarts();
+      }
+      moveStarts(1);
+      decodeOctets(shift);
+    }
+    consumeQuotesAndSpaces();
+    if (hasDefects) {
+      return resetStarts();
+    }
+    target.setAddresses(startRow, count, cells, VALUES);
+    return true;
+  }
+
+  private boolean resetStarts() {
+    System.arraycopy(cells, ENDS, cells, STARTS, count);
+    return false;
+  }
+
+  private void decodeOctets(int shift) {
+    loadDigits();
+    checkLastWords();
+    consumePartialWords();
+    accumulateOctets(shift);
+  }
+
+  /** A number with more than three digits exceeds 255, or has a leading zero. */
+  private void accumulateOctets(int shift) {
+    for (int row = 0; row < count; row++) {
+      long digits = cells[WORDS + row];
+      long octet = (digits & 0xff) + ((digits >>> 8) & 0xff) * 10 + (digits >>> 16) * 100;
+      cells[VALUES + row] |= octet << shift;
+      cells[ERRORS + row] |= 0xff - octet;
     }
   }
 
@@ -205,14 +252,17 @@ final class ColumnDecoder {
 
   /** Consumes the minus signs, opening quotes and spaces before the digits. */
   private void consumePrefixes(boolean mayHaveSigns) {
-    boolean quoted = quoteLength > 0;
     if (mayHaveSigns) {
       skipOptionalByte('-');
       applySigns();
-    } else if (!quoted) {
-      return;
     }
-    if (quoted) {
+    if (mayHaveSigns || quoteLength > 0) {
+      consumeQuotesAndSpaces();
+    }
+  }
+
+  private void consumeQuotesAndSpaces() {
+    if (quoteLength > 0) {
       skipOptionalByte('"');
       checkQuotes();
     }

@@ -96,7 +96,8 @@ final class RecordScanner {
     int stringBytes =
         hasStringIds
             ? Math.max(
-                batch.getStrings(0).getOffset(rowCount), batch.getStrings(1).getOffset(rowCount))
+                batch.getStrings(0).getMaxByteCount(rowCount),
+                batch.getStrings(1).getMaxByteCount(rowCount))
             : 0;
     if (rowCount == batch.getCapacity()
         || stringBytes > RecordBatch.MAX_STRING_BYTES - STRING_WINDOW_BYTES) {

@@ -60,7 +60,7 @@ final class RepeatedHeaderFinder {
     if (value.length == 0) {
       return names[1 - column].length > 0; // A partition column is not in the header.
     }
-    if (ids.getLength(row) != value.length) {
+    if ((ids.hasAddresses(row + 1) && value[0] > '9') || ids.getLength(row) != value.length) {
       return false;
     }
     int offset = ids.getOffset(row);

@@ -14,21 +14,31 @@ final class SeparatorIndex {
   private long[] masks = new long[0];
   private byte[] bitmap = new byte[0];
   private int firstPosition;
+  private byte[] text = new byte[0];
+
+  /** The words of a window that is not indexed yet; otherwise 0. */
+  private int wordCount;
 
   SeparatorIndex(int delimiter) {
     delimiters = delimiter * DigitWords.ONES;
   }
 
-  /** Indexes {@code length} bytes of padded text, the first of which must be a separator. */
-  void indexWindow(byte[] text, int start, int length) {
-    int wordCount = Math.ceilDiv(length, Long.BYTES) + PADDING_BYTES;
+  /** Selects {@code length} bytes of padded text, the first of which must be a separator. */
+  void openWindow(byte[] bytes, int start, int length) {
+    text = bytes;
+    firstPosition = start - PADDING_BYTES * Long.BYTES;
+    wordCount = Math.ceilDiv(length, Long.BYTES) + PADDING_BYTES;
+  }
+
+  /** Indexes the window, unless that was done. A window of numbers never needs it. */
+  void indexWindow() {
     if (masks.length < wordCount) {
       masks = new long[wordCount];
       bitmap = new byte[wordCount];
     }
-    firstPosition = start - PADDING_BYTES * Long.BYTES;
     markSeparators(text, firstPosition, wordCount, delimiters, masks);
     LineIndex.narrowMasks(masks, wordCount, bitmap);
+    wordCount = 0;
   }
 
   private static void markSeparators(

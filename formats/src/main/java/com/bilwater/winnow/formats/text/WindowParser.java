@@ -6,8 +6,6 @@ import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.formats.schema.IdForms;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The fast path: parses the regular rows of a window of text, one column at a time from the last.
@@ -30,8 +28,7 @@ final class WindowParser {
   private final FieldBounds bounds;
   private final ColumnDecoder decoder;
 
-  /** Null unless the ids are strings. */
-  private final @Nullable SeparatorIndex separators;
+  private final SeparatorIndex separators;
 
   private byte[] text = new byte[0];
   private int fieldCount;
@@ -45,10 +42,7 @@ final class WindowParser {
     this.batch = batch;
     bounds = new FieldBounds(dialect.delimiter(), ColumnDecoder.CELL_COUNT);
     decoder = new ColumnDecoder(bounds, dialect);
-    separators =
-        batch.getTypes().getFirst() == ColumnType.STRING
-            ? new SeparatorIndex(dialect.delimiter())
-            : null;
+    separators = new SeparatorIndex(dialect.delimiter());
   }
 
   /** Takes the current line, a record that the row parser has just read, as the regular form. */
@@ -67,9 +61,7 @@ final class WindowParser {
     text = bytes;
     text[start - 1] = lineTerminator;
     nextLine = 0;
-    if (separators != null) {
-      separators.indexWindow(text, start - 1, length + 1);
-    }
+    separators.openWindow(text, start - 1, length + 1);
     return index.indexWindow(text, start, length, lineTerminator);
   }
 
@@ -103,6 +95,9 @@ final class WindowParser {
     if (parser == null) {
       return parseFields(field, 0, count);
     }
+    if (decodeAddresses(parser, getSeparator(field), count)) {
+      return count;
+    }
     int row;
     if (decodeNumbers(parser, getSeparator(field), count)) {
       row = decoder.findDefect(0);
@@ -114,6 +109,17 @@ final class WindowParser {
     }
     int offset = batch.getRowCount();
     return parser.findValueOutOfRange(batch, offset, offset + row) - offset;
+  }
+
+  /** Returns true if every field is an address, and stores them as numbers. */
+  private boolean decodeAddresses(FieldParser parser, byte separator, int count) {
+    if (parser.getType() != ColumnType.STRING || dialect.delimiter() == '.') {
+      return false;
+    }
+    StringColumn strings = batch.getStrings(parser.getColumn());
+    return strings.hasAddresses(batch.getRowCount())
+        && text[bounds.getEnd(0) - 1] <= '9'
+        && decoder.decodeAddresses(count, separator, strings, batch.getRowCount());
   }
 
   /** Runs the decoder and returns true if it suits the column. */
@@ -191,8 +197,7 @@ final class WindowParser {
   }
 
   private int copyPlainStrings(StringColumn strings, byte separator, int startRow, int endRow) {
-    int plainEndRow =
-        findPlainStrings(Objects.requireNonNull(separators), separator, startRow, endRow);
+    int plainEndRow = findPlainStrings(separator, startRow, endRow);
     strings.setValues(
         batch.getRowCount() + startRow,
         plainEndRow - startRow,
@@ -203,12 +208,12 @@ final class WindowParser {
     return plainEndRow;
   }
 
-  private int findPlainStrings(
-      SeparatorIndex separatorIndex, byte separator, int startRow, int endRow) {
+  private int findPlainStrings(byte separator, int startRow, int endRow) {
+    separators.indexWindow();
     byte[] bytes = text;
     for (int row = startRow; row < endRow; row++) {
       int end = bounds.getEnd(row);
-      int start = separatorIndex.findSeparator(end) + 1;
+      int start = separators.findSeparator(end) + 1;
       bounds.setStart(row, start);
       if (bytes[start - 1] != separator
           || !isPlainText(bytes, start, end)
