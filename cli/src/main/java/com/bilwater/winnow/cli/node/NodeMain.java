@@ -50,9 +50,9 @@ public final class NodeMain {
     if (settings.getRole() == NodeRole.WORKER) {
       WorkerConfiguration configuration = NodeConfigurations.configureWorker(settings);
       AlgorithmRegistry algorithms = Algorithms.createRegistry();
-      // Jobs may be waiting for the blocks of a restarted worker.
+      // Jobs may be waiting for a restarted worker, as all do after a power loss.
       if (configuration.warmUpEnabled()
-          && !WorkerNode.hasStoredBlocks(configuration.dataDirectory())) {
+          && !WorkerNode.isRestart(configuration.dataDirectory())) {
         WorkerWarmUp.compileHotPaths(configuration, algorithms);
       }
       WorkerNode.start(configuration, algorithms).awaitTermination();

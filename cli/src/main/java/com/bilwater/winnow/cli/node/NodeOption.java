@@ -98,7 +98,7 @@ public enum NodeOption {
       NodeRole.WORKER,
       "",
       "true",
-      "Compile the hot paths before registering, unless the worker already stores blocks.");
+      "Compile the hot paths before registering, at the first start with a data directory.");
 
   /** Null for an option of both roles. */
   private final @Nullable NodeRole role;

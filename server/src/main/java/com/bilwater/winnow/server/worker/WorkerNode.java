@@ -167,10 +167,12 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  /** Returns whether an earlier worker process left blocks in {@code dataDirectory}. */
-  public static boolean hasStoredBlocks(Path dataDirectory) throws IOException {
-    Path directory = dataDirectory.resolve(BLOCK_DIRECTORY_NAME);
-    return Files.isDirectory(directory) && !BlockDirectory.listBlockFiles(directory).isEmpty();
+  /**
+   * Returns whether an earlier worker process has served from {@code dataDirectory}. Its blocks do
+   * not show that, because a power loss drops those that were not fsynced.
+   */
+  public static boolean isRestart(Path dataDirectory) {
+    return Files.isDirectory(dataDirectory.resolve(BLOCK_DIRECTORY_NAME));
   }
 
   /** Returns what the worker registers, including the ports that it selected. */

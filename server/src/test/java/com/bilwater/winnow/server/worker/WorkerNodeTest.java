@@ -125,6 +125,12 @@ class WorkerNodeTest {
   }
 
   @Test
+  void detectsRestartWithoutAnyBlock() {
+    assertThat(WorkerNode.isRestart(directory.resolve(cluster.getWorkers().getFirst().id()))).isTrue();
+    assertThat(WorkerNode.isRestart(directory.resolve("new-worker"))).isFalse();
+  }
+
+  @Test
   void servesPagesOnlyInTheRequestedVersion() throws Exception {
     Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
     cluster.submitJob(createSpec(input), null).get();
