@@ -51,8 +51,7 @@ public final class NodeMain {
       WorkerConfiguration configuration = NodeConfigurations.configureWorker(settings);
       AlgorithmRegistry algorithms = Algorithms.createRegistry();
       // Jobs may be waiting for a restarted worker, as all do after a power loss.
-      if (configuration.warmUpEnabled()
-          && !WorkerNode.isRestart(configuration.dataDirectory())) {
+      if (configuration.warmUpEnabled() && !WorkerNode.isRestart(configuration.dataDirectory())) {
         WorkerWarmUp.compileHotPaths(configuration, algorithms);
       }
       WorkerNode.start(configuration, algorithms).awaitTermination();

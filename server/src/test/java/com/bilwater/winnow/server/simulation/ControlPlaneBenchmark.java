@@ -6,8 +6,11 @@ import com.bilwater.winnow.protocol.message.Message;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +50,12 @@ class ControlPlaneBenchmark {
   private final Map<String, Long> byteCounts = new HashMap<>();
   private final Map<String, Integer> maxBytesByType = new TreeMap<>();
   private final Map<String, Integer> countsByType = new TreeMap<>();
+  private final Map<String, CpuTimer> stageTimers = new LinkedHashMap<>();
+  private final SequencedSet<String> launchedStageNames = new LinkedHashSet<>();
+
+  /** The stage that the driver's time is counted for: the last one to start. */
+  private String stageName = "starting";
+
   private long driverHeapBytes = -1;
 
   @Test
@@ -54,16 +63,17 @@ class ControlPlaneBenchmark {
     int workerCount = Integer.getInteger("simulation.workerCount", 1000);
     int workersPerMachine = Integer.getInteger("simulation.workersPerMachine", 1);
     int slotCount = Integer.getInteger("simulation.slotCount", 1);
-    int taskCount = workerCount * slotCount;
+    int taskCount = Integer.getInteger("simulation.taskCount", workerCount);
     long rowCount = Long.getLong("simulation.rowCount", 1_000_000_000);
     JobShape shape =
         new JobShape(
             ROUND_COUNT,
             taskCount,
-            Integer.getInteger("simulation.runCount", 100_000) / taskCount,
+            Integer.getInteger("simulation.runCount", 32_000) / taskCount,
             2,
             true,
-            64);
+            64,
+            Math.max(1, workerCount * slotCount / taskCount));
     EventLoop loop = new EventLoop(1);
     SimulatedCluster cluster =
         new SimulatedCluster(
@@ -74,19 +84,23 @@ class ControlPlaneBenchmark {
                 Integer.getInteger("simulation.rackCount", 32),
                 slotCount,
                 1L << 40));
-    CpuTimer driverTimer = new CpuTimer();
     CpuTimer leaderTimer = new CpuTimer();
-    cluster.driverExecutor = driverTimer::runEvent;
+    cluster.driverExecutor =
+        event -> stageTimers.computeIfAbsent(stageName, _ -> new CpuTimer()).runEvent(event);
     cluster.leaderExecutor = leaderTimer::runEvent;
     cluster.network.interceptor = this::measureMessage;
     cluster.launchListener =
         (lease, attempt) -> {
+          if (launchedStageNames.add(attempt.label().replaceFirst(" task=.*", ""))) {
+            stageName = launchedStageNames.getLast();
+          }
           SyntheticTask task = SyntheticTask.findTask(attempt);
           if (driverHeapBytes < 0
               && task != null
               && task.isReduceTask()
               && task.roundIndex() == ROUND_COUNT - 1) {
             driverHeapBytes = 0;
+            stageName = "recovery";
             loop.scheduleAction(20, () -> measureDriverHeap(cluster, lease));
           }
         };
@@ -103,9 +117,9 @@ class ControlPlaneBenchmark {
         "Simulated time: %.1f s; %s%n",
         (loop.getTimeMillis() - startMillis) / 1e3,
         cluster.catalog.getJob(1).execution().counters());
+    stageTimers.forEach((name, timer) -> System.out.printf("Driver, %s: %s%n", name, timer));
     System.out.printf(
-        "Driver: %s; retained heap %.1f MiB%nLeader: %s%n",
-        driverTimer, driverHeapBytes / 1048576.0, leaderTimer);
+        "Driver's retained heap: %.1f MiB%nLeader: %s%n", driverHeapBytes / 1048576.0, leaderTimer);
     messageCounts.entrySet().stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .limit(3)

@@ -118,7 +118,7 @@ final class SimulatedAttempt {
     long workMillis =
         10
             + worker.loop.random.nextInt(30)
-            + attempt.workBytes() / bytesPerMilli
+            + attempt.workBytes() / bytesPerMilli / attempt.maxThreadCount()
             + worker.cluster.attemptDelayMillis.applyAsLong(attempt);
     readInputs(() -> worker.scheduleWork(workMillis, () -> runStep(this::writeNextBlock)));
   }

@@ -69,7 +69,7 @@ final class SyntheticProgram implements JobProgram {
               group,
               1,
               Math.min(maxBufferedRecords, Runs.countRecords(group)),
-              1));
+              shape.threadCount()));
     }
     return tasks;
   }

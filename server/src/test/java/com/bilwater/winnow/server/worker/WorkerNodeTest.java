@@ -126,7 +126,8 @@ class WorkerNodeTest {
 
   @Test
   void detectsRestartWithoutAnyBlock() {
-    assertThat(WorkerNode.isRestart(directory.resolve(cluster.getWorkers().getFirst().id()))).isTrue();
+    assertThat(WorkerNode.isRestart(directory.resolve(cluster.getWorkers().getFirst().id())))
+        .isTrue();
     assertThat(WorkerNode.isRestart(directory.resolve("new-worker"))).isFalse();
   }
 

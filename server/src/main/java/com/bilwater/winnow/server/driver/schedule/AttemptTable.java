@@ -125,6 +125,7 @@ final class AttemptTable {
             context.createId(), task, worker, task.getResources(placement.getCap()), now);
     attempts.put(attempt.id, attempt);
     task.attempts.add(attempt);
+    attempt.readsLocally = selector.holdsInput(task, worker);
     attempt.readsFromDegradedWorker =
         workers.countDegradedWorkers() > 0 && !task.hasReliableInputs();
     WorkerLoad load = loads.getValue(worker);

@@ -75,6 +75,9 @@ public abstract class Task {
   /** Whether the writer of its input has been given an optional attempt. */
   boolean duplicatedOnWriter;
 
+  /** Whether that writer was found to hold too little of the input, which no pass checks again. */
+  boolean writerHoldsNoInput;
+
   int failureWeight;
   int moveCount;
   long nextLaunchMillis;

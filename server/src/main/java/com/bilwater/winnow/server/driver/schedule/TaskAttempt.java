@@ -49,6 +49,9 @@ public final class TaskAttempt {
    */
   boolean optional;
 
+  /** Whether its worker held most of the input at the launch. */
+  boolean readsLocally;
+
   /** Whether it was given an input that only a degraded worker holds. */
   boolean readsFromDegradedWorker;
 

@@ -180,13 +180,15 @@ final class WorkerSelector {
         || !hasResources(task, writer)) {
       return null;
     }
-    return holdsInput(task, writer)
-            && task.attempts.stream().noneMatch(attempt -> holdsInput(task, attempt.worker))
-        ? writer
-        : null;
+    if (task.writerHoldsNoInput
+        || task.attempts.stream().anyMatch(attempt -> attempt.readsLocally)) {
+      return null;
+    }
+    task.writerHoldsNoInput = !holdsInput(task, writer);
+    return task.writerHoldsNoInput ? null : writer;
   }
 
-  private boolean holdsInput(Task task, WorkerState worker) {
+  boolean holdsInput(Task task, WorkerState worker) {
     return getLocalBytes(task).getOrDefault(worker, 0L)
         >= MIN_HELD_INPUT_SHARE * task.getWorkBytes();
   }
