@@ -127,6 +127,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [worker-overhead](worker-overhead.md) | A worker's CPU time outside tasks |
 | [jit-warm-up](jit-warm-up.md) | The cost of JIT compilation, and the warm-up |
 | [node-transport](node-transport.md) | Connections between nodes within a small heap |
+| [credential-rotation](credential-rotation.md) | Replacing credentials while jobs run |
 | [tls-cost](tls-cost.md) | The CPU cost of TLS |
 
 ## Clients

@@ -7,7 +7,8 @@ import json
 import ssl
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urljoin, urlsplit
@@ -57,6 +58,29 @@ def read_body(response: http.client.HTTPResponse, byte_count: int | None = None)
     return data
 
 
+class CredentialFile:
+    """Is read on each use, so that a running client follows a rotation."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._text = path.read_text().strip()
+
+    def read_text(self) -> str:
+        """Returns the last content while the file is missing or empty, as during a copy."""
+        with suppress(OSError):
+            self._text = self._path.read_text().strip() or self._text
+        return self._text
+
+
+@lru_cache(maxsize=8)
+def _create_tls_context(authorities_pem: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(cadata=authorities_pem)
+    # The cluster's authority signs only its nodes' certificate, so any host name is valid.
+    context.check_hostname = False
+    return context
+
+
 class Transport:
     """Sends requests to the nodes of one cluster."""
 
@@ -64,13 +88,11 @@ class Transport:
         self.retry_timeout = retry_timeout
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
-        self._token = (credentials_directory / "client.token").read_text().strip()
-        self._tls_context: ssl.SSLContext | None = None
+        self._token_file = CredentialFile(credentials_directory / "client.token")
+        self._authority_file: CredentialFile | None = None
         if urlsplit(urls[0]).scheme == "https":
-            self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            self._tls_context.load_verify_locations(credentials_directory / "ca.pem")
-            # The cluster's authority signs only its nodes' certificate, so any host name is valid.
-            self._tls_context.check_hostname = False
+            self._authority_file = CredentialFile(credentials_directory / "ca.pem")
+            _create_tls_context(self._authority_file.read_text())
 
     def request_json(self, method: str, path: str, document: object = None) -> Any:
         body = None if document is None else json.dumps(document).encode()
@@ -98,7 +120,7 @@ class Transport:
     ) -> T:
         """Makes one attempt, following redirects."""
         content_type = "application/octet-stream" if method == "PUT" else "application/json"
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": content_type}
+        headers = {"Authorization": f"Bearer {self._token_file.read_text()}", "Content-Type": content_type}
         for _ in range(MAX_REDIRECTS + 1):
             with closing(self._create_connection(url, timeout)) as connection:
                 target = urlsplit(url)._replace(scheme="", netloc="").geturl()
@@ -115,15 +137,19 @@ class Transport:
 
     def _create_connection(self, url: str, timeout: float) -> http.client.HTTPConnection:
         parts = urlsplit(url)
-        expected_scheme = "https" if self._tls_context else "http"
+        expected_scheme = "https" if self._authority_file else "http"
         if parts.scheme != expected_scheme:
             raise WinnowError(
                 "INVALID_PARAMETER",
                 f"URL {url} must use {expected_scheme}, as the first coordinator URL does. Uploads and results go "
                 f"directly to the workers, so use {parts.scheme} in every coordinator URL, or change the nodes' TLS setting",
             )
-        if self._tls_context:
-            return http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=self._tls_context)
+        if self._authority_file:
+            try:
+                context = _create_tls_context(self._authority_file.read_text())
+            except ssl.SSLError as error:
+                raise TransientError(f"ca.pem is invalid: {error}") from error
+            return http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=context)
         return http.client.HTTPConnection(parts.netloc, timeout=timeout)
 
 

@@ -26,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class HttpTransport {
   private static final int MAX_ERROR_BYTES = 64 * 1024;
 
-  private final String authorization;
+  private final ClientCredentials credentials;
   private final @Nullable SSLSocketFactory socketFactory;
 
   /** With {@code tls}, plaintext URLs are rejected, so that no redirect can expose the token. */
   public HttpTransport(ClientCredentials credentials, boolean tls) throws IOException {
-    authorization = "Bearer " + credentials.getToken();
+    this.credentials = credentials;
     socketFactory = tls ? credentials.createSslContext().getSocketFactory() : null;
   }
 
@@ -59,7 +59,7 @@ public final class HttpTransport {
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(timeoutMillis);
     connection.setReadTimeout(timeoutMillis);
-    connection.setRequestProperty("Authorization", authorization);
+    connection.setRequestProperty("Authorization", "Bearer " + credentials.getToken());
     connection.setRequestProperty("Accept", "*/*");
     return connection;
   }

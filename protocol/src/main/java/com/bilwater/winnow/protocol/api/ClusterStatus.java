@@ -12,6 +12,7 @@ public record ClusterStatus(
    * @param role {@code coordinator} or {@code worker}
    * @param state UP, CATCHING_UP, DEGRADED, DRAINING, DRAINED or DOWN
    * @param reason why the node is DEGRADED, or a fault of a worker that stays in use
+   * @param credentialsId a fingerprint of the credentials that it has loaded; empty if unknown
    */
   public record Node(
       String id,
@@ -29,5 +30,6 @@ public record ClusterStatus(
       long storedBytes,
       long freeDiskBytes,
       double heartbeatAgeSeconds,
-      @Nullable String reason) {}
+      @Nullable String reason,
+      String credentialsId) {}
 }

@@ -51,7 +51,7 @@ public record JobStatus(
 
   /** Returns whether the job waits for the {@code _SUCCESS} of its input. */
   public boolean isWaitingForInput() {
-    return progress != null && progress.phase().equals(Progress.AWAITING_INPUT);
+    return progress != null && Progress.AWAITING_INPUT.equals(progress.phase());
   }
 
   /** Returns when the job finished, or the time of this status if it has not. */

@@ -72,7 +72,8 @@ public sealed interface MembershipMessage extends Message {
       long peakResidentBytes,
       long storedBytes,
       long freeDiskBytes,
-      long fileSystemId) {}
+      long fileSystemId,
+      String credentialsId) {}
 
   /**
    * The leader's reply. Without a view, its size does not grow with the fleet.

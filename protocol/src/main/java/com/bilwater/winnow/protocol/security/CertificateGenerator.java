@@ -2,7 +2,6 @@ package com.bilwater.winnow.protocol.security;
 
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -36,51 +35,54 @@ import org.bouncycastle.util.IPAddress;
  */
 final class CertificateGenerator {
   private static final String NODE_NAME = "winnow-node";
-  private static final X500Name AUTHORITY_NAME = new X500Name("CN=Winnow cluster authority");
   private static final Duration VALIDITY = Duration.ofDays(3650);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(7);
 
   private CertificateGenerator() {}
 
-  static void generateCertificates(Path directory, List<String> hostNames) throws IOException {
+  static NodeCertificate generateCertificate(List<String> hostNames) throws IOException {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
       KeyPair authorityKeys = generator.generateKeyPair();
       KeyPair nodeKeys = generator.generateKeyPair();
+      // During a rotation clients trust two authorities, which some tell apart only by name.
+      X500Name authorityName =
+          new X500Name(
+              "CN=Winnow cluster authority " + CredentialFile.generateSecret().substring(0, 8));
       ContentSigner signer =
           new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
       byte[] authority =
-          createBuilder(AUTHORITY_NAME, authorityKeys, authorityKeys)
+          createBuilder(authorityName, authorityKeys, authorityName, authorityKeys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
               .build(signer)
               .getEncoded();
       KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       byte[] certificate =
-          createBuilder(new X500Name("CN=" + NODE_NAME), nodeKeys, authorityKeys)
+          createBuilder(new X500Name("CN=" + NODE_NAME), nodeKeys, authorityName, authorityKeys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
               .addExtension(Extension.subjectAlternativeName, false, createNames(hostNames))
               .build(signer)
               .getEncoded();
-      CredentialFile.AUTHORITY.write(directory, formatPem("CERTIFICATE", authority));
-      CredentialFile.NODE_CERTIFICATE.write(directory, formatPem("CERTIFICATE", certificate));
-      CredentialFile.NODE_KEY.write(
-          directory, formatPem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
+      return new NodeCertificate(
+          formatPem("CERTIFICATE", certificate),
+          formatPem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()),
+          formatPem("CERTIFICATE", authority));
     } catch (GeneralSecurityException | OperatorCreationException e) {
-      throw new IOException("Cannot generate certificates in " + directory, e);
+      throw new IOException("Cannot generate certificates for " + hostNames, e);
     }
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Name subject, KeyPair subjectKeys, KeyPair authorityKeys)
+      X500Name subject, KeyPair subjectKeys, X500Name authorityName, KeyPair authorityKeys)
       throws GeneralSecurityException, IOException {
     Instant now = Instant.now();
     JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
     return new JcaX509v3CertificateBuilder(
-            AUTHORITY_NAME,
+            authorityName,
             new BigInteger(127, new SecureRandom()),
             Date.from(now.minus(MAX_CLOCK_SKEW)),
             Date.from(now.plus(VALIDITY)),
@@ -98,7 +100,9 @@ final class CertificateGenerator {
 
   private static GeneralNames createNames(List<String> hostNames) {
     return new GeneralNames(
-        Stream.concat(Stream.of(NODE_NAME, "localhost", "127.0.0.1", "::1"), hostNames.stream())
+        Stream.concat(
+                Stream.of(NODE_NAME, "localhost", "127.0.0.1", "0:0:0:0:0:0:0:1"),
+                hostNames.stream())
             .distinct()
             .map(
                 name ->

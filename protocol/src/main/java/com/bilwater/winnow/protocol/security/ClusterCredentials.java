@@ -8,41 +8,52 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a node needs to join a cluster: the node secret, the client token and, for TLS, the
- * certificates. Clients get only the files that {@link ClientCredentials} reads.
+ * certificates. During a {@link CredentialRotation} it accepts two generations of them. Clients get
+ * only the files that {@link ClientCredentials} reads.
  */
 public final class ClusterCredentials {
-  private static final String MAC_ALGORITHM = "HmacSHA256";
-  private static final int SECRET_BYTES = 32;
-
   private final @Nullable Path directory;
-  private final byte[] nodeSecret;
-  private final String clientToken;
-  private @Nullable Mac mac;
+  private final String clusterId;
+  private volatile Generations generations;
+  private @Nullable NodeKeyManager keyManager;
   private @Nullable SSLContext sslContext;
-  private @Nullable Instant certificateExpiry;
 
-  private ClusterCredentials(@Nullable Path directory, String nodeSecret, String clientToken) {
+  /** The current set and any next one, with what is derived from them. */
+  private record Generations(
+      List<CredentialSet> sets, String id, List<NodeKey> plaintextKeys, List<NodeKey> tlsKeys) {
+    static Generations create(List<CredentialSet> sets) {
+      return new Generations(
+          sets,
+          sets.stream().map(CredentialSet::computeId).collect(Collectors.joining("+")),
+          sets.reversed().stream().map(set -> set.deriveNodeKey(false)).toList(),
+          sets.stream().allMatch(set -> set.certificate() != null)
+              ? sets.reversed().stream().map(set -> set.deriveNodeKey(true)).toList()
+              : List.of());
+    }
+  }
+
+  private ClusterCredentials(@Nullable Path directory, String clusterId, List<CredentialSet> sets) {
     this.directory = directory;
-    this.nodeSecret = nodeSecret.getBytes(UTF_8);
-    this.clientToken = clientToken;
+    this.clusterId = clusterId;
+    generations = Generations.create(sets);
   }
 
   /** Generates secrets that exist only in this process and cannot be used with TLS. */
   public static ClusterCredentials generateInMemory() {
-    return new ClusterCredentials(null, generateSecret(), generateSecret());
+    var set =
+        new CredentialSet(CredentialFile.generateSecret(), CredentialFile.generateSecret(), null);
+    return new ClusterCredentials(null, set.deriveClusterId(), List.of(set));
   }
 
   /**
@@ -52,9 +63,9 @@ public final class ClusterCredentials {
    */
   public static ClusterCredentials generate(Path directory) throws IOException {
     requireNoCredentials(directory);
-    CredentialFile.CLIENT_TOKEN.write(directory, generateSecret() + "\n");
+    CredentialFile.CLIENT_TOKEN.write(directory, CredentialFile.generateSecret());
     // Written last: its presence marks the directory as complete.
-    CredentialFile.NODE_SECRET.write(directory, generateSecret() + "\n");
+    CredentialFile.NODE_SECRET.write(directory, CredentialFile.generateSecret());
     return load(directory);
   }
 
@@ -67,7 +78,7 @@ public final class ClusterCredentials {
   public static ClusterCredentials generateWithCertificates(Path directory, List<String> hostNames)
       throws IOException {
     requireNoCredentials(directory);
-    CertificateGenerator.generateCertificates(directory, hostNames);
+    CertificateGenerator.generateCertificate(hostNames).writeFiles(directory);
     return generate(directory);
   }
 
@@ -76,117 +87,138 @@ public final class ClusterCredentials {
     return Files.exists(CredentialFile.NODE_SECRET.resolvePath(directory));
   }
 
-  /** Loads the secrets in {@code directory}. Certificates are loaded on first use. */
+  /** Loads the files in {@code directory}. Certificates are parsed on first use. */
   public static ClusterCredentials load(Path directory) throws IOException {
-    String nodeSecret = CredentialFile.NODE_SECRET.read(directory);
-    String clientToken = CredentialFile.CLIENT_TOKEN.read(directory);
-    if (nodeSecret.equals(clientToken)) {
-      throw new IOException("The node secret and the client token in " + directory + " are equal");
+    List<CredentialSet> sets = CredentialSet.readGenerations(directory);
+    String clusterId =
+        Files.exists(CredentialFile.CLUSTER_ID.resolvePath(directory))
+            ? CredentialFile.CLUSTER_ID.read(directory)
+            : sets.getFirst().deriveClusterId();
+    try {
+      return new ClusterCredentials(directory, clusterId, sets);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("Invalid node.key in " + directory + ": " + e.getMessage(), e);
     }
-    return new ClusterCredentials(directory, nodeSecret, clientToken);
+  }
+
+  /** Applies every later change of the files, until the result is closed. */
+  public AutoCloseable watchFiles() {
+    return directory == null
+        ? () -> {}
+        : new CredentialWatcher(directory, generations.sets(), this);
+  }
+
+  /** Replaces the credentials, or throws and keeps them if {@code sets} cannot serve this node. */
+  synchronized void replaceSets(List<CredentialSet> sets) throws GeneralSecurityException {
+    Generations replacement = Generations.create(sets);
+    if (keyManager != null) {
+      if (replacement.tlsKeys().isEmpty()) {
+        throw new GeneralSecurityException("node.pem, node.key or ca.pem is missing");
+      }
+      for (CredentialSet set : sets) {
+        getCertificate(set).checkKeyPair();
+      }
+      keyManager.replaceCertificate(getCertificate(sets.getFirst()));
+    }
+    generations = replacement;
   }
 
   /** Returns the paths of the credential files, some of which may not exist. */
   public List<Path> listFiles() {
-    Path parent = directory;
-    return parent == null
-        ? List.of()
-        : Stream.of(CredentialFile.values()).map(file -> file.resolvePath(parent)).toList();
+    if (directory == null) {
+      return List.of();
+    }
+    return Stream.of(directory, directory.resolve(CredentialFile.NEXT_DIRECTORY_NAME))
+        .flatMap(parent -> Stream.of(CredentialFile.values()).map(file -> file.resolvePath(parent)))
+        .toList();
   }
 
-  /** Returns the cluster's public identifier, which is derived from the node secret. */
+  /** Returns the cluster's public identifier, which no rotation changes. */
   public String getClusterId() {
-    return HexFormat.of().formatHex(computeNodeMac("cluster-id".getBytes(UTF_8)), 0, 8);
+    return clusterId;
+  }
+
+  /** Returns a public fingerprint of the credentials; {@code CURRENT+NEXT} during a rotation. */
+  public String getCredentialsId() {
+    return generations.id();
   }
 
   /** Returns the bearer token of the HTTP API. */
   public String getClientToken() {
-    return clientToken;
+    return generations.sets().getFirst().clientToken();
   }
 
-  /** Compares {@code token} with the client token in constant time. */
+  /** Returns the accepted tokens, newest first. Another node accepts at least one of them. */
+  public List<String> listClientTokens() {
+    return generations.sets().reversed().stream().map(CredentialSet::clientToken).toList();
+  }
+
+  /** Compares {@code token} with the accepted tokens in constant time. */
   public boolean isClientToken(String token) {
-    return MessageDigest.isEqual(clientToken.getBytes(UTF_8), token.getBytes(UTF_8));
-  }
-
-  /** Returns the HMAC-SHA256 of {@code message} under the node secret. */
-  public synchronized byte[] computeNodeMac(byte[] message) {
-    try {
-      if (mac == null) {
-        mac = Mac.getInstance(MAC_ALGORITHM);
-        mac.init(new SecretKeySpec(nodeSecret, MAC_ALGORITHM));
-      }
-      return mac.doFinal(message);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(MAC_ALGORITHM + " is unavailable", e);
-    }
+    return listClientTokens().stream()
+        .anyMatch(
+            accepted -> MessageDigest.isEqual(accepted.getBytes(UTF_8), token.getBytes(UTF_8)));
   }
 
   /**
-   * Returns a context that presents the node certificate and trusts only the cluster's authority.
+   * Returns the one or two accepted keys of node ports, newest first.
+   *
+   * @throws IllegalStateException if {@code tlsEnabled} and the certificates are missing
+   */
+  public List<NodeKey> getNodeKeys(boolean tlsEnabled) {
+    List<NodeKey> keys = tlsEnabled ? generations.tlsKeys() : generations.plaintextKeys();
+    if (keys.isEmpty()) {
+      throw new IllegalStateException(
+          "Cannot enable TLS: node.pem, node.key or ca.pem is missing or unreadable in %s; copy the directory that 'winnow credentials create' wrote"
+              .formatted(directory));
+    }
+    return keys;
+  }
+
+  /**
+   * Returns a context that presents the current node certificate and trusts only the cluster's
+   * authorities.
    *
    * @throws IllegalStateException if the certificates are missing or invalid
    */
   public synchronized SSLContext getSslContext() {
-
-    try {
-      if (sslContext == null) {
-        certificateExpiry = readCertificateExpiry();
-        sslContext = TlsSettings.createNodeContext(getCertificateDirectory());
+    if (sslContext == null) {
+      var _ = getNodeKeys(true);
+      try {
+        keyManager = new NodeKeyManager(getCertificate(generations.sets().getFirst()));
+        keyManager.getCertificate().checkValidity();
+        sslContext = TlsSettings.createContext(keyManager, this::joinAuthorities);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException(
+            "Cannot enable TLS: invalid certificate or key in " + directory + ": " + e, e);
       }
-      return sslContext;
-    } catch (IOException e) {
-      throw new IllegalStateException("Cannot enable TLS: " + e.getMessage(), e);
     }
+    return sslContext;
   }
 
-  /**
-   * Returns the TLS key of node ports. It depends on the node secret and the certificate's private
-   * key, so replacing either locks out the old files.
-   *
-   * @throws IllegalStateException if the private key is missing
-   */
-  public byte[] derivePreSharedKey() {
-    try {
-      byte[] nodeKey = TlsSettings.readEncodedNodeKey(getCertificateDirectory());
-      return computeNodeMac(
-          ("pre-shared-key " + HexFormat.of().formatHex(nodeKey)).getBytes(UTF_8));
-    } catch (IOException | IllegalArgumentException e) {
-      throw new IllegalStateException("Cannot enable TLS: " + e.getMessage(), e);
-    }
+  private String joinAuthorities() {
+    return generations.sets().stream()
+        .map(set -> getCertificate(set).authoritiesPem())
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static NodeCertificate getCertificate(CredentialSet set) {
+    return Objects.requireNonNull(set.certificate());
   }
 
   /** Returns when the node certificate expires, if this process uses one. */
   public synchronized Optional<Instant> findCertificateExpiry() {
-    return Optional.ofNullable(certificateExpiry);
-  }
-
-  private Instant readCertificateExpiry() throws IOException {
-    Path path = CredentialFile.NODE_CERTIFICATE.resolvePath(getCertificateDirectory());
-    try {
-      return TlsSettings.readCertificate(path).getNotAfter().toInstant();
-    } catch (GeneralSecurityException e) {
-      throw new IOException("Invalid certificate in " + path + ": " + e, e);
-    }
-  }
-
-  private Path getCertificateDirectory() {
-    if (directory == null) {
-      throw new IllegalStateException("TLS requires a credentials directory with certificates");
-    }
-    return directory;
+    return Optional.ofNullable(keyManager)
+        .map(keys -> keys.getCertificate().getNotAfter().toInstant());
   }
 
   private static void requireNoCredentials(Path directory) throws FileAlreadyExistsException {
     if (existsIn(directory)) {
       throw new FileAlreadyExistsException(
-          directory.toString(), null, "already holds credentials; choose another directory");
+          directory.toString(),
+          null,
+          "already holds credentials; choose another directory, or use 'winnow credentials"
+              + " rotate'");
     }
-  }
-
-  private static String generateSecret() {
-    byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
-    return HexFormat.of().formatHex(secret);
   }
 }

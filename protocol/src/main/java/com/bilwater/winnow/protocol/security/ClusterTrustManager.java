@@ -6,31 +6,56 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * PKIX validation against the cluster's authority, without host name verification. The authority
- * signs only the node certificate, which all nodes share, so a valid chain identifies the cluster.
+ * PKIX validation against the cluster's authorities, without host name verification. Each signs
+ * only the node certificate, which all nodes share, so a valid chain identifies the cluster.
  */
 final class ClusterTrustManager extends X509ExtendedTrustManager {
-  private final X509TrustManager delegate;
+  private final Supplier<String> authoritiesPem;
+  private String loadedPem;
+  private X509TrustManager delegate;
 
-  ClusterTrustManager(X509Certificate authority) throws GeneralSecurityException, IOException {
-    KeyStore trustStore = KeyStore.getInstance("JKS");
-    trustStore.load(null, null);
-    trustStore.setCertificateEntry("authority", authority);
-    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(trustStore);
-    delegate = (X509TrustManager) factory.getTrustManagers()[0];
+  /** Each handshake uses the text that {@code authoritiesPem} returns at that time. */
+  ClusterTrustManager(Supplier<String> authoritiesPem) throws CertificateException {
+    this.authoritiesPem = authoritiesPem;
+    loadedPem = authoritiesPem.get();
+    delegate = createDelegate(loadedPem);
+  }
+
+  private synchronized X509TrustManager getDelegate() throws CertificateException {
+    String pem = authoritiesPem.get();
+    if (!pem.equals(loadedPem)) {
+      delegate = createDelegate(pem);
+      loadedPem = pem;
+    }
+    return delegate;
+  }
+
+  private static X509TrustManager createDelegate(String pem) throws CertificateException {
+    try {
+      KeyStore trustStore = KeyStore.getInstance("JKS");
+      trustStore.load(null, null);
+      for (X509Certificate authority : TlsSettings.parseCertificates(pem)) {
+        trustStore.setCertificateEntry("authority-" + trustStore.size(), authority);
+      }
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(trustStore);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (GeneralSecurityException | IOException e) {
+      throw new CertificateException(e.getMessage(), e);
+    }
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    delegate.checkClientTrusted(chain, authType);
+    getDelegate().checkClientTrusted(chain, authType);
   }
 
   @Override
@@ -48,7 +73,7 @@ final class ClusterTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    delegate.checkServerTrusted(chain, authType);
+    getDelegate().checkServerTrusted(chain, authType);
   }
 
   @Override
@@ -64,7 +89,7 @@ final class ClusterTrustManager extends X509ExtendedTrustManager {
   }
 
   @Override
-  public X509Certificate[] getAcceptedIssuers() {
+  public synchronized X509Certificate[] getAcceptedIssuers() {
     return delegate.getAcceptedIssuers();
   }
 }

@@ -6,6 +6,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 
 /** The text files of a credentials directory. */
 enum CredentialFile {
@@ -13,14 +15,32 @@ enum CredentialFile {
   CLIENT_TOKEN("client.token"),
   AUTHORITY("ca.pem"),
   NODE_CERTIFICATE("node.pem"),
-  NODE_KEY("node.key");
+  NODE_KEY("node.key"),
 
-  private static final int MIN_LENGTH = 32;
+  /** Exists from the first rotation on. Until then the id is derived from the node secret. */
+  CLUSTER_ID("cluster.id", 16);
+
+  /** The subdirectory with the credentials that a rotation introduces. */
+  static final String NEXT_DIRECTORY_NAME = "next";
+
+  private static final int SECRET_BYTES = 32;
 
   private final String fileName;
+  private final int minLength;
 
   CredentialFile(String fileName) {
+    this(fileName, 32);
+  }
+
+  CredentialFile(String fileName, int minLength) {
     this.fileName = fileName;
+    this.minLength = minLength;
+  }
+
+  static String generateSecret() {
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return HexFormat.of().formatHex(secret);
   }
 
   Path resolvePath(Path directory) {
@@ -28,10 +48,7 @@ enum CredentialFile {
   }
 
   String read(Path directory) throws IOException {
-    return readCredential(resolvePath(directory));
-  }
-
-  static String readCredential(Path path) throws IOException {
+    Path path = resolvePath(directory);
     String content;
     try {
       content = Files.readString(path).strip();
@@ -42,15 +59,15 @@ enum CredentialFile {
               .formatted(path),
           e);
     }
-    if (content.length() < MIN_LENGTH) {
+    if (content.length() < minLength) {
       throw new IOException(
           "Credential file %s has %d characters but needs at least %d"
-              .formatted(path, content.length(), MIN_LENGTH));
+              .formatted(path, content.length(), minLength));
     }
     return content;
   }
 
   void write(Path directory, String content) throws IOException {
-    DurableFiles.writePrivateFile(directory, fileName, content);
+    DurableFiles.writePrivateFile(directory, fileName, content.strip() + "\n");
   }
 }

@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.function.BooleanSupplier;
 
 /**
  * Frames on an authenticated stream. The client and the server alternately send one frame: a type
@@ -24,13 +25,15 @@ final class Connection implements BodyReader, BodyWriter {
 
   private final SocketStream socket;
   private final ByteStream stream;
+  private final BooleanSupplier keyAccepted;
   private long stallTimeoutNanos;
   private byte frameType;
   private int messageLength;
   private long unreadBodyBytes;
   private long unwrittenBodyBytes;
 
-  Connection(SocketStream socket, ByteStream stream) {
+  Connection(SocketStream socket, ByteStream stream, BooleanSupplier keyAccepted) {
+    this.keyAccepted = keyAccepted;
     this.socket = socket;
     this.stream = stream;
     TrafficCounter.HANDSHAKES.addCount(1);
@@ -38,6 +41,13 @@ final class Connection implements BodyReader, BodyWriter {
 
   SocketStream getSocket() {
     return socket;
+  }
+
+  /** Throws if a rotation has retired this connection's key. A client then opens another. */
+  void checkKey() throws IOException {
+    if (!keyAccepted.getAsBoolean()) {
+      throw new IOException("The connection's node key is no longer accepted");
+    }
   }
 
   /** Gives each body transfer its own timeout; with 0, the socket's deadline applies to all. */

@@ -221,6 +221,7 @@ public final class RpcServer<M> implements AutoCloseable {
             Thread.startVirtualThread(this);
             return;
           }
+          connection.checkKey();
           evictableSinceNanos = NOT_EVICTABLE;
           connection.readHeader(options.maxMessageBytes());
           headerRead = true;

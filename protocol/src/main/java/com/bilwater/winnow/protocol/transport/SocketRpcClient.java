@@ -189,6 +189,7 @@ final class SocketRpcClient<M> implements RpcClient<M> {
         if (pooledConnection != null) {
           try {
             attachSocket(pooledConnection.getSocket());
+            pooledConnection.checkKey();
             return exchangeFrames(pooledConnection, frameType, message, body);
           } catch (IOException e) {
             if (classifyFailure(e) != Kind.CONNECTION_RESET) {

@@ -98,15 +98,18 @@ class NodePortSecurityTest {
       try (Socket socket = listener.accept()) {
         byte[] greeting = socket.getInputStream().readNBytes(Handshake.GREETING_BYTES);
         socket.getOutputStream().write(greeting);
-        socket
-            .getOutputStream()
-            .write(
-                credentials.computeNodeMac(
+        byte[] proof =
+            credentials
+                .getNodeKeys(true)
+                .getFirst()
+                .computeMac(
                     ByteBuffer.allocate(1 + 2 * greeting.length)
                         .put((byte) 'S')
                         .put(greeting)
                         .put(greeting)
-                        .array()));
+                        .array());
+        socket.getOutputStream().write(proof);
+        socket.getOutputStream().write(proof);
         socket.getInputStream().skipNBytes(Handshake.PROOF_BYTES);
         SSLSocket tlsSocket =
             (SSLSocket)
@@ -229,14 +232,19 @@ class NodePortSecurityTest {
             .put((byte) (tlsEnabled ? 1 : 0))
             .array();
     socket.getOutputStream().write(greeting);
-    byte[] reply = socket.getInputStream().readNBytes(greeting.length + Handshake.PROOF_BYTES);
+    byte[] reply =
+        socket
+            .getInputStream()
+            .readNBytes(greeting.length + Handshake.SERVER_PROOF_COUNT * Handshake.PROOF_BYTES);
     byte[] transcript =
         ByteBuffer.allocate(1 + 2 * greeting.length)
             .put((byte) 'C')
             .put(greeting)
             .put(reply, 0, greeting.length)
             .array();
-    socket.getOutputStream().write(secrets.computeNodeMac(transcript));
+    socket
+        .getOutputStream()
+        .write(secrets.getNodeKeys(tlsEnabled).getFirst().computeMac(transcript));
   }
 
   /** Returns a header followed by the encoding of an empty string. */

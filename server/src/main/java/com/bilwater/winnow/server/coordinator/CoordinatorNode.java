@@ -96,6 +96,7 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.add(
             HttpEndpoint.bind(
                 getBindAddress(configuration.httpPort()), credentials, options.tlsEnabled()));
+    resources.add(credentials.watchFiles());
     host = raftAddress.getHostString();
     nodeAddress = Addresses.formatAddress(host, nodeServer.getPort());
 
@@ -264,7 +265,8 @@ public final class CoordinatorNode implements AutoCloseable {
         directory.toFile().getUsableSpace(),
         raftConfiguration.memberCount(),
         service.isAdmitted(),
-        log.findDiskProblem().orElse(null));
+        log.findDiskProblem().orElse(null),
+        configuration.credentials().getCredentialsId());
   }
 
   /** A coordinator with an empty directory learns the size of the cluster only from its peers. */

@@ -87,6 +87,7 @@ public final class WorkerNode implements AutoCloseable {
         resources.add(RpcClient.create(Message.class, credentials, options));
     server = resources.add(RpcServer.bind(nodeAddress, Message.class, credentials, options));
     endpoint = resources.add(HttpEndpoint.bind(httpAddress, credentials, options.tlsEnabled()));
+    resources.add(credentials.watchFiles());
     String address = Addresses.formatAddress(configuration.advertisedHost(), server.getPort());
 
     var coordinators =
@@ -140,7 +141,8 @@ public final class WorkerNode implements AutoCloseable {
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
     JobCollector collector = resources.add(new JobCollector(fences, storage));
-    reporter = new WorkerReporter(workerInfo, storage, tasks, drivers, collector, health);
+    reporter =
+        new WorkerReporter(workerInfo, storage, tasks, drivers, collector, health, credentials);
 
     endpoint.addRoute(
         "PUT",

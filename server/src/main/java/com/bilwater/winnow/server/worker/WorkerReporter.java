@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.memory.ProcessMemory;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
@@ -20,6 +21,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   private final DriverHost drivers;
   private final JobCollector collector;
   private final HealthAgent health;
+  private final ClusterCredentials credentials;
 
   WorkerReporter(
       WorkerInfo worker,
@@ -27,7 +29,9 @@ final class WorkerReporter implements MembershipAgent.Participant {
       TaskService tasks,
       DriverHost drivers,
       JobCollector collector,
-      HealthAgent health) {
+      HealthAgent health,
+      ClusterCredentials credentials) {
+    this.credentials = credentials;
     this.health = health;
     this.worker = worker;
     this.storage = storage;
@@ -51,7 +55,8 @@ final class WorkerReporter implements MembershipAgent.Participant {
             ProcessMemory.readPeakResidentBytes(),
             storage.getStoredBytes(),
             storage.getFreeBytes(),
-            storage.getFileSystemId()),
+            storage.getFileSystemId(),
+            credentials.getCredentialsId()),
         drivers.getProgress(),
         storage.getDamagedJobIds(),
         collector.selectHeldJobs(),

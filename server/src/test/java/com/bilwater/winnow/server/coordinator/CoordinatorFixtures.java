@@ -94,7 +94,7 @@ public final class CoordinatorFixtures {
         membershipVersion,
         true,
         false,
-        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20, 0),
+        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20, 0, ""),
         drivers,
         List.of(),
         heldJobs,

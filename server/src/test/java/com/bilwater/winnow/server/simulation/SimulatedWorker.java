@@ -197,7 +197,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
             executor.hasFreeSlot(),
             slowdownFactor >= 10,
             new MembershipMessage.WorkerUsage(
-                0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes(), 0),
+                0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes(), 0, ""),
             reportedDrivers.stream().map(HostedDriver::getProgress).toList(),
             damagedJobIds,
             heldJobs.selectJobs(),

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 /** The workers as an operator sees them: the catalog's entries with their liveness and usage. */
 public final class FleetView {
   private static final MembershipMessage.WorkerUsage UNKNOWN_USAGE =
-      new MembershipMessage.WorkerUsage(0, 0, 0, 0, 0, 0);
+      new MembershipMessage.WorkerUsage(0, 0, 0, 0, 0, 0, "");
 
   /** Orders "worker-2" before "worker-10". */
   private static final Comparator<WorkerEntry> ID_ORDER =
@@ -86,7 +86,8 @@ public final class FleetView {
         usage.storedBytes(),
         usage.freeDiskBytes(),
         worker.down() ? -1 : detector.getSilenceMillis(worker) / 1e3,
-        worker.down() ? null : detector.getHealth().findReason(info));
+        worker.down() ? null : detector.getHealth().findReason(info),
+        usage.credentialsId());
   }
 
   /**

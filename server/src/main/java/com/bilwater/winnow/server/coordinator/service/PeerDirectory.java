@@ -111,7 +111,8 @@ public final class PeerDirectory implements AutoCloseable {
             : refreshDescription(index);
     PeerMessage.NodeDescription node =
         descriptions.getOrDefault(
-            index, new PeerMessage.NodeDescription("", "", "", "", 0, "", 0, 0, 0, 0, false, null));
+            index,
+            new PeerMessage.NodeDescription("", "", "", "", 0, "", 0, 0, 0, 0, false, null, ""));
     // A leader with a stalled disk refuses probes, but still describes itself.
     String problem = answering ? node.diskProblem() : null;
     boolean reachable = answering && (state != MemberState.UNREACHABLE || problem != null);
@@ -134,7 +135,8 @@ public final class PeerDirectory implements AutoCloseable {
         0,
         node.freeDiskBytes(),
         reachable ? 0 : -1,
-        problem);
+        problem,
+        node.credentialsId());
   }
 
   @Override

@@ -30,6 +30,7 @@ public sealed interface PeerMessage {
       long freeDiskBytes,
       int coordinatorCount,
       boolean admitted,
-      @Nullable String diskProblem)
+      @Nullable String diskProblem,
+      String credentialsId)
       implements PeerMessage {}
 }
