@@ -9,9 +9,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ThreadStates;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -31,7 +29,6 @@ final class LabelWriter {
   private static final int GROUPS_PER_THREAD = 16;
   private static final int MAX_SHARED_PAGE_LABELS = MAX_GROUP_SIZE / 8;
   private static final int SAMPLE_SIZE = 1024;
-  private static final int NO_ROOT = -1;
 
   private final VertexDomain domain;
   private final ThreadStates<UnionFind> threads;
@@ -41,7 +38,8 @@ final class LabelWriter {
   private final long[] values = new long[MAX_GROUP_SIZE];
   private final List<Group> groups = new ArrayList<>();
   private int pendingGroupCount;
-  private int largestRoot = NO_ROOT;
+  private int largestRoot;
+  private boolean skipsGiantComponent;
   private long largestSize;
   private int maxLabel = Scope.Contraction.LARGEST_LABEL;
 
@@ -105,16 +103,10 @@ final class LabelWriter {
   }
 
   private void chooseLargestRoot(IntStream sampledSlots) {
-    Map<Integer, Integer> counts = new HashMap<>();
-    int maxCount = 0;
-    for (int slot :
-        sampledSlots.filter(slot -> components.getVertices().getValue(slot) != 0).toArray()) {
-      int root = components.findRoot(slot);
-      if (counts.merge(root, 1, Integer::sum) > maxCount) {
-        maxCount++;
-        largestRoot = root;
-      }
-    }
+    largestRoot = UnionFind.findMostFrequentRoot(components.findSeenRoots(sampledSlots)).getKey();
+    GiantComponent giant = components.getGiantComponent();
+    skipsGiantComponent =
+        !giant.isEmpty() && components.findRoot(giant.getMemberSlot()) == largestRoot;
   }
 
   private Group addGroup(int vertexCount) {
@@ -137,14 +129,24 @@ final class LabelWriter {
   }
 
   private void findOtherRoots(UnionFind sets, Group group) {
-    if (domain.isDense()) {
+    int count = group.vertexCount;
+    if (skipsGiantComponent) {
+      count = sets.getGiantComponent().listOtherSlots(group.firstDenseSlot, count, group.roots);
+    } else if (domain.isDense()) {
       listSlots(group.firstDenseSlot, group.roots);
     } else {
-      sets.getVertices().getSparseIds(group.roots, group.vertexCount, group.sparseIds);
+      sets.getVertices().getSparseIds(group.roots, count, group.sparseIds);
     }
-    sets.getVertices().getValues(group.roots, group.vertexCount, group.slotValues);
-    sets.findRoots(group.roots, group.slotValues, group.vertexCount);
-    group.otherCount = selectOtherRoots(group.roots, group.vertexCount, group.bitmap);
+    sets.getVertices().getValues(group.roots, count, group.slotValues);
+    sets.findRoots(group.roots, group.slotValues, count);
+    int[] indexes = group.slotValues;
+    if (skipsGiantComponent) {
+      sets.getGiantComponent().listOtherSlots(group.firstDenseSlot, group.vertexCount, indexes);
+    } else {
+      listSlots(0, indexes);
+    }
+    Arrays.fill(group.bitmap, 0);
+    group.otherCount = selectOtherRoots(group.roots, indexes, count, group.bitmap);
   }
 
   private static void listSlots(int firstSlot, int[] slots) {
@@ -153,19 +155,18 @@ final class LabelWriter {
     }
   }
 
-  /** Keeps the roots that differ from {@link #largestRoot}, and sets their bits. */
-  private int selectOtherRoots(int[] roots, int count, long[] bitmap) {
+  /**
+   * Keeps the roots that differ from {@link #largestRoot}, and sets the bits of their vertices,
+   * whose {@code indexes} count modulo the group size.
+   */
+  private int selectOtherRoots(int[] roots, int[] indexes, int count, long[] bitmap) {
     int otherCount = 0;
-    for (int start = 0; start < count; start += Integer.SIZE) {
-      long bits = 0;
-      for (int index = start; index < Math.min(count, start + Integer.SIZE); index++) {
-        int difference = roots[index] ^ largestRoot;
-        int bit = (difference | -difference) >>> 31;
-        bits |= (long) bit << (index - start);
-        roots[otherCount] = roots[index];
-        otherCount += bit;
-      }
-      bitmap[start / Integer.SIZE] = bits;
+    for (int index = 0; index < count; index++) {
+      int difference = roots[index] ^ largestRoot;
+      int bit = (difference | -difference) >>> 31;
+      bitmap[(indexes[index] & (MAX_GROUP_SIZE - 1)) >>> 5] |= (long) bit << (indexes[index] & 31);
+      roots[otherCount] = roots[index];
+      otherCount += bit;
     }
     return otherCount;
   }

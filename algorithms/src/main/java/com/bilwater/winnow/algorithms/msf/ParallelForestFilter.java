@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParallelForestFilter implements ParallelEdgeSink {
   private final List<SpanningForestFilter> filters = new ArrayList<>();
-  private final List<ConcurrentUnionFind> components = new ArrayList<>();
+
   private final @Nullable Block[] blocks;
   private final long excludedKey;
   private final Consumer<EdgeBatch> output;
@@ -44,11 +44,11 @@ final class ParallelForestFilter implements ParallelEdgeSink {
       @Nullable LabelTable labels,
       int threadCount,
       Consumer<EdgeBatch> output) {
+    UnionFind components = new UnionFind(vertices);
     for (int thread = 0; thread < threadCount; thread++) {
-      components.add(new ConcurrentUnionFind(vertices.createView()));
       filters.add(
           new SpanningForestFilter(
-              task, components.getLast(), labels == null ? null : labels.createView(), output));
+              task, components.createView(), labels == null ? null : labels.createView(), output));
     }
     blocks = new Block[ParallelMerge.getMaxBlockCount(threadCount)];
     excludedKey = task.excludedKey();
@@ -57,7 +57,7 @@ final class ParallelForestFilter implements ParallelEdgeSink {
 
   /** Returns one view of the components per thread. */
   List<UnionFind> getComponents() {
-    return List.copyOf(components);
+    return filters.stream().map(SpanningForestFilter::getComponents).toList();
   }
 
   /**
@@ -81,8 +81,9 @@ final class ParallelForestFilter implements ParallelEdgeSink {
     Block state = requireNonNull(blocks[block]);
     filters.get(thread).keepCandidates(edges, state.lowerRoots, state.higherRoots);
     int count = countIncludedEdges(edges);
-    reserveRoots(components.get(thread), state.lowerRoots, count, getFirstRank(block));
-    reserveRoots(components.get(thread), state.higherRoots, count, getFirstRank(block));
+    ConcurrentLinker linker = filters.get(thread).getLinker();
+    linker.reserveRoots(state.lowerRoots, count, getFirstRank(block));
+    linker.reserveRoots(state.higherRoots, count, getFirstRank(block));
   }
 
   private static int getFirstRank(int block) {
@@ -97,27 +98,19 @@ final class ParallelForestFilter implements ParallelEdgeSink {
     return count;
   }
 
-  private static void reserveRoots(
-      ConcurrentUnionFind sets, int[] roots, int count, int firstRank) {
-    for (int index = 0; index < count; index++) {
-      sets.reserveRoot(roots[index], firstRank + index);
-    }
-  }
-
   @Override
   public void commitBlock(int thread, int block, EdgeBatch edges) {
     Block state = requireNonNull(blocks[block]);
-    ConcurrentUnionFind sets = components.get(thread);
-    sets.prefetchValues(state.lowerRoots, edges.getSize());
-    sets.prefetchValues(state.higherRoots, edges.getSize());
-    int deferredCount = 0;
-    for (int index = 0; index < edges.getSize(); index++) {
-      if (!sets.linkReservedRoot(
-          state.lowerRoots[index], state.higherRoots[index], getFirstRank(block) + index)) {
-        state.deferredIndexes[deferredCount++] = index;
-      }
-    }
-    state.deferredCount = deferredCount;
+    state.deferredCount =
+        filters
+            .get(thread)
+            .getLinker()
+            .linkReservedRoots(
+                state.lowerRoots,
+                state.higherRoots,
+                edges.getSize(),
+                getFirstRank(block),
+                state.deferredIndexes);
   }
 
   @Override

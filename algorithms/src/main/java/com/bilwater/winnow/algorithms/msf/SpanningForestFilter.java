@@ -21,6 +21,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
   private final VertexTable vertices;
   private final UnionFind components;
   private final GiantComponent giantComponent;
+  private final ConcurrentLinker linker;
   private final Consumer<EdgeBatch> output;
   private final long[] localIds = new long[EdgeBatch.MAX_CAPACITY];
 
@@ -47,8 +48,13 @@ final class SpanningForestFilter implements SortedEdgeSink {
     this.labels = labels;
     this.components = components;
     vertices = components.getVertices();
-    giantComponent = new GiantComponent(vertices);
+    giantComponent = components.getGiantComponent();
+    linker = new ConcurrentLinker(components);
     this.output = output;
+  }
+
+  ConcurrentLinker getLinker() {
+    return linker;
   }
 
   UnionFind getComponents() {
@@ -58,7 +64,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
   /** Forgets all accepted edges. */
   void resetForest() {
     components.clear();
-    giantComponent.clear();
+
     rejectionBalance = 0;
   }
 
@@ -74,15 +80,38 @@ final class SpanningForestFilter implements SortedEdgeSink {
 
   @Override
   public void acceptEdges(EdgeBatch edges) {
-    joinEdges(edges);
-    output.accept(edges);
-  }
-
-  /** Joins the endpoints of each edge in turn, and removes the edges that change nothing. */
-  void joinEdges(EdgeBatch edges) {
     int candidateCount = findCandidates(edges);
     recordRejections(edges.getSize() - candidateCount, candidateCount);
     edges.keepEdges(candidates, joinCandidates(edges.getKeys(), candidateCount));
+    output.accept(edges);
+  }
+
+  /**
+   * Joins the endpoints of edges that precede all accepted ones, in no order. Threads may call this
+   * at once, each for its own view of the components.
+   */
+  void joinEdges(EdgeBatch edges) {
+    int candidateCount = findCandidates(edges);
+    recordRejections(edges.getSize() - candidateCount, candidateCount);
+    linker.joinRoots(lowerSlots, higherSlots, selectLinks(edges.getKeys(), candidateCount));
+  }
+
+  /** Marks the endpoints of excluded edges, and selects the other edges between two roots. */
+  private int selectLinks(long[] keys, int candidateCount) {
+    int selectedCount = 0;
+    for (int candidate = 0; candidate < candidateCount; candidate++) {
+      int lowerRoot = lowerSlots[candidate];
+      int higherRoot = higherSlots[candidate];
+      if (keys[candidates[candidate]] == task.excludedKey()) {
+        linker.markVertex(lowerRoot);
+        linker.markVertex(higherRoot);
+      } else {
+        lowerSlots[selectedCount] = lowerRoot;
+        higherSlots[selectedCount] = higherRoot;
+        selectedCount += -(lowerRoot ^ higherRoot) >>> 31;
+      }
+    }
+    return selectedCount;
   }
 
   /** Removes the edges that change nothing by themselves, and stores the roots of the others. */
@@ -131,7 +160,24 @@ final class SpanningForestFilter implements SortedEdgeSink {
     return count;
   }
 
+  /** Replaces the members of the giant component by its root, whose value is cached. */
   private int selectOutsideGiant(int count) {
+    int root = components.findRoot(giantComponent.getMemberSlot());
+    giantComponent.getWords(lowerSlots, count, lowerValues);
+    giantComponent.getWords(higherSlots, count, higherValues);
+    replaceMembers(lowerSlots, lowerValues, count, root);
+    replaceMembers(higherSlots, higherValues, count, root);
+    return selectOtherEdges(count, root);
+  }
+
+  private static void replaceMembers(int[] slots, int[] words, int count, int root) {
+    for (int index = 0; index < count; index++) {
+      int slot = slots[index];
+      slots[index] = slot ^ ((slot ^ root) & -((words[index] >>> slot) & 1));
+    }
+  }
+
+  private int selectOtherEdges(int count, int root) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
       int lowerSlot = lowerSlots[index];
@@ -139,8 +185,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
       candidates[selectedCount] = index;
       lowerSlots[selectedCount] = lowerSlot;
       higherSlots[selectedCount] = higherSlot;
-      selectedCount +=
-          1 - (giantComponent.countMember(lowerSlot) & giantComponent.countMember(higherSlot));
+      selectedCount += -((lowerSlot ^ root) | (higherSlot ^ root)) >>> 31;
     }
     return selectedCount;
   }

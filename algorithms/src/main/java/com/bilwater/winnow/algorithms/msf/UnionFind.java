@@ -1,31 +1,58 @@
 package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Disjoint sets of the slots of a {@link VertexTable}, with union by size and path splitting.
  *
  * <p>A vertex's value is 0 until it is seen, then its set's size while it is a root, and then the
- * complement of its parent's slot.
+ * complement of its parent's slot. Several threads may find roots at once, each in its {@linkplain
+ * #createView view}. They join sets through a {@link ConcurrentLinker}, which understates sizes.
  */
-sealed class UnionFind permits ConcurrentUnionFind {
+final class UnionFind {
   /** Paths that are longer are followed one at a time, so that each shortens the next. */
   private static final int MAX_OVERLAPPED_LEVELS = 8;
 
-  protected final VertexTable vertices;
-  protected long seenCount;
+  /** Sizes stay below the reservations of a {@link ConcurrentLinker}. */
+  private static final int MAX_SIZE = 1 << 29;
+
+  private final VertexTable vertices;
+  private final GiantComponent giantComponent;
+  private long seenCount;
 
   private final int[] pendingIndexes = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] grandchildren = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] ancestors = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] ancestorValues = new int[EdgeBatch.MAX_CAPACITY];
 
-  private int largestRoot;
+  private final int[][] scratch = {pendingIndexes, grandchildren, ancestors, ancestorValues};
   private int largestSize;
 
   UnionFind(VertexTable vertices) {
+    this(vertices, new GiantComponent(vertices));
+  }
+
+  private UnionFind(VertexTable vertices, GiantComponent giantComponent) {
     this.vertices = vertices;
+    this.giantComponent = giantComponent;
+  }
+
+  /** Returns a view of these sets for one of several threads. */
+  UnionFind createView() {
+    return new UnionFind(vertices.createView(), giantComponent);
+  }
+
+  GiantComponent getGiantComponent() {
+    return giantComponent;
+  }
+
+  /** Returns four arrays of a batch's capacity, which the batch methods of this view overwrite. */
+  int[][] getScratch() {
+    return scratch;
   }
 
   /** Returns the number of vertices that were joined or marked through any of {@code views}. */
@@ -52,17 +79,31 @@ sealed class UnionFind permits ConcurrentUnionFind {
     return seenCount;
   }
 
-  int getLargestSize() {
-    return largestSize;
+  void addSeenVertices(int count) {
+    seenCount += count;
   }
 
-  int getLargestRoot() {
-    return largestRoot;
+  /** Returns the roots of those of {@code slots} that are seen. */
+  int[] findSeenRoots(IntStream slots) {
+    return slots.filter(slot -> vertices.getValue(slot) != 0).map(this::findRoot).toArray();
+  }
+
+  /** Returns the root that first reaches the highest count, and that count; -1 and 0 if none. */
+  static Map.Entry<Integer, Integer> findMostFrequentRoot(int[] roots) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    Map.Entry<Integer, Integer> mode = Map.entry(-1, 0);
+    for (int root : roots) {
+      if (counts.merge(root, 1, Integer::sum) > mode.getValue()) {
+        mode = Map.entry(root, mode.getValue() + 1);
+      }
+    }
+    return mode;
   }
 
   void clear() {
     if (seenCount > 0) {
       vertices.clear();
+      giantComponent.clear();
       seenCount = 0;
       largestSize = 0;
     }
@@ -151,14 +192,11 @@ sealed class UnionFind permits ConcurrentUnionFind {
     int secondSize = vertices.getValue(second);
     int unseenCount = countUnseen(firstSize) + countUnseen(secondSize);
     int swapBits = (first ^ second) & ((firstSize - secondSize) >> 31);
-    int size = firstSize + secondSize + unseenCount;
+    int size = Math.min(MAX_SIZE, firstSize + secondSize + unseenCount);
     vertices.setValue(first ^ swapBits, size);
     vertices.setValue(second ^ swapBits, ~(first ^ swapBits));
     seenCount += unseenCount;
-    if (size > largestSize) {
-      largestSize = size;
-      largestRoot = first ^ swapBits;
-    }
+    largestSize = Math.max(largestSize, size);
     return true;
   }
 
@@ -168,7 +206,7 @@ sealed class UnionFind permits ConcurrentUnionFind {
     return markVertex(secondSlot) || firstIsNew;
   }
 
-  boolean markVertex(int slot) {
+  private boolean markVertex(int slot) {
     if (vertices.getValue(slot) != 0) {
       return false;
     }

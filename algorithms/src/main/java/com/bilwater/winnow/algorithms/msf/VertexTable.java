@@ -83,7 +83,7 @@ final class VertexTable implements VertexValues {
   private VertexTable(VertexTable other) {
     table = other.table;
     values = other.values;
-    bitmap = other.bitmap.asSlice(0, 0);
+    bitmap = other.bitmap;
     dense = other.dense;
     minId = other.minId;
     hashKey = other.hashKey;
@@ -113,10 +113,7 @@ final class VertexTable implements VertexValues {
     return Math.ceilDiv(domain.getIdCount(), Integer.SIZE) * Integer.BYTES;
   }
 
-  /**
-   * Returns space for one bit per dense slot, with undefined contents; empty for sparse ids and in
-   * a view.
-   */
+  /** Returns space for one bit per dense slot, with undefined contents; empty for sparse ids. */
   MemorySegment getBitmap() {
     return bitmap;
   }
@@ -136,8 +133,42 @@ final class VertexTable implements VertexValues {
     values.set(JAVA_INT_UNALIGNED, getValueOffset(slot), value);
   }
 
-  boolean compareAndSetValue(int slot, int expectedValue, int value) {
-    return INTEGERS.compareAndSet(values, getValueOffset(slot), expectedValue, value);
+  /** Sets the values of {@code count} slots. */
+  void setValues(int[] slots, int count, int[] source) {
+    for (int index = 0; index < count; index++) {
+      setValue(slots[index], source[index]);
+    }
+  }
+
+  /** Atomically replaces a value if it is {@code expectedValue}; returns the previous value. */
+  int exchangeValue(int slot, int expectedValue, int value) {
+    return (int) INTEGERS.compareAndExchange(values, getValueOffset(slot), expectedValue, value);
+  }
+
+  /** Calls {@link #exchangeValue} for {@code count} slots. */
+  void exchangeValues(int[] slots, int count, int[] expected, int[] source, int[] previous) {
+    for (int index = 0; index < count; index++) {
+      previous[index] = exchangeValue(slots[index], expected[index], source[index]);
+    }
+  }
+
+  /**
+   * Atomically raises the value of the slot at each index to {@code firstValue - index}, unless it
+   * is higher. Returns how many values were 0.
+   */
+  int raiseValues(int[] slots, int count, int firstValue) {
+    int zeroCount = 0;
+    for (int index = 0; index < count; ) {
+      int value = getValue(slots[index]);
+      int change = 0;
+      if (value < firstValue - index) {
+        int previous = exchangeValue(slots[index], value, firstValue - index);
+        zeroCount += UnionFind.countUnseen(previous);
+        change = previous ^ value;
+      }
+      index += UnionFind.countUnseen(change);
+    }
+    return zeroCount;
   }
 
   private long getValueOffset(int slot) {

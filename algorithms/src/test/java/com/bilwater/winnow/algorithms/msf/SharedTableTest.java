@@ -6,7 +6,9 @@ import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.algorithms.testing.CheckedTaskMemory;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,31 +56,64 @@ class SharedTableTest {
     return slots;
   }
 
+  /** A giant component forms after half of the edges, and its bitmap rejects most later ones. */
   @ParameterizedTest
   @ValueSource(ints = {50, 5000, 100_000})
   void concurrentJoinsGiveTheComponentsOfSequentialOnes(int vertexCount) {
     VertexDomain domain = new VertexDomain(0, vertexCount - 1, vertexCount);
     int[] endpoints =
-        new SplittableRandom(vertexCount).ints(2L * vertexCount, 0, vertexCount).toArray();
+        new SplittableRandom(vertexCount).ints(4L * vertexCount, 0, vertexCount).toArray();
     try (CheckedTaskMemory memory = new CheckedTaskMemory(Arena.ofShared(), 1 << 20, 1)) {
       UnionFind expected = new UnionFind(new VertexTable(memory, domain));
-      VertexTable shared = new VertexTable(memory, domain);
-      List<UnionFind> views =
-          Stream.<UnionFind>generate(() -> new ConcurrentUnionFind(shared.createView()))
-              .limit(THREAD_COUNT)
-              .toList();
+      for (int edge = 0; edge < endpoints.length / 2; edge++) {
+        expected.joinSets(endpoints[2 * edge], endpoints[2 * edge + 1]);
+      }
+      UnionFind actual = new UnionFind(new VertexTable(memory, domain));
+      List<UnionFind> views = Stream.generate(actual::createView).limit(THREAD_COUNT).toList();
 
-      long linkCount = views.parallelStream().mapToLong(view -> joinEdges(view, endpoints)).sum();
+      views.parallelStream().forEach(view -> joinEdges(view, endpoints));
 
-      assertThat(linkCount).isEqualTo(joinEdges(expected, endpoints));
       assertThat(UnionFind.countSeenVertices(views)).isEqualTo(expected.getSeenCount());
-      assertThat(joinEdges(views.getFirst(), endpoints)).isZero();
+      assertThat(listFirstMembers(actual, vertexCount))
+          .isEqualTo(listFirstMembers(expected, vertexCount));
+      GiantComponent giant = actual.getGiantComponent();
+      int giantRoot = actual.findRoot(giant.getMemberSlot());
+      int[] otherSlots = new int[vertexCount];
+      int otherCount = giant.listOtherSlots(0, vertexCount, otherSlots);
+      assertThat(otherCount).isLessThan(vertexCount / 2);
+      assertThat(
+              Arrays.stream(otherSlots, 0, otherCount)
+                  .filter(slot -> actual.findRoot(slot) != giantRoot)
+                  .count())
+          .isEqualTo(
+              IntStream.range(0, vertexCount)
+                  .filter(slot -> actual.findRoot(slot) != giantRoot)
+                  .count());
     }
   }
 
-  private static long joinEdges(UnionFind sets, int[] endpoints) {
-    return IntStream.range(0, endpoints.length / 2)
-        .filter(edge -> sets.joinSets(endpoints[2 * edge], endpoints[2 * edge + 1]))
-        .count();
+  private static void joinEdges(UnionFind sets, int[] endpoints) {
+    ConcurrentLinker linker = new ConcurrentLinker(sets);
+    int[] firstRoots = new int[BATCH_SIZE];
+    int[] secondRoots = new int[BATCH_SIZE];
+    for (int start = 0; start < endpoints.length; start += 2 * BATCH_SIZE) {
+      int end = Math.min(endpoints.length, start + 2 * BATCH_SIZE);
+      int count = 0;
+      for (int index = start; index < end; index += 2) {
+        firstRoots[count] = sets.findRoot(endpoints[index]);
+        secondRoots[count] = sets.findRoot(endpoints[index + 1]);
+        count += firstRoots[count] == secondRoots[count] ? 0 : 1;
+      }
+      linker.joinRoots(firstRoots, secondRoots, count);
+      sets.getGiantComponent().recordMissedEdges((end - start) / 2 - count, sets);
+    }
+  }
+
+  /** Returns the lowest vertex of each vertex's set. */
+  private static int[] listFirstMembers(UnionFind sets, int vertexCount) {
+    Map<Integer, Integer> firstMembers = new HashMap<>();
+    return IntStream.range(0, vertexCount)
+        .map(slot -> firstMembers.computeIfAbsent(sets.findRoot(slot), _ -> slot))
+        .toArray();
   }
 }
