@@ -187,8 +187,12 @@ final class TlsStream implements ByteStream {
         encryptedInput != null ? encryptedInput : TlsBuffers.SMALL.borrowBuffer().limit(0);
     encryptedInput = input;
     while (input.remaining() < minBytes) {
-      socket.readAvailable(input.compact());
-      input.flip();
+      try {
+        socket.readAvailable(input.compact());
+      } finally {
+        // A server reads on after a failure, to discard a body, and must not see stale bytes.
+        input.flip();
+      }
     }
     return input;
   }

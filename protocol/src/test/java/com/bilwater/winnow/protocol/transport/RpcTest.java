@@ -5,11 +5,16 @@ import static com.bilwater.winnow.protocol.transport.TransportFixture.assertFail
 import static com.bilwater.winnow.protocol.transport.TransportFixture.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -125,6 +130,35 @@ class RpcTest {
     try (Response<String> response = client.exchange(address, "read", Body.EMPTY, TIMEOUT)) {
       assertThatThrownBy(() -> response.readFully(ByteBuffer.allocate(2 << 20)))
           .isInstanceOf(TransportException.class);
+    }
+  }
+
+  @Test
+  void reportsEndOfStreamAgainAfterTruncatedBody() throws Exception {
+    CompletableFuture<Throwable> secondFailure = new CompletableFuture<>();
+    RpcServer<String> server =
+        startServer(
+            (request, body) -> {
+              assertThatThrownBy(() -> readBody(body)).isInstanceOf(EOFException.class);
+              secondFailure.complete(catchThrowable(() -> readBody(body)));
+              return Reply.of(request);
+            });
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket proxy = new ServerSocket(0, 1, loopback);
+        Socket target = new Socket(loopback, server.getPort())) {
+      Body body = Body.of(ByteBuffer.allocate(100_000));
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> client.exchange("127.0.0.1:" + proxy.getLocalPort(), "cut", body, TIMEOUT)));
+      try (Socket source = proxy.accept()) {
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> target.getInputStream().transferTo(source.getOutputStream())));
+        for (int byteCount = 0; byteCount < 5000; byteCount++) {
+          target.getOutputStream().write(source.getInputStream().read());
+        }
+        target.shutdownOutput();
+        assertThat(secondFailure.get()).isInstanceOf(EOFException.class);
+      }
     }
   }
 
