@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to a worker's block store, and their replies. */
@@ -9,8 +10,12 @@ public sealed interface BlockMessage extends Message {
   /** Fences lower epochs, cancels their tasks, and asks for the job's complete blocks. */
   record ListBlocks(JobLease lease) implements BlockMessage {}
 
-  /** The reply to {@link ListBlocks}. */
-  record BlockList(List<BlockInfo> blocks) implements BlockMessage {}
+  /**
+   * The reply to {@link ListBlocks}.
+   *
+   * @param durableIds the blocks that this process has verified and fsynced
+   */
+  record BlockList(List<BlockInfo> blocks, Set<Long> durableIds) implements BlockMessage {}
 
   /**
    * Makes the worker hold a block. If it has no replica, it copies one from the first of {@code

@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class JobDriver {
 
   /**
-   * A pass scans the workers, the started tasks and the blocks of a commit, so larger jobs make
-   * fewer passes.
+   * A pass scans the workers, the started tasks and the changed blocks, so larger jobs make fewer
+   * passes.
    */
   private static final long SCANNED_ENTRIES_PER_MILLI = 400;
 
@@ -124,10 +124,7 @@ public final class JobDriver {
         Math.min(
             MAX_ADVANCE_DELAY_MILLIS,
             (workers.getRing().size()
-                    + (commits.isEmpty()
-                            ? storage.blocks.getChangedBlocks()
-                            : storage.blocks.getBlocks())
-                        .size()
+                    + storage.blocks.getChangedBlocks().size()
                     + scheduler.countScannedTasks())
                 / SCANNED_ENTRIES_PER_MILLI));
     Phase next = phase == null ? createFirstPhase() : phase;

@@ -34,6 +34,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,7 @@ final class BlockRequestHandler {
       case ListBlocks(JobLease lease) -> {
         environment.checkLease(lease);
         verifier.awaitRecovery(RECOVERY_TIMEOUT);
-        yield new BlockList(store.listBlocks(lease));
+        yield store.listBlocks(lease);
       }
       case DeleteBlocks request -> {
         environment.checkLease(request.lease());
@@ -222,7 +223,9 @@ final class BlockRequestHandler {
         writer.finishBlock(request.firstRecord(), MemorySegment.NULL, finalKind);
       }
     }
-    return finalKind == null ? new Ack() : new BlockList(List.of(store.getBlock(key).getInfo()));
+    return finalKind == null
+        ? new Ack()
+        : new BlockList(List.of(store.getBlock(key).getInfo()), Set.of());
   }
 
   private Message putRawBlock(PutRawBlock request) throws IOException {

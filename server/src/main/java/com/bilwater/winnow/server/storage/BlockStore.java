@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.storage;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.DiskPermit;
-import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -214,21 +214,22 @@ final class BlockStore {
   }
 
   /** Returns a job's replicas. Afterwards no lower epoch can add or delete one. */
-  List<BlockInfo> listBlocks(JobLease lease) {
+  BlockMessage.BlockList listBlocks(JobLease lease) {
     List<BlockWriter> staleWriters;
-    List<BlockInfo> replicas;
+    List<StoredBlock> replicas;
     synchronized (this) {
       JobBlocks job = getJob(lease.jobId());
       job.listedEpoch = Math.max(job.listedEpoch, lease.epoch());
       staleWriters = removeValues(job.writers, writer -> writer.getEpoch() < lease.epoch());
-      replicas =
-          job.blocks.values().stream()
-              .filter(block -> !block.isCacheOnly())
-              .map(StoredBlock::getInfo)
-              .toList();
+      replicas = job.blocks.values().stream().filter(block -> !block.isCacheOnly()).toList();
     }
     staleWriters.forEach(BlockWriter::close);
-    return replicas;
+    return new BlockMessage.BlockList(
+        replicas.stream().map(StoredBlock::getInfo).toList(),
+        replicas.stream()
+            .filter(StoredBlock::isDurable)
+            .map(block -> block.getInfo().blockId())
+            .collect(Collectors.toSet()));
   }
 
   synchronized void recordStoreRequest(BlockKey key, long sequence) {

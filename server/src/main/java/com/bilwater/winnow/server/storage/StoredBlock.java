@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,11 @@ final class StoredBlock {
       sync = startSync.get();
     }
     return sync;
+  }
+
+  /** Returns whether this process has verified and fsynced the file. */
+  synchronized boolean isDurable() {
+    return verified && sync != null && sync.state() == Future.State.SUCCESS;
   }
 
   /** Returns false if no process has fsynced the file, so that no commit can rely on it. */

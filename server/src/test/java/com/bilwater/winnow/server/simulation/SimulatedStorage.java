@@ -17,6 +17,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The model of a worker's block service. Reads check reachability instead of sending messages. */
@@ -96,10 +99,17 @@ final class SimulatedStorage {
         .filter(block -> block.job.equals(job))
         .forEach(disk::removeReplica);
     return new BlockMessage.BlockList(
-        disk.listBlocks(replica -> replica.complete).stream()
-            .filter(block -> block.job.equals(job))
-            .map(block -> block.info)
-            .toList());
+        listJobBlocks(job, replica -> replica.complete).toList(),
+        listJobBlocks(job, replica -> replica.complete && replica.durable)
+            .map(BlockInfo::blockId)
+            .collect(Collectors.toCollection(TreeSet::new)));
+  }
+
+  private Stream<BlockInfo> listJobBlocks(
+      SimulatedJob job, Predicate<SimulatedBlock.Replica> filter) {
+    return disk.listBlocks(filter).stream()
+        .filter(block -> block.job.equals(job))
+        .map(block -> block.info);
   }
 
   /** Writes a replica without fsync. The write fails if the replica is deleted before its end. */

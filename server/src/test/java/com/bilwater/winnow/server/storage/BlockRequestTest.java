@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -67,8 +68,11 @@ class BlockRequestTest extends StorageFixture {
                 new StoreBlock(LEASE, block.blockId(), getAddresses(source), false, 0)))
         .isEmpty();
     for (TestNode node : List.of(source, target)) {
+      assertThat(((BlockList) node.sendRequest(new ListBlocks(LEASE))).durableIds()).isEmpty();
       assertThat(recordSyncedPaths(node, durableRequest))
           .containsExactly(node.listFiles().getFirst(), node.directory);
+      assertThat(node.sendRequest(new ListBlocks(LEASE)))
+          .isEqualTo(new BlockList(List.of(block), Set.of(block.blockId())));
     }
     assertThat(recordSyncedPaths(target, durableRequest)).isEmpty();
     target.restartStorage(Long.MAX_VALUE);
@@ -123,7 +127,7 @@ class BlockRequestTest extends StorageFixture {
             new RelayBlock(LEASE, 3, List.of(), List.of()))) {
       assertFailure(node.sendRequest(request), ErrorCode.STALE_EPOCH);
     }
-    assertThat(node.sendRequest(listing)).isEqualTo(new BlockList(blocks));
+    assertThat(node.sendRequest(listing)).isEqualTo(new BlockList(blocks, Set.of()));
   }
 
   @ParameterizedTest

@@ -144,7 +144,7 @@ final class ResultRepair {
 
   private static void applyListing(Holder holder, Message reply) {
     holder.listed = true;
-    if (reply instanceof BlockMessage.BlockList(List<BlockInfo> blocks)) {
+    if (reply instanceof BlockMessage.BlockList(List<BlockInfo> blocks, var _)) {
       blocks.forEach(block -> holder.blocksById.put(block.blockId(), block));
     } else {
       holder.failed = true;

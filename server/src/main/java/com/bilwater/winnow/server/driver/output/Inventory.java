@@ -108,7 +108,7 @@ public final class Inventory {
                       .noneMatch(reservation -> reservation.containsBlock(info.blockId()))) {
                 // Higher ids are of later quotas, or of a successor on a worker that lost its
                 // fence.
-                addReplica(worker, info);
+                addReplica(worker, info, list.durableIds().contains(info.blockId()));
               }
             }
             for (Block block : expectedBlocks) {
@@ -128,12 +128,12 @@ public final class Inventory {
     }
   }
 
-  private void addReplica(WorkerState worker, BlockInfo info) {
+  private void addReplica(WorkerState worker, BlockInfo info, boolean durable) {
 
     boolean unreferenced = referencesKnown && blocks.findBlock(info.blockId()) == null;
     Block block = blocks.registerBlock(info);
     if (block.findReplica(worker) == null) {
-      blocks.addReplica(block, worker, Replica.State.PRESENT);
+      blocks.addReplica(block, worker, Replica.State.PRESENT).durable = durable;
       blocks.getChangedBlocks().add(block);
     }
     if (unreferenced || block.retired) {

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.driver.output;
 
+import static java.util.Objects.requireNonNull;
+
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -10,13 +12,16 @@ import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.storage.output.StoreLatency;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings every block to its target replication. This covers repairs, third replicas and what
@@ -36,6 +41,18 @@ public final class Replicator {
   private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
 
+  /** The order in which blocks get requests. */
+  private enum Priority {
+    /** A commit waits for the replica. */
+    UNCOMMITTED,
+    /** A further failure would lose accepted input. */
+    REPAIR,
+    /** The third replica of a result or a manifest. */
+    REDUNDANT,
+    /** The third replica of the input. */
+    OPTIONAL
+  }
+
   /** The unanswered requests to one worker. */
   private static final class PendingRequests {
     int copyCount;
@@ -53,8 +70,8 @@ public final class Replicator {
   private final BitSet retainingWorkers = new BitSet();
   private final StoreLatency latency = new StoreLatency();
 
-  /** The input blocks that lack only their third replica. A pass looks at few of them. */
-  private final SequencedSet<Block> optionalBlocks = new LinkedHashSet<>();
+  /** The blocks that lack a replica. A pass looks at a bounded number of each priority, in turn. */
+  private final Map<Priority, SequencedSet<Block>> queues = new EnumMap<>(Priority.class);
 
   private int pendingRequestCount;
   private int reachableReplicaCount;
@@ -66,6 +83,9 @@ public final class Replicator {
     this.blocks = blocks;
     this.placement = placement;
     surplusDeleter = new SurplusDeleter(context, blocks);
+    for (Priority priority : Priority.values()) {
+      queues.put(priority, new LinkedHashSet<>());
+    }
   }
 
   /** Returns whether {@code block} may be referenced by a log entry. */
@@ -97,7 +117,7 @@ public final class Replicator {
   }
 
   public int countUnderReplicatedBlocks() {
-    return blocks.getChangedBlocks().size() + optionalBlocks.size();
+    return blocks.getChangedBlocks().size() + queues.values().stream().mapToInt(Set::size).sum();
   }
 
   public void sendRequests() {
@@ -116,42 +136,44 @@ public final class Replicator {
     if (workerLost || reachableReplicaCount > previousReplicaCount) {
       changedBlocks.addAll(blocks.getBlocks());
     }
-    changedBlocks.forEach(optionalBlocks::remove);
-    changedBlocks.forEach(this::deleteUnneededCopies);
-    changedBlocks.removeIf(block -> !needsReplica(block));
-    shortOfCapacity = false;
-    changedBlocks.stream().filter(Replicator::isOptional).forEach(optionalBlocks::add);
-    changedBlocks.removeIf(Replicator::isOptional);
-    // Commits wait for the first group, and a further failure would lose blocks of the second.
-    List<Block> repairedBlocks = new ArrayList<>();
-    List<Block> redundantBlocks = new ArrayList<>();
-    for (Block block : changedBlocks) {
-      if (block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS) {
-        redundantBlocks.add(block);
-      } else if (block.accepted) {
-        repairedBlocks.add(block);
-      } else {
-        replicateBlock(block);
-      }
+    for (Block block : List.copyOf(changedBlocks)) {
+      queues.values().forEach(queue -> queue.remove(block));
+      enqueueBlock(block);
     }
-    repairedBlocks.forEach(this::replicateBlock);
-    redundantBlocks.forEach(this::replicateBlock);
-    replicateOptionalBlocks();
+    changedBlocks.clear();
+    shortOfCapacity = false;
+    queues.forEach(this::replicateBlocks);
   }
 
-  private static boolean isOptional(Block block) {
-    return block.accepted && block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS;
+  /** Returns the priority with which {@code block} is queued, or null if it needs no replica. */
+  private @Nullable Priority enqueueBlock(Block block) {
+    deleteUnneededCopies(block);
+    if (!needsReplica(block)) {
+      return null;
+    }
+    Priority priority = getPriority(block);
+    requireNonNull(queues.get(priority)).add(block);
+    return priority;
   }
 
-  private void replicateOptionalBlocks() {
-    int requestLimit = Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY);
-    for (int count = Math.min(optionalBlocks.size(), 2 * requestLimit);
+  private static Priority getPriority(Block block) {
+    if (block.countConfirmedMachines() >= ReplicaCounts.MIN_DURABLE_REPLICAS) {
+      return block.accepted ? Priority.OPTIONAL : Priority.REDUNDANT;
+    }
+    return block.accepted ? Priority.REPAIR : Priority.UNCOMMITTED;
+  }
+
+  private void replicateBlocks(Priority priority, SequencedSet<Block> queue) {
+    int requestLimit =
+        priority == Priority.OPTIONAL
+            ? Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY)
+            : context.settings.requestLimits().storeCount();
+    for (int count = Math.min(queue.size(), 2 * requestLimit);
         count > 0 && pendingRequestCount < requestLimit;
         count--) {
-      Block block = optionalBlocks.removeFirst();
-      if (needsReplica(block) && isOptional(block)) {
+      Block block = queue.removeFirst();
+      if (enqueueBlock(block) == priority) {
         replicateBlock(block);
-        optionalBlocks.add(block);
       }
     }
   }
@@ -177,9 +199,7 @@ public final class Replicator {
   }
 
   private void replicateBlock(Block block) {
-    if (pendingRequestCount >= context.settings.requestLimits().storeCount()
-        || !block.isAvailable()
-        || context.getTimeMillis() < block.nextCopyMillis) {
+    if (!block.isAvailable() || context.getTimeMillis() < block.nextCopyMillis) {
       return;
     }
     long now = context.getTimeMillis();
@@ -226,7 +246,8 @@ public final class Replicator {
 
   /** Returns the first blocks whose missing replica fits no disk that is expected to have space. */
   List<Block> findUnplaceableBlocks() {
-    return blocks.getChangedBlocks().stream()
+    return Stream.of(Priority.UNCOMMITTED, Priority.REPAIR, Priority.REDUNDANT)
+        .flatMap(priority -> requireNonNull(queues.get(priority)).stream())
         .filter(block -> needsReplica(block) && block.isAvailable())
         .filter(block -> block.replicas.stream().noneMatch(replica -> replica.requestPending))
         .limit(MAX_UNPLACEABLE_BLOCKS)

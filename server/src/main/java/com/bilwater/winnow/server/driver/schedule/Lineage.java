@@ -32,6 +32,9 @@ public final class Lineage {
   /** The expected delay of reading anything from a degraded worker. */
   private static final long DEGRADED_READ_MILLIS = 1000;
 
+  /** While a commit waits for one block, the others are checked for losses at this rate. */
+  private static final int SCANNED_BLOCKS_PER_MILLI = 50;
+
   private final DriverContext context;
   private final BlockTable blocks;
   private final TaskScheduler scheduler;
@@ -217,17 +220,28 @@ public final class Lineage {
 
   /** Returns whether the round output of {@code stage} is replicated, and recovers what is lost. */
   public boolean ensureReplicated(Stage stage) {
-    boolean replicated = true;
+    Block awaited = stage.unreplicatedBlock;
+    if (awaited != null
+        && context.getTimeMillis() < stage.nextReplicationScanMillis
+        && awaited.isAvailable()
+        && !replicator.isReplicated(awaited)) {
+      return false;
+    }
+    stage.unreplicatedBlock = null;
+    int blockCount = 0;
     for (Task task : stage.tasks) {
       for (Map.Entry<OutputKind, List<Block>> stream : task.getStreams().entrySet()) {
         for (Block block : stream.getKey().isShuffle() ? List.<Block>of() : stream.getValue()) {
+          blockCount++;
           if (!replicator.isReplicated(block)) {
-            replicated = false;
+            stage.unreplicatedBlock = block;
             ensureAvailable(task, block);
           }
         }
       }
     }
-    return replicated;
+    stage.nextReplicationScanMillis =
+        context.getTimeMillis() + blockCount / SCANNED_BLOCKS_PER_MILLI;
+    return stage.unreplicatedBlock == null;
   }
 }

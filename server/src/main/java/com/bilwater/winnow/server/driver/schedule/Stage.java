@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.driver.output.BlockTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Tasks that run side by side: the load, or the map or reduce side of a round. */
 public final class Stage {
@@ -35,6 +36,11 @@ public final class Stage {
 
   /** The stage's position in the lineage, once it has finished. */
   int index = UNFINISHED_INDEX;
+
+  /** The last block that lacked a replica when {@link Lineage} scanned them. */
+  @Nullable Block unreplicatedBlock;
+
+  long nextReplicationScanMillis;
 
   /** The totals of the {@code ROUND_RECORDS} that its finished tasks have written. */
   private long roundRecordCount;

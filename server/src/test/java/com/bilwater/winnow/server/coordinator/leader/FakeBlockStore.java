@@ -23,7 +23,8 @@ final class FakeBlockStore {
   Message handleRequest(BlockMessage request, Function<String, FakeBlockStore> storesByAddress) {
     return switch (request) {
       case BlockMessage.ListBlocks(JobLease lease) ->
-          new BlockMessage.BlockList(Stream.ofNullable(blocksByJobId.get(lease.jobId())).toList());
+          new BlockMessage.BlockList(
+              Stream.ofNullable(blocksByJobId.get(lease.jobId())).toList(), Set.of());
       case BlockMessage.VerifyBlock verify ->
           readBlock(verify.jobId()) == null
               ? new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"))
