@@ -282,6 +282,28 @@ class MainTest {
       delimiter = '|',
       textBlock =
           """
+          string  | viewer,center,distance 007,0,0 8,0,2 9,1,0 | 0 | valid
+          integer | viewer,center,distance 7,0,0 8,0,2 9,1,0   | 0 | valid
+          string  | viewer,center,distance 7,0,0 8,0,2 9,1,0   | 1 | id '7' but must have '007'
+          integer | viewer,center,distance 8,0,0 7,0,2 9,1,0   | 1 | id '8' but must have '7'
+          string  | row,center,distance 007,0,0 8,0,2 9,1,0    | 1 | must have [viewer, center, distance]
+          """)
+  void verifiesTheIdsOfAssignments(String idType, String lines, int exitCode, String expectedText)
+      throws IOException {
+    writeFile("points.csv", "viewer,x\n007,0\n8,2\n10,\n9,4\n");
+    writeFile("centers.csv", "center,x,point_count\n0,0,2\n1,4,1\n");
+    writeFile("centers.assignments.csv", lines.replace(' ', '\n'));
+    String command =
+        "verify kmeans --input DIR/points.csv --result DIR/centers.csv --list-assignments"
+            + " --max-invalid-fraction 0.3 --id-column viewer --id-type ";
+    assertThat(runCommand(exitCode, command + idType)).contains(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           msf | source,target,weight 1,2,1 2,3,2 | source,target,weight 2,1,1 2,3,2 | source greater
           msf | source,target,weight a,b,1 b,c,2 | source,target,weight b,c,2 a,b,1 | precedes
           matching | source,target,weight a,b,1 b,c,2 | source,target,weight b,c,2 | weight order

@@ -240,7 +240,7 @@ public final class InputReader {
     InputSchema mainSchema = request.mainSchema();
     int fieldCount = request.isGraph() ? 3 : 1;
     if (mainSchema != null) {
-      fieldCount = mainSchema.columns().size() - (mainSchema.weighted() ? 1 : 0);
+      fieldCount = mainSchema.getCoordinateCount();
     }
     List<SourceField> fields =
         Collections.nCopies(

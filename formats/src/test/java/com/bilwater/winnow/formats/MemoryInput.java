@@ -98,7 +98,8 @@ final class MemoryInput {
             options.get("decimal-mark"),
             options.containsKey("max-invalid-fraction")
                 ? Double.valueOf(options.get("max-invalid-fraction"))
-                : null);
+                : null,
+            options.get("id-column"));
     InputLayout layout = reader.inspectInput(List.copyOf(parts.keySet()), shape, inputOptions);
     return RecordCodec.decode(InputLayout.class, RecordCodec.encode(InputLayout.class, layout));
   }
@@ -131,8 +132,9 @@ final class MemoryInput {
       for (int row = 0; row < batch.getRowCount(); row++) {
         rows.add(BatchRows.getValues(batch, row));
       }
-      if (batch.getTypes().getFirst() == ColumnType.STRING) {
-        assertThat(batch.getStrings(0).getOffset(batch.getRowCount() - 1))
+      int stringColumn = batch.getTypes().indexOf(ColumnType.STRING);
+      if (stringColumn >= 0) {
+        assertThat(batch.getStrings(stringColumn).getOffset(batch.getRowCount() - 1))
             .isLessThan(RecordBatch.MAX_STRING_BYTES);
       }
     };

@@ -1,39 +1,93 @@
 package com.bilwater.winnow.reference;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.data.StringColumn;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.source.InputStore;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /** Reads the assignment table of a k-means result in order, with one split in memory at a time. */
 final class AssignmentReader {
-  private static final List<String> COLUMN_NAMES = List.of("row", "center", "distance");
-
-  record Assignment(long row, long center, double distance) {}
+  /** A row of the table; {@code id} is a {@link Long} or a {@link ByteBuffer}. */
+  record Assignment(long row, Object id, long center, double distance) {}
 
   private final FileInput table;
+  private final boolean hasIds;
   private final Queue<Assignment> pending = new ArrayDeque<>();
   private int splitIndex;
   private long rowCount;
 
-  AssignmentReader(InputStore store, String location) {
-    table = FileInput.openResult(store, location, InputShape.POINTS, List.of("1", "2", "3"), null);
-    List<String> names = table.getSchema().columns().stream().map(Column::name).toList();
-    if (!names.equals(COLUMN_NAMES)) {
+  AssignmentReader(InputStore store, String location, InputSchema inputSchema) {
+    Column idColumn = inputSchema.getRowIdColumn();
+    hasIds = idColumn != null;
+    String idType = idColumn != null && idColumn.type() == ColumnType.STRING ? "string" : "integer";
+    table =
+        new FileInput(
+            store,
+            location,
+            InputShape.POINTS,
+            new InputOptions(
+                null,
+                null,
+                true,
+                List.of("2", "3"),
+                null,
+                idType,
+                "euclidean",
+                null,
+                "doubled",
+                "point",
+                null,
+                "1"));
+    String idName =
+        idColumn == null ? "row" : idColumn.name().replaceFirst("(?i)^(center|distance)$", "id");
+    List<String> expectedNames = List.of(idName, "center", "distance");
+    List<Column> columns = table.getSchema().columns();
+    List<String> names = Stream.of(2, 0, 1).map(column -> columns.get(column).name()).toList();
+    if (!names.equals(expectedNames)) {
       throw new InvalidResultException(
-          "The assignments have the columns %s but must have %s".formatted(names, COLUMN_NAMES));
+          "The assignments have the columns %s but must have %s".formatted(names, expectedNames));
     }
   }
 
-  /** Returns the assignment of the next input row. */
-  Assignment readAssignment() {
+  /** Returns the assignment of the next input row, which is {@code row} of {@code points}. */
+  Assignment readAssignment(RecordBatch points, int row) {
     if (!hasAssignment()) {
       throw new InvalidResultException(
           "The assignments end after %d rows, but the input has more".formatted(rowCount));
     }
-    return pending.remove();
+    Assignment assignment = pending.remove();
+    Object expectedId = hasIds ? getId(points, row) : assignment.row();
+    if (!assignment.id().equals(expectedId)) {
+      throw new InvalidResultException(
+          "The assignment of row %d has the id '%s' but must have '%s'"
+              .formatted(assignment.row(), describeId(assignment.id()), describeId(expectedId)));
+    }
+    return assignment;
+  }
+
+  private static Object getId(RecordBatch batch, int row) {
+    int column = batch.getTypes().size() - 1;
+    if (batch.getTypes().get(column) == ColumnType.INT64) {
+      return batch.getLongs(column)[row];
+    }
+    StringColumn ids = batch.getStrings(column);
+    return ByteBuffer.wrap(
+        Arrays.copyOfRange(ids.getBytes(), ids.getOffset(row), ids.getOffset(row + 1)));
+  }
+
+  private static Object describeId(Object id) {
+    return id instanceof ByteBuffer text ? StandardCharsets.UTF_8.decode(text.duplicate()) : id;
   }
 
   /** Throws {@link InvalidResultException} unless every assignment has been read. */
@@ -51,20 +105,19 @@ final class AssignmentReader {
           splitIndex++,
           batch -> {
             for (int row = 0; row < batch.getRowCount(); row++) {
-              addAssignment(
-                  batch.getDoubles(0)[row], batch.getDoubles(1)[row], batch.getDoubles(2)[row]);
+              addAssignment(getId(batch, row), batch.getDoubles(0)[row], batch.getDoubles(1)[row]);
             }
           });
     }
     return !pending.isEmpty();
   }
 
-  private void addAssignment(double row, double center, double distance) {
-    if (row != (double) rowCount || center != Math.rint(center)) {
+  private void addAssignment(Object id, double center, double distance) {
+    if (center != Math.rint(center)) {
       throw new InvalidResultException(
-          "Expected the assignment of row %d to an integer center, but found row %s and center %s"
-              .formatted(rowCount, row, center));
+          "The assignment of row %d has center %s, which is not an integer"
+              .formatted(rowCount, center));
     }
-    pending.add(new Assignment(rowCount++, (long) center, distance));
+    pending.add(new Assignment(rowCount++, id, (long) center, distance));
   }
 }

@@ -26,7 +26,7 @@ record CenterTable(
   /** Throws {@link InvalidResultException} unless the columns are those of {@code inputSchema}. */
   static CenterTable readTable(
       InputStore store, String location, InputSchema inputSchema, boolean requiresDistances) {
-    int dimensionCount = inputSchema.columns().size() - (inputSchema.weighted() ? 1 : 0);
+    int dimensionCount = inputSchema.getCoordinateCount();
     List<String> names = new ArrayList<>(List.of("center"));
     inputSchema.columns().subList(0, dimensionCount).forEach(column -> names.add(column.name()));
     names.add("point_count");

@@ -188,7 +188,7 @@ public final class ClusteringChecker implements Checker {
   void checkAssignments(BatchInput input, AssignmentReader assignments) {
     NearestCenters nearest = new NearestCenters(centers, tolerance);
     double[] point = new double[centers[0].length];
-    double[][] columns = new double[schema.columns().size()][];
+    double[][] columns = new double[schema.getValueColumnCount()][];
     long[] counts = new long[centerCount];
     for (int splitIndex = 0; splitIndex < input.getSplitCount(); splitIndex++) {
       input.readSplit(
@@ -199,7 +199,7 @@ public final class ClusteringChecker implements Checker {
               convertPoint(columns, row, point);
               nearest.clearCenters();
               tree.offerCenters(point, nearest);
-              counts[checkAssignment(assignments.readAssignment(), nearest)]++;
+              counts[checkAssignment(assignments.readAssignment(batch, row), nearest)]++;
             }
           });
     }
@@ -244,7 +244,7 @@ public final class ClusteringChecker implements Checker {
     private final PointBatch points = new PointBatch(centers[0].length);
     private final NearestCenters nearest = new NearestCenters(centers, tolerance);
     private final double[] point = new double[centers[0].length];
-    private final double[][] columns = new double[schema.columns().size()][];
+    private final double[][] columns = new double[schema.getValueColumnCount()][];
     private final long[] counts = new long[2 * centerCount];
     private final double[] maxima =
         new double[table.distances().length + table.totalWeights().length > 0 ? counts.length : 0];

@@ -116,7 +116,7 @@ public final class ResultVerifier {
     FileInput input = new FileInput(store, job.input(), InputShape.POINTS, job.inputOptions());
     CenterTable table = CenterTable.readTable(store, resultLocation, input.getSchema(), false);
     new ClusteringChecker(table, table.pointCounts().length, input.getSchema())
-        .checkAssignments(input, new AssignmentReader(store, tableLocation));
+        .checkAssignments(input, new AssignmentReader(store, tableLocation, input.getSchema()));
   }
 
   private static GraphResult readGraph(InputStore store, String location, InputSchema inputSchema) {

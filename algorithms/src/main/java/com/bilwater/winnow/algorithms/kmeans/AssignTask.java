@@ -122,7 +122,7 @@ record AssignTask(
           index.findNearest(batch);
           accumulator.accept(batch);
           if (table != null) {
-            table.writeRows(reader.getFirstRow(), batch);
+            table.writeRows(reader);
           }
         }
       }

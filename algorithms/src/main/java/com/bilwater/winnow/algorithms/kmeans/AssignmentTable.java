@@ -2,10 +2,12 @@ package com.bilwater.winnow.algorithms.kmeans;
 
 import com.bilwater.winnow.algorithms.kmeans.planning.KMeansParameters;
 import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
+import com.bilwater.winnow.algorithms.kmeans.points.PointReader;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
 import com.bilwater.winnow.algorithms.kmeans.points.RowWriter;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
@@ -13,7 +15,9 @@ import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Writes the nearest center of each input row. A map task of the last round writes one run, in the
@@ -21,11 +25,8 @@ import java.util.TreeMap;
  */
 final class AssignmentTable {
 
-  private static final List<Column> COLUMNS =
-      List.of(
-          new Column("row", ColumnType.INT64),
-          new Column("center", ColumnType.INT64),
-          new Column("distance", ColumnType.FLOAT64));
+  private static final Column CENTER = new Column("center", ColumnType.INT64);
+  private static final Column DISTANCE = new Column("distance", ColumnType.FLOAT64);
 
   private final PointSpace space;
   private final RowWriter writer;
@@ -35,14 +36,28 @@ final class AssignmentTable {
     writer =
         new RowWriter(
             context.startRun(OutputKind.ROUND_RECORDS, 0),
-            RowWriter.createBatch(Column.getTypes(COLUMNS), pageRows),
+            RowWriter.createBatch(
+                List.of(
+                    Objects.requireNonNullElse(space.idType(), ColumnType.INT64),
+                    CENTER.type(),
+                    DISTANCE.type()),
+                pageRows),
             pageRows);
   }
 
-  /** Appends a searched batch of consecutive rows. */
-  void writeRows(long firstRow, PointBatch batch) {
+  /** Appends the searched batch of {@code reader}, whose rows are consecutive. */
+  void writeRows(PointReader reader) {
+    PointBatch batch = reader.getBatch();
+    long firstRow = reader.getFirstRow();
+    int idColumn = space.getInputColumnCount() - 1;
     for (int row = 0; row < batch.rowCount; row++) {
-      writer.setLong(0, firstRow + row);
+      if (space.idType() == ColumnType.STRING) {
+        writer.copyString(0, reader.getRecords().getStrings(idColumn), row);
+      } else {
+        writer.setLong(
+            0,
+            space.idType() == null ? firstRow + row : reader.getRecords().getLongs(idColumn)[row]);
+      }
       writer.setLong(1, batch.nearestCenters[row]);
       writer.setDouble(
           2,
@@ -58,7 +73,8 @@ final class AssignmentTable {
   }
 
   /** Returns the table that map tasks with {@code taskInputs} wrote. */
-  static ResultTable createTable(List<List<Run>> taskInputs, StageOutput mapOutput) {
+  static ResultTable createTable(
+      InputSchema schema, List<List<Run>> taskInputs, StageOutput mapOutput) {
     Map<Long, Run> slicesByFirstRow = new TreeMap<>();
     for (Run output : mapOutput.getRuns(OutputKind.ROUND_RECORDS)) {
       long start = 0;
@@ -68,6 +84,18 @@ final class AssignmentTable {
       }
     }
     return new ResultTable(
-        KMeansParameters.ASSIGNMENT_TABLE, COLUMNS, List.copyOf(slicesByFirstRow.values()));
+        KMeansParameters.ASSIGNMENT_TABLE,
+        List.of(getFirstColumn(schema), CENTER, DISTANCE),
+        List.copyOf(slicesByFirstRow.values()));
+  }
+
+  private static Column getFirstColumn(InputSchema schema) {
+    Column id = schema.getRowIdColumn();
+    if (id == null) {
+      return new Column("row", ColumnType.INT64);
+    }
+    boolean repeatsName =
+        Stream.of(CENTER, DISTANCE).map(Column::name).anyMatch(id.name()::equalsIgnoreCase);
+    return repeatsName ? new Column("id", id.type()) : id;
   }
 }

@@ -57,7 +57,8 @@ public final class KMeansAlgorithm implements Algorithm {
 
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-    return new KMeansPlanner(Schedule.create(spec, statistics), limits).planJob();
+    return new KMeansPlanner(Schedule.create(spec, statistics), limits)
+        .planJob(statistics.rowIdBytes());
   }
 
   @Override
@@ -72,11 +73,7 @@ public final class KMeansAlgorithm implements Algorithm {
       schedule.parameters().checkInitialCenterCount(Runs.countRecords(sideInput));
     }
     return new KMeansProgram(
-        new KMeansPlanner(schedule, limits),
-        spec.seed(),
-        statistics.schema().columns(),
-        input,
-        sideInput);
+        new KMeansPlanner(schedule, limits), spec.seed(), statistics.schema(), input, sideInput);
   }
 
   @Override

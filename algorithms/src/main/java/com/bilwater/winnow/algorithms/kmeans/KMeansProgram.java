@@ -12,6 +12,7 @@ import com.bilwater.winnow.algorithms.kmeans.totals.ExactSum;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultMetrics;
@@ -31,7 +32,7 @@ import java.util.TreeMap;
 final class KMeansProgram implements JobProgram {
   private final KMeansPlanner planner;
   private final long seed;
-  private final List<Column> inputColumns;
+  private final InputSchema schema;
   private final List<Run> input;
   private Schedule schedule;
   private List<RoundLayout> rounds;
@@ -47,14 +48,14 @@ final class KMeansProgram implements JobProgram {
   KMeansProgram(
       KMeansPlanner planner,
       long seed,
-      List<Column> inputColumns,
+      InputSchema schema,
       List<Run> input,
       List<Run> initialCenters) {
     this.planner = planner;
     schedule = planner.getSchedule();
     rounds = planner.planRounds();
     this.seed = seed;
-    this.inputColumns = inputColumns;
+    this.schema = schema;
     this.input = input;
     centers = initialCenters;
   }
@@ -251,11 +252,11 @@ final class KMeansProgram implements JobProgram {
                 "empty_center_count",
                 ReportTask.countEmptyCenters(reduceOutput.summaries())));
     List<Column> columns =
-        ReportTask.getColumns(schedule.getFormat(Phase.MEASURE, 1), inputColumns);
+        ReportTask.getColumns(schedule.getFormat(Phase.MEASURE, 1), schema.columns());
     List<ResultTable> tables = new ArrayList<>();
     tables.add(new ResultTable(ResultTable.PRIMARY_NAME, columns, reduceOutput.runs()));
     if (schedule.parameters().listAssignments()) {
-      tables.add(AssignmentTable.createTable(divideInput(), mapOutput));
+      tables.add(AssignmentTable.createTable(schema, divideInput(), mapOutput));
     }
     return new Step.Finish(
         tables,

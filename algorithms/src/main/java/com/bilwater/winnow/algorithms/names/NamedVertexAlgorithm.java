@@ -248,6 +248,7 @@ public final class NamedVertexAlgorithm implements Algorithm {
         statistics.maxValues(),
         statistics.unseededVertexCount(),
         null,
-        statistics.omittedRows());
+        statistics.omittedRows(),
+        0);
   }
 }

@@ -135,7 +135,7 @@ class PlanCoverageTest {
 
     @Override
     public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-      return createPlanner(Schedule.create(spec, statistics), limits).planJob();
+      return createPlanner(Schedule.create(spec, statistics), limits).planJob(0);
     }
 
     @Override
@@ -158,11 +158,7 @@ class PlanCoverageTest {
           limits.taskMemoryBytes() == ONE_THREAD.taskMemoryBytes()
               && splitCount < countSplits(schedule, limits.withInputFraction(1)));
       return new KMeansProgram(
-          createPlanner(schedule, limits),
-          spec.seed(),
-          statistics.schema().columns(),
-          input,
-          sideInput);
+          createPlanner(schedule, limits), spec.seed(), statistics.schema(), input, sideInput);
     }
 
     private int countSplits(Schedule schedule, ClusterLimits limits) {

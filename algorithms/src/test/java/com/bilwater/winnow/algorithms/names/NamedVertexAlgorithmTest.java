@@ -344,7 +344,8 @@ class NamedVertexAlgorithmTest {
             List.of(1.0),
             4_300_000,
             new InputStatistics.Bindings(1_600_000_000, 45_000_000_000L),
-            OmittedRows.NONE);
+            OmittedRows.NONE,
+            0);
     JobPlan plan =
         Admission.admitJob(
             new NamedVertexAlgorithm(new MatchingAlgorithm()),

@@ -26,11 +26,11 @@ import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.server.driver.input.UploadCap;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -193,16 +193,20 @@ public final class PlanCommand implements Callable<Integer> {
         idType == ColumnType.STRING
             ? new InputStatistics.Bindings(2 * recordCount, 2 * recordCount * NAME_BYTES)
             : null,
-        OmittedRows.NONE);
+        OmittedRows.NONE,
+        0);
   }
 
   private InputStatistics describePoints(InputOptions options) {
     boolean weighted = options.weightColumn() != null;
     int columnCount = dimensionCount + (weighted ? 1 : 0);
     List<Column> columns =
-        IntStream.range(0, columnCount)
-            .mapToObj(index -> new Column("x" + index, ColumnType.FLOAT64))
-            .toList();
+        new ArrayList<>(Collections.nCopies(columnCount, new Column("x", ColumnType.FLOAT64)));
+    boolean hasStringIds =
+        options.idColumn() != null && !"integer".equalsIgnoreCase(options.idType());
+    if (options.idColumn() != null) {
+      columns.add(new Column("id", hasStringIds ? ColumnType.STRING : ColumnType.INT64));
+    }
     return new InputStatistics(
         new InputSchema(columns, weighted, "geographic".equals(options.metric()), 0),
         recordCount,
@@ -211,7 +215,11 @@ public final class PlanCommand implements Callable<Integer> {
         0,
         0,
         Collections.nCopies(columnCount, 0.0),
-        Collections.nCopies(columnCount, 1.0));
+        Collections.nCopies(columnCount, 1.0),
+        0,
+        null,
+        OmittedRows.NONE,
+        hasStringIds ? recordCount * NAME_BYTES : 0);
   }
 
   private static void requireRange(String option, long value, long minimum, long maximum) {

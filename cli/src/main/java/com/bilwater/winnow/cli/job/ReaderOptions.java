@@ -21,6 +21,12 @@ public final class ReaderOptions {
   private @Nullable String weightColumn;
 
   @Option(
+      names = "--id-column",
+      paramLabel = "COLUMN",
+      description = "k-means: identifies each row of --list-assignments. Default: its number.")
+  private @Nullable String idColumn;
+
+  @Option(
       names = "--metric",
       paramLabel = "METRIC",
       description = "k-means: euclidean or geographic. Default: by column names.")
@@ -29,7 +35,7 @@ public final class ReaderOptions {
   @Option(
       names = "--id-type",
       paramLabel = "TYPE",
-      description = "Graphs: integer or string. Default: from the first data row.")
+      description = "integer or string. Default: from the first edge; for --id-column, as stored.")
   private @Nullable String idType;
 
   @Option(
@@ -92,6 +98,7 @@ public final class ReaderOptions {
         workerParts,
         quoting,
         decimalMark,
-        maxInvalidFraction);
+        maxInvalidFraction,
+        idColumn);
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalMark {@code point} or {@code comma}
  * @param maxInvalidFraction the fraction of the rows that may be skipped for an empty, null,
  *     infinite or non-numeric value; null is 0
+ * @param idColumn for points, the name or 1-based index of a column that identifies each row
  */
 public record InputOptions(
     @Nullable String format,
@@ -30,7 +31,8 @@ public record InputOptions(
     @Nullable String workerParts,
     @Nullable String quoting,
     @Nullable String decimalMark,
-    @Nullable Double maxInvalidFraction) {
+    @Nullable Double maxInvalidFraction,
+    @Nullable String idColumn) {
   public static final InputOptions DEFAULTS =
       new InputOptions(null, null, null, null, null, null, null, null, null, null);
 
@@ -56,6 +58,7 @@ public record InputOptions(
         workerParts,
         quoting,
         decimalMark,
+        null,
         null);
   }
 
@@ -71,7 +74,24 @@ public record InputOptions(
         workerParts,
         quoting,
         decimalMark,
-        fraction);
+        fraction,
+        idColumn);
+  }
+
+  public InputOptions withIdColumn(@Nullable String column, @Nullable String type) {
+    return new InputOptions(
+        format,
+        delimiter,
+        header,
+        columns,
+        weightColumn,
+        type,
+        metric,
+        workerParts,
+        quoting,
+        decimalMark,
+        maxInvalidFraction,
+        column);
   }
 
   /**

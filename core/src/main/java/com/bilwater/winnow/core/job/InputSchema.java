@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Loading stores every row as given, self-loops included. Numbers are finite and never -0.0,
  * except for {@link #SKIPPED_WEIGHT}.
  *
- * @param weighted whether the last column is a weight; the weight of a point is not negative
+ * @param weighted whether the last FLOAT64 column is a weight; the weight of a point is not
+ *     negative
  * @param geographic whether the coordinates are a range-checked latitude and longitude, in degrees
  * @param declaredVertexCount the vertex count that the file's header declares, or 0
  * @param weightBits 16 or 32 if the source stores weights as floats of that size, else 0
@@ -67,6 +68,25 @@ public record InputSchema(
     return geographic ? "geographic" : "euclidean";
   }
 
+  /** Returns the column that identifies each point, if there is one. It is the last. */
+  public @Nullable Column getRowIdColumn() {
+    return columns.getFirst().type() == ColumnType.FLOAT64
+            && columns.getLast().type() != ColumnType.FLOAT64
+        ? columns.getLast()
+        : null;
+  }
+
+  /** Returns the number of columns before the row id. A weight is the last of them. */
+  public int getValueColumnCount() {
+    return columns.size() - (getRowIdColumn() == null ? 0 : 1);
+  }
+
+  /** Returns the number of coordinate columns of points. */
+  public int getCoordinateCount() {
+    return getValueColumnCount() - (weighted ? 1 : 0);
+  }
+
+  /** Returns whether the vertex ids of edges are strings. */
   public boolean hasStringIds() {
     return columns.getFirst().type() == ColumnType.STRING;
   }

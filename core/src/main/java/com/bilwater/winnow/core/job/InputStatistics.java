@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param bindings what {@code VertexIdEncoder} has stored for string ids; null for integer ids, and
  *     if the blocks hold string ids as text, as those of release 1.0.0 do
  * @param omittedRows null if the rows were not counted, as in release 1.0.0
+ * @param rowIdBytes the total length of the points' string ids
  */
 public record InputStatistics(
     InputSchema schema,
@@ -32,7 +33,8 @@ public record InputStatistics(
     List<Double> maxValues,
     long unseededVertexCount,
     @Nullable Bindings bindings,
-    @Nullable OmittedRows omittedRows) {
+    @Nullable OmittedRows omittedRows,
+    long rowIdBytes) {
   /**
    * The number of stored name bindings, which is 0 if all ids are addresses, and the total length
    * of their names.
@@ -59,7 +61,8 @@ public record InputStatistics(
         maxValues,
         0,
         null,
-        OmittedRows.NONE);
+        OmittedRows.NONE,
+        0);
   }
 
   /** Returns the rows of the source files, skipped ones included. */

@@ -21,7 +21,11 @@ public final class InputStatisticsCollector {
   private static final byte STATE_VERSION = 2;
 
   private final InputSchema schema;
+
+  /** The types of the columns before a row id. */
   private final List<ColumnType> types;
+
+  private final boolean hasStringRowIds;
 
   /** The seeded sketch, and optionally the unseeded one. */
   private final List<DistinctCountSketch> vertexSketches = new ArrayList<>();
@@ -37,6 +41,7 @@ public final class InputStatisticsCollector {
   private long recordCount;
   private long bindingCount;
   private long nameBytes;
+  private long rowIdBytes;
 
   private long minId = Long.MAX_VALUE;
   private long maxId = Long.MIN_VALUE;
@@ -49,7 +54,9 @@ public final class InputStatisticsCollector {
     this.schema = schema;
     weightLimits = options.weightLimits();
     omitsRows = weightLimits != null || schema.skipsInvalidRows();
-    types = schema.getTypes();
+    types = schema.getTypes().subList(0, schema.getValueColumnCount());
+    hasStringRowIds =
+        schema.getRowIdColumn() != null && schema.getTypes().getLast() == ColumnType.STRING;
     minValues = new double[Collections.frequency(types, ColumnType.FLOAT64)];
     maxValues = new double[minValues.length];
     Arrays.fill(minValues, Double.POSITIVE_INFINITY);
@@ -66,6 +73,9 @@ public final class InputStatisticsCollector {
     recordCount += rowCount;
     if (weightLimits != null) {
       countExcludedRows(weightLimits, batch.getDoubles(types.size() - 1), rowCount);
+    }
+    if (hasStringRowIds) {
+      rowIdBytes += batch.getStrings(types.size()).getOffset(rowCount);
     }
     int valueIndex = 0;
     for (int column = 0; column < types.size(); column++) {
@@ -167,11 +177,18 @@ public final class InputStatisticsCollector {
         vertexSketches.stream().map(DistinctCountSketch::encodeState).toList();
     int sketchBytes = sketchStates.stream().mapToInt(bytes -> bytes.length).sum();
     int wordCount =
-        3 + (schema.hasStringIds() ? 2 : 0) + (omitsRows ? 3 : 0) + 2 * minValues.length;
+        3
+            + (schema.hasStringIds() ? 2 : 0)
+            + (omitsRows ? 3 : 0)
+            + (hasStringRowIds ? 1 : 0)
+            + 2 * minValues.length;
     ByteBuffer state = ByteBuffer.allocate(1 + wordCount * Long.BYTES + sketchBytes);
     state.put(STATE_VERSION).putLong(recordCount).putLong(minId).putLong(maxId);
     if (schema.hasStringIds()) {
       state.putLong(bindingCount).putLong(nameBytes);
+    }
+    if (hasStringRowIds) {
+      state.putLong(rowIdBytes);
     }
     if (omitsRows) {
       state
@@ -203,6 +220,9 @@ public final class InputStatisticsCollector {
       bindingCount += state.getLong();
       nameBytes += state.getLong();
     }
+    if (hasStringRowIds) {
+      rowIdBytes += state.getLong();
+    }
     if (omitsRows) {
       addOmittedRows(new OmittedRows(state.getLong(), state.getLong(), state.getLong()));
     }
@@ -227,7 +247,8 @@ public final class InputStatisticsCollector {
         listExtremes(maxValues),
         vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0,
         schema.hasStringIds() ? new InputStatistics.Bindings(bindingCount, nameBytes) : null,
-        omittedRows);
+        omittedRows,
+        rowIdBytes);
   }
 
   private long boundVertexCount(DistinctCountSketch sketch) {

@@ -58,7 +58,7 @@ public final class ParquetReader {
 
   private static ColumnSelection addWeightBits(ParquetFooter footer, ColumnSelection selection) {
     InputSchema schema = selection.schema();
-    int weightColumn = schema.columns().size() - 1;
+    int weightColumn = schema.getValueColumnCount() - 1;
     if (!schema.weighted() || !selection.isStored(weightColumn)) {
       return selection;
     }
@@ -158,9 +158,16 @@ public final class ParquetReader {
   private void checkColumns(
       ParquetFooter footer, List<SourceField> fields, ColumnSelection selection) {
     boolean hasPoints = selection.schema().getTypes().getFirst() == ColumnType.FLOAT64;
+    List<Integer> idFields =
+        selection
+            .fieldIndexes()
+            .subList(selection.schema().getValueColumnCount(), selection.fieldIndexes().size());
     for (int field : selection.getStoredFields()) {
       ParquetColumn column = footer.getColumns().get(field);
-      boolean coordinates = hasPoints && fields.get(field).kind() != SourceField.Kind.TEXT;
+      boolean coordinates =
+          hasPoints
+              && fields.get(field).kind() != SourceField.Kind.TEXT
+              && !idFields.contains(field);
       if (!column.isReadable() || (column.isList() && !coordinates)) {
         throw InputErrors.createMalformed(
             file.getLocation(),

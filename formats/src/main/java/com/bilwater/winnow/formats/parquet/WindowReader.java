@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.ValueRange;
 import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.ByteSource;
@@ -14,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads wide points and lists, whose pages and dictionaries would not fit the workspace together.
@@ -22,6 +24,8 @@ import java.util.List;
  * row group that fits one window is read sequentially and once. In a larger one, a page that
  * crosses the end of a window is read again, and so is a dictionary that is still in use. Windows
  * therefore end with a page of the first column, where the other columns' pages usually end too.
+ *
+ * <p>Row ids have no window. Their reader keeps a quarter of the workspace, and fills each batch.
  */
 final class WindowReader implements RowGroupReader {
   /** Holds the buffers of a streamed page, and the offsets of a small dictionary. */
@@ -95,7 +99,7 @@ final class WindowReader implements RowGroupReader {
     }
   }
 
-  /** All columns of {@code schema} must be {@code FLOAT64}. */
+  /** Creates a reader of points. */
   WindowReader(OpenFile file, InputSchema schema, RecordWriter writer) {
     this.file = file;
     this.schema = schema;
@@ -107,6 +111,38 @@ final class WindowReader implements RowGroupReader {
   @Override
   public void readRowGroup(
       List<SelectedChunk> chunks, long rowCount, long readAheadEndByte, MemorySegment workspace) {
+    SelectedChunk idChunk =
+        chunks.stream()
+            .filter(chunk -> chunk.batchColumn() == schema.getValueColumnCount())
+            .findAny()
+            .orElse(null);
+    if (idChunk == null) {
+      readWindows(chunks, null, rowCount, readAheadEndByte, workspace);
+      return;
+    }
+    long idBytes = (workspace.byteSize() / 4) & -Long.BYTES;
+    try (ColumnReader ids =
+        new ColumnReader(
+            split,
+            idChunk,
+            ColumnReader.Position.createStart(idChunk),
+            new ValueConverter(idChunk.column(), schema, batch, idChunk.batchColumn()),
+            workspace.asSlice(0, idBytes))) {
+      readWindows(
+          chunks.stream().filter(chunk -> !chunk.equals(idChunk)).toList(),
+          ids,
+          rowCount,
+          0,
+          workspace.asSlice(idBytes));
+    }
+  }
+
+  private void readWindows(
+      List<SelectedChunk> chunks,
+      @Nullable ColumnReader ids,
+      long rowCount,
+      long readAheadEndByte,
+      MemorySegment workspace) {
     List<ChunkWindow> windows = chunks.stream().map(ChunkWindow::new).toList();
     long maxChunkBytes =
         chunks.stream().mapToLong(SelectedChunk::uncompressedBytes).max().orElseThrow();
@@ -138,7 +174,7 @@ final class WindowReader implements RowGroupReader {
       if (remainingRows > 0) {
         announceWindow(windows, remainingRows, capacity, 0);
       }
-      writeRows(windows, firstRow, windowRows);
+      writeRows(windows, ids, firstRow, windowRows);
     }
   }
 
@@ -209,19 +245,33 @@ final class WindowReader implements RowGroupReader {
     }
   }
 
-  private void writeRows(List<ChunkWindow> windows, long firstRow, long rowCount) {
+  private void writeRows(
+      List<ChunkWindow> windows, @Nullable ColumnReader ids, long firstRow, long rowCount) {
     for (long row = 0; row < rowCount; ) {
       int count = (int) Math.min(rowCount - row, (long) batch.getCapacity() - batch.getRowCount());
+      if (ids != null) {
+        count = Math.min(count, countFittingIds());
+        ids.readRows(batch.getRowCount(), batch.getRowCount() + count);
+      }
       for (ChunkWindow window : windows) {
         window.copyRows(row, count, batch);
         checkRanges(window.chunk, firstRow + row, count);
       }
       batch.setRowCount(batch.getRowCount() + count);
       row += count;
-      if (batch.getRowCount() == batch.getCapacity()) {
+      if (batch.getRowCount() == batch.getCapacity() || (ids != null && countFittingIds() == 0)) {
         flushBatch();
       }
     }
+  }
+
+  /** Returns how many more rows fit the batch, even with the longest ids. */
+  private int countFittingIds() {
+    int column = schema.getValueColumnCount();
+    return batch.getTypes().get(column) == ColumnType.STRING
+        ? (RecordBatch.MAX_STRING_BYTES - batch.getStrings(column).getOffset(batch.getRowCount()))
+            / InputLimits.MAX_ID_BYTES
+        : Integer.MAX_VALUE;
   }
 
   /** Checks the latitudes, longitudes and weights among the rows that were just appended. */

@@ -118,6 +118,11 @@ final class FieldTable {
     return column == null ? ABSENT : findField("--weight-column", column.strip(), true);
   }
 
+  int findIdField() {
+    String column = request.options().idColumn();
+    return column == null ? ABSENT : findField("--id-column", column.strip(), true);
+  }
+
   private int findField(String option, String column, boolean numbersAreNames) {
     List<Integer> matches =
         filterNames(
@@ -140,7 +145,7 @@ final class FieldTable {
   ColumnSelection createSelection(InputSchema schema, List<Integer> selectedFields) {
     if (Set.copyOf(selectedFields).size() < selectedFields.size()) {
       throw InputErrors.createInvalidParameter(
-          "--columns and --weight-column select the 1-based indexes %s, but a column may be selected only once"
+          "--columns, --weight-column and --id-column select the 1-based indexes %s, but a column may be selected only once"
               .formatted(selectedFields.stream().map(field -> field + 1).toList()));
     }
     List<Integer> indexes = new ArrayList<>();
@@ -168,7 +173,7 @@ final class FieldTable {
                 .boxed()
                 .collect(Collectors.toUnmodifiableSet()),
             request.getRequestedColumns().isEmpty(),
-            request.options().idType() == null));
+            request.isGraph() && request.options().idType() == null));
   }
 
   /** Refuses a list in a role that needs one value. */

@@ -22,6 +22,11 @@ public record InputRequest(
     checkChoice("--metric", options.metric(), List.of("euclidean", "geographic"));
     checkChoice("--quoting", options.quoting(), List.of("doubled", "backslash", "none"));
     checkChoice("--decimal-mark", options.decimalMark(), List.of("point", "comma"));
+    if (shape == InputShape.EDGES && options.idColumn() != null) {
+      throw InputErrors.createInvalidParameter(
+          "--id-column is %s, but applies only to points; select the ids of a graph with --columns"
+              .formatted(InputErrors.quoteText(options.idColumn())));
+    }
     Double fraction = options.maxInvalidFraction();
     if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
       throw InputErrors.createInvalidParameter(
@@ -35,6 +40,15 @@ public record InputRequest(
           "%s is %s, but must be one of %s"
               .formatted(option, InputErrors.quoteText(value), choices));
     }
+  }
+
+  /**
+   * Returns the request for a text file, whose row ids stay text unless {@code --id-type} is given.
+   */
+  public InputRequest withTextRowIds() {
+    return options.idColumn() == null || options.idType() != null
+        ? this
+        : new InputRequest(shape, options.withIdColumn(options.idColumn(), "string"), mainSchema);
   }
 
   public boolean isGraph() {

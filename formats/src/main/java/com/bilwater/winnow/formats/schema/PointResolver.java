@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Selects the coordinates, the weight and the metric; see {@link ColumnResolver}. */
+/** Selects the coordinates, the weight, the row id and the metric; see {@link ColumnResolver}. */
 final class PointResolver {
   private static final List<ColumnRole> GEOGRAPHIC_ROLES =
       List.of(ColumnRole.LATITUDE, ColumnRole.LONGITUDE);
@@ -28,13 +28,14 @@ final class PointResolver {
 
   ColumnSelection resolvePoints() {
     int weight = table.findWeightField();
+    int id = table.findIdField();
     List<Integer> requested = table.findRequestedFields();
     List<Integer> fields =
         excludeFields(
             requested.isEmpty()
                 ? joinFields(table.listStoredFields(), table.listPartitionFields())
                 : requested,
-            List.of(weight));
+            List.of(weight, id));
     String metric = request.options().metric();
     boolean geographic = "geographic".equalsIgnoreCase(metric);
     if (requested.isEmpty() || (fields.size() == 2 && (metric == null || geographic))) {
@@ -59,8 +60,25 @@ final class PointResolver {
       fields = joinFields(fields, List.of(weight));
       addColumns(columns, weight, "weight");
     }
+    if (id != ABSENT) {
+      table.checkSingleValue(id);
+      fields = joinFields(fields, List.of(id));
+      columns.add(
+          new Column(table.getName(id).isEmpty() ? "id" : table.getName(id), chooseIdType(id)));
+    }
     return table.createSelection(
         new InputSchema(List.copyOf(columns), weight != ABSENT, geographic, 0), fields);
+  }
+
+  /** Without {@code --id-type}, ids are integers if the file stores them as numbers. */
+  private ColumnType chooseIdType(int field) {
+    String idType = request.options().idType();
+    boolean hasIntegers =
+        idType == null
+            ? table.getField(field).kind() == SourceField.Kind.NUMBER
+                && !table.listPartitionFields().contains(field)
+            : idType.equalsIgnoreCase("integer");
+    return hasIntegers ? ColumnType.INT64 : ColumnType.STRING;
   }
 
   /**
@@ -180,10 +198,7 @@ final class PointResolver {
   /** Finds the coordinates of the main input by name, else by position. */
   ColumnSelection resolveSidePoints(InputSchema mainSchema) {
     List<Column> coordinates =
-        List.copyOf(
-            mainSchema
-                .columns()
-                .subList(0, mainSchema.columns().size() - (mainSchema.weighted() ? 1 : 0)));
+        List.copyOf(mainSchema.columns().subList(0, mainSchema.getCoordinateCount()));
     List<Integer> candidates = table.listStoredFields();
     List<Integer> countFields = table.filterNames(candidates, "point_count"::equals);
     boolean isResult =

@@ -18,7 +18,7 @@ public record ValueRange(double min, double max, String description) {
       return column == 0 ? LATITUDE : LONGITUDE;
     }
     boolean hasPoints = schema.columns().getFirst().type() == ColumnType.FLOAT64;
-    return hasPoints && schema.weighted() && column == schema.columns().size() - 1
+    return hasPoints && schema.weighted() && column == schema.getCoordinateCount()
         ? POINT_WEIGHT
         : FINITE;
   }

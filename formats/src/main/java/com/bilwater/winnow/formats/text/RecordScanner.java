@@ -3,7 +3,9 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.StringColumn;
 import java.io.IOException;
+import java.util.stream.IntStream;
 
 /**
  * Reads the records of a text range into batches, alternating between {@link RowParser} for
@@ -23,7 +25,7 @@ final class RecordScanner {
   private final WindowParser windowParser;
   private final RecordBatch batch;
   private final RecordWriter writer;
-  private final boolean hasStringIds;
+  private final StringColumn[] stringColumns;
   private int windowBytes;
   private long recordCount;
 
@@ -32,12 +34,17 @@ final class RecordScanner {
     this.batch = batch;
     this.writer = writer;
     windowParser = new WindowParser(dialect, rowParser, batch);
-    hasStringIds = batch.getTypes().getFirst() == ColumnType.STRING;
+    stringColumns =
+        IntStream.range(0, batch.getTypes().size())
+            .filter(column -> batch.getTypes().get(column) == ColumnType.STRING)
+            .mapToObj(batch::getStrings)
+            .toArray(StringColumn[]::new);
   }
 
   /** Writes the records that start before {@code endOffset}, and returns their count. */
   long scanRecords(LineBuffer lines, long endOffset) throws IOException {
-    int maxWindowBytes = hasStringIds ? STRING_WINDOW_BYTES : LineIndex.MAX_WINDOW_BYTES;
+    int maxWindowBytes =
+        stringColumns.length > 0 ? STRING_WINDOW_BYTES : LineIndex.MAX_WINDOW_BYTES;
     windowBytes = STRING_WINDOW_BYTES;
     int backoffRows = 1;
     while (parseSingleRows(lines, endOffset, backoffRows)) {
@@ -93,12 +100,10 @@ final class RecordScanner {
 
   private void flushBatchIfFull() {
     int rowCount = batch.getRowCount();
-    int stringBytes =
-        hasStringIds
-            ? Math.max(
-                batch.getStrings(0).getMaxByteCount(rowCount),
-                batch.getStrings(1).getMaxByteCount(rowCount))
-            : 0;
+    int stringBytes = 0;
+    for (StringColumn strings : stringColumns) {
+      stringBytes = Math.max(stringBytes, strings.getMaxByteCount(rowCount));
+    }
     if (rowCount == batch.getCapacity()
         || stringBytes > RecordBatch.MAX_STRING_BYTES - STRING_WINDOW_BYTES) {
       flushBatch();

@@ -27,7 +27,7 @@ public final class TextInspector {
   public record Inspection(ColumnSelection selection, TextLayout layout, boolean hasRecords) {}
 
   public TextInspector(TextFile text, InputRequest request) {
-    this.request = request;
+    this.request = request.withTextRowIds();
     this.text = text;
     location = text.file().getLocation();
   }
@@ -216,7 +216,7 @@ public final class TextInspector {
       checks.checkFirstIds(listStoredFields(selection, 0, idCount));
     }
     List<Integer> numberFields =
-        listStoredFields(selection, idCount, selection.fieldIndexes().size());
+        listStoredFields(selection, idCount, selection.schema().getValueColumnCount());
     TextDialect resolvedDialect =
         new TextDialect(
             dialect.format(),

@@ -31,6 +31,11 @@ public record KMeansParameters(int centerCount, boolean reportDistances, boolean
   public static KMeansParameters parseSpec(JobSpec spec) {
     boolean reportDistances = DISTANCES.parseFlag(spec.parameters());
     boolean listAssignments = LIST_ASSIGNMENTS.parseFlag(spec.parameters());
+    if (spec.inputOptions().idColumn() != null && !listAssignments) {
+      throw createError(
+          "--id-column is '%s', but only the table of assignments has ids; add --list-assignments or remove the option"
+              .formatted(spec.inputOptions().idColumn()));
+    }
     String count = spec.parameters().get(CENTER_COUNT);
     if (count == null) {
       throw createError("Parameter k is missing; set --k to the number of centers");

@@ -11,6 +11,7 @@ import com.bilwater.winnow.algorithms.kmeans.search.CenterIndex;
 import com.bilwater.winnow.algorithms.kmeans.search.PointTree;
 import com.bilwater.winnow.algorithms.kmeans.seeding.DistinctSample;
 import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -112,7 +113,8 @@ public final class KMeansPlanner {
         Math.max(first.outputRecords(), second.outputRecords()));
   }
 
-  public JobPlan planJob() {
+  /** Returns the bounds of a job whose string ids have {@code rowIdBytes} in all. */
+  public JobPlan planJob(long rowIdBytes) {
     List<RoundBound> bounds = planBounds();
     long maxPointCount = Math.max(schedule.maxCandidateCount(), centerCount);
     long stateRecords = 0;
@@ -127,7 +129,9 @@ public final class KMeansPlanner {
         inputRecords * inputColumnCount
             + listedRecords * ASSIGNMENT_COLUMN_COUNT
             + stateRecords * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
-    return new JobPlan(bounds, inputRecords + listedRecords, valueCount * Long.BYTES);
+    // The input has two copies of each id, and the table has three.
+    return new JobPlan(
+        bounds, inputRecords + listedRecords, valueCount * Long.BYTES + 5 * rowIdBytes);
   }
 
   private RoundLayout planSeeding(int index) {
@@ -290,6 +294,10 @@ public final class KMeansPlanner {
         Math.min(quarterRecords * quarterCount, TaskContext.SCAN_BUFFER_BYTES / inputColumnCount);
     int bufferBytes =
         getBufferBytes(inputColumnCount, schedule.rowCount(), Math.min(splitRows, prefetchRecords));
+    if (schedule.space().idType() == ColumnType.STRING) {
+      // A page with string ids may have the largest size.
+      bufferBytes = Math.max(bufferBytes, 2 * TaskContext.MIN_READ_BUFFER_BYTES);
+    }
     int maxBatchCount = CenterCache.supportsDimensions(dimensionCount) ? 3 : 2;
     return new PointReader.Buffers(
         bufferBytes,

@@ -75,7 +75,7 @@ public final class CenterRuns {
     try (PointReader reader =
         loaded
             ? new PointReader(
-                space, records, PointBatch.getMaxRowCount(dimensionCount), false, null)
+                space, records, PointBatch.getMaxRowCount(dimensionCount), false, null, null)
             : PointReader.openState(records, dimensionCount)) {
       while (reader.readBatch()) {
         for (int row = 0; row < reader.getBatch().rowCount; row++) {

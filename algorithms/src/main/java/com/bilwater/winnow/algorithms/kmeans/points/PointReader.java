@@ -4,8 +4,10 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,15 +47,19 @@ public final class PointReader implements AutoCloseable {
       RecordReader reader,
       int batchRows,
       boolean weighted,
+      @Nullable ColumnType idType,
       @Nullable RowSelector selector) {
     this.space = space;
     this.reader = reader;
     this.weighted = weighted;
     this.selector = selector;
     int columnCount = space.getColumnCount();
-    records =
-        new RecordBatch(
-            Collections.nCopies(columnCount + (weighted ? 1 : 0), ColumnType.FLOAT64), batchRows);
+    List<ColumnType> types =
+        new ArrayList<>(Collections.nCopies(columnCount + (weighted ? 1 : 0), ColumnType.FLOAT64));
+    if (idType != null) {
+      types.add(idType);
+    }
+    records = new RecordBatch(types, batchRows);
     double[][] columns = new double[columnCount][];
     Arrays.setAll(columns, records::getDoubles);
     source =
@@ -74,16 +80,18 @@ public final class PointReader implements AutoCloseable {
     RecordReader reader =
         context.openInputs(
             0, context.getInputs().size(), buffers.bufferBytes(), buffers.prefetchRecords());
-    return new PointReader(space, reader, buffers.batchRows(), space.weighted(), selector);
+    return new PointReader(
+        space, reader, buffers.batchRows(), space.weighted(), space.idType(), selector);
   }
 
   /** Opens points that a task wrote, which need no conversion. Their last column is a weight. */
   public static PointReader openState(RecordReader reader, int dimensionCount) {
     return new PointReader(
-        new PointSpace(dimensionCount, false, true, 0, 0),
+        new PointSpace(dimensionCount, false, true, 0, 0, null),
         reader,
         PointBatch.getMaxRowCount(dimensionCount),
         true,
+        null,
         null);
   }
 
@@ -95,6 +103,11 @@ public final class PointReader implements AutoCloseable {
   /** Returns the row number of the first row of the batch; the reader must have no selector. */
   public long getFirstRow() {
     return reader.getBatchOffset();
+  }
+
+  /** Returns the stored rows of the batch, with their ids; the reader must have no selector. */
+  public RecordBatch getRecords() {
+    return records;
   }
 
   /** Reads the next points, or returns false at the end. */

@@ -1,9 +1,12 @@
 package com.bilwater.winnow.algorithms.kmeans.points;
 
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Euclidean space in which a job clusters: unit vectors for geographic input, else the input's
@@ -11,19 +14,22 @@ import com.bilwater.winnow.core.job.InputStatistics;
  *
  * @param coordinateExponent coordinates are multiplied by 2 to this power
  * @param weightExponent weights are multiplied by 2 to this power, which makes them less than 2
+ * @param idType the type of the row id that follows the values of an input row, if there is one
  */
 public record PointSpace(
     int dimensionCount,
     boolean geographic,
     boolean weighted,
     int coordinateExponent,
-    int weightExponent) {
+    int weightExponent,
+    @Nullable ColumnType idType) {
   /** The largest binary exponent of a scaled input coordinate. */
   static final int MAX_EXPONENT = 440;
 
   public static PointSpace create(InputStatistics statistics) {
     InputSchema schema = statistics.schema();
-    int columnCount = schema.columns().size() - (schema.weighted() ? 1 : 0);
+    int columnCount = schema.getCoordinateCount();
+    Column idColumn = schema.getRowIdColumn();
     double maxMagnitude = 0;
     for (int column = 0; column < Math.min(columnCount, statistics.maxValues().size()); column++) {
       maxMagnitude =
@@ -36,7 +42,7 @@ public record PointSpace(
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           "Weight column '%s' is 0 in every row; name a column with a positive value or omit --weight-column"
-              .formatted(schema.columns().getLast().name()));
+              .formatted(schema.columns().get(columnCount).name()));
     }
     int exponent = schema.geographic() || maxMagnitude == 0 ? 0 : Math.getExponent(maxMagnitude);
     return new PointSpace(
@@ -44,7 +50,8 @@ public record PointSpace(
         schema.geographic(),
         schema.weighted(),
         Math.clamp(exponent, -64, MAX_EXPONENT) - exponent,
-        -Math.getExponent(maxWeight));
+        -Math.getExponent(maxWeight),
+        idColumn == null ? null : idColumn.type());
   }
 
   /** Returns the number of coordinate columns in the input and in the result. */
@@ -52,9 +59,9 @@ public record PointSpace(
     return geographic ? 2 : dimensionCount;
   }
 
-  /** Returns the number of columns of the input, with its weights. */
+  /** Returns the number of columns of the input, with its weights and ids. */
   public int getInputColumnCount() {
-    return getColumnCount() + (weighted ? 1 : 0);
+    return getColumnCount() + (weighted ? 1 : 0) + (idType == null ? 0 : 1);
   }
 
   /** Replaces {@code centroid} with the nearest point that a result can express. */

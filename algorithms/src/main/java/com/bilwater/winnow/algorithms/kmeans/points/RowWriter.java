@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.kmeans.points;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ public final class RowWriter {
   private final RecordBatch batch;
   private int pageRows;
   private int row;
+  private int stringBytes;
 
   public RowWriter(RecordWriter writer, RecordBatch batch, int firstPageRows) {
     this.writer = writer;
@@ -45,6 +47,12 @@ public final class RowWriter {
     batch.getDoubles(column)[row] = value;
   }
 
+  public void copyString(int column, StringColumn source, int sourceRow) {
+    int length = source.getLength(sourceRow);
+    batch.getStrings(column).setValue(row, source.getBytes(), source.getOffset(sourceRow), length);
+    stringBytes += length;
+  }
+
   public void setDoubles(int firstColumn, double[] values) {
     for (int index = 0; index < values.length; index++) {
       setDouble(firstColumn + index, values[index] + 0.0);
@@ -52,7 +60,7 @@ public final class RowWriter {
   }
 
   public void endRow() {
-    if (++row == pageRows) {
+    if (++row == pageRows || stringBytes >= RecordBatch.MAX_STRING_BYTES) {
       flushRows();
       pageRows = Math.min(2 * pageRows, batch.getCapacity());
     }
@@ -62,5 +70,6 @@ public final class RowWriter {
     batch.setRowCount(row);
     writer.writeBatch(batch);
     row = 0;
+    stringBytes = 0;
   }
 }

@@ -64,7 +64,7 @@ class DistanceBoundsTest {
           new DistinctSample(context.getMemory(), points.length, 1, threshold, false);
       DistanceBounds bounds =
           DistanceBounds.create(
-              new PointSpace(points.length, geographic, false, 0, 0), candidates, sample);
+              new PointSpace(points.length, geographic, false, 0, 0, null), candidates, sample);
       CenterIndex.Search index =
           new CenterIndex(context, candidates, geographic, 1 << 19).createSearch(context);
       for (int start = 0; start < ROW_COUNT; start += BATCH_ROWS) {
