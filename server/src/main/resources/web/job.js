@@ -67,7 +67,8 @@ export async function renderJob(api, jobId) {
     notice ? createElement("p", { className: "notice" }, notice) : "",
     createFigures({
       "Input records": job.input ? formatCount(job.input.record_count) : "unknown",
-      "Loading": formatSeconds(job.load_seconds),
+      ...(job.input_wait_seconds > 0 ? { "Waiting for input": formatSeconds(job.input_wait_seconds) } : {}),
+      "Loading": formatSeconds(job.load_seconds - job.input_wait_seconds),
       "Computing": formatSeconds(job.compute_seconds),
       ...(job.estimated_finish_millis === null ? {} : { "Estimated finish": new Date(job.estimated_finish_millis).toLocaleTimeString() }),
       "Rounds": `${job.committed_rounds} of ${job.planned_rounds}`,

@@ -23,8 +23,9 @@ function createJobTable(jobs, startMillis, endMillis) {
     ["Records", (job) => (job.input ? formatCount(job.input.record_count) : ""), "number"],
     ["Rounds", (job) => (job.input ? `${job.committed_rounds} of ${job.planned_rounds}` : ""), "number"],
     ["Time", (job) => formatSeconds(job.load_seconds + job.compute_seconds), "number"],
-    ["Timeline (gray: loading, blue: computing)", (job) => createBar((endMillis - startMillis) / 1000,
-      ["", (job.submitted_at_millis - startMillis) / 1000], ["loading", job.load_seconds], ["value", job.compute_seconds]), "wide"],
+    ["Timeline (hatched: waiting, gray: loading, blue: computing)", (job) => createBar((endMillis - startMillis) / 1000,
+      ["", (job.submitted_at_millis - startMillis) / 1000], ["waiting", job.input_wait_seconds],
+      ["loading", job.load_seconds - job.input_wait_seconds], ["value", job.compute_seconds]), "wide"],
     ["Status", (job) => job.reason?.code ?? (job.progress ? describeProgress(job.progress) : ""), "text"],
   ], jobs);
 }

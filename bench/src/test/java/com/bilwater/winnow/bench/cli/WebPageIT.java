@@ -1,10 +1,13 @@
 package com.bilwater.winnow.bench.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.bilwater.winnow.bench.s3.MockS3Server;
 import com.bilwater.winnow.cli.cluster.LocalCluster;
+import com.bilwater.winnow.cli.cluster.LocalNode;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
@@ -12,9 +15,11 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -34,6 +39,9 @@ import org.openqa.selenium.Dimension;
 /** The web page of a follower, in a real browser. The last tests kill nodes and add 500 jobs. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WebPageIT {
+  /** More than the workers run at once, in their lanes for short tasks too. */
+  private static final int BLOCKED_JOB_COUNT = 18;
+
   @TempDir static Path directory;
   private static CommandRunner runner;
   private static LocalCluster cluster;
@@ -41,15 +49,21 @@ class WebPageIT {
   private static Browser browser;
   private static String pageUrl;
   private static String token;
+  private static MockS3Server s3;
+  private static JobStatus lateJob;
 
   @BeforeAll
   static void startCluster() throws Exception {
     assumeTrue(Browser.findProgram("chromedriver").isPresent(), "chromedriver is not installed");
     runner = CommandRunner.create(directory);
-    runner.runWinnow(
-        0,
-        "cluster up cluster --workers 3 --worker-option warm-up=false --coordinator-option"
-            + " worker-timeout=3s");
+    s3 = new MockS3Server();
+    runner
+        .startProgram(
+            CommandRunner.WINNOW,
+            "cluster up cluster --workers 3 --cores 1 --worker-option warm-up=false"
+                + " --coordinator-option worker-timeout=3s",
+            s3.getEnvironment())
+        .expectExit(0);
     cluster = LocalCluster.open(directory.resolve("cluster"));
     client = cluster.createClient(null);
     token = Files.readString(cluster.getCredentialsDirectory().resolve("client.token")).strip();
@@ -57,6 +71,13 @@ class WebPageIT {
       runner.runWinnow(
           0, "batch examples/night.json --output results --cluster cluster --request-id " + id);
     }
+    lateJob =
+        startJob(
+            "old/backups",
+            JobSpec.builder("matching", directory.resolve("export").toString())
+                .name("backups")
+                .waitForInput(Duration.ofHours(1))
+                .build());
     pageUrl = cluster.getCoordinatorUrls().get(findLeader().id().endsWith("0") ? 1 : 0) + "/";
     browser = Browser.startBrowser();
     browser.driver().get(pageUrl);
@@ -70,6 +91,7 @@ class WebPageIT {
     }
     if (runner != null) {
       runner.runWinnow(0, "cluster down cluster");
+      s3.close();
     }
   }
 
@@ -85,6 +107,35 @@ class WebPageIT {
         .filter(ClusterStatus.Node::leader)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Submits a job without waiting for its acceptance. */
+  private static JobStatus startJob(String requestId, JobSpec spec) throws Exception {
+    assertThatThrownBy(
+            () ->
+                client.submitJob(
+                    requestId,
+                    spec,
+                    false,
+                    _ -> {
+                      throw new CancellationException();
+                    }))
+        .isInstanceOf(CancellationException.class);
+    return client.listJobs(requestId).getFirst();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 2)
+  void marksALateJobAndNamesTheMarkerThatItWaitsFor() throws Exception {
+    browser.driver().findElement(By.id("filter")).sendKeys("late");
+    browser.waitForText("main", "backups matching LOADING LATE");
+    assertThat(browser.getText("main"))
+        .containsPattern("Batch old.*? Active 1 Without a result 0 Late 1 ")
+        .contains("Waiting for " + directory.resolve("export/_SUCCESS"));
+
+    browser.driver().get(pageUrl + "#jobs/" + lateJob.id());
+    browser.waitForText("h1", "LATE");
+    assertThat(browser.getText(".notice")).endsWith("export/_SUCCESS");
   }
 
   @Test
@@ -196,36 +247,46 @@ class WebPageIT {
 
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  void continuesOnAFollowerAndCountsEveryDeadNode() throws Exception {
+  void followsWaitingJobsThroughTheLossOfTheLeaderAndAWorker() throws Exception {
+    // Each job's task occupies a core until S3 responds.
+    CompletableFuture<MockS3Server.Fault> response = new CompletableFuture<>();
+    s3.putObject("links.csv", "1,2\n".getBytes(UTF_8));
+    s3.setFaultSelector(_ -> response.join());
+    for (int index = 0; index < BLOCKED_JOB_COUNT; index++) {
+      JobSpec spec = JobSpec.builder("msf", "s3://bucket/links.csv").name("job-" + index).build();
+      startJob("blocked/" + spec.name(), spec);
+    }
+    browser.waitForText("main", "Waiting for a free core");
+
     browser.driver().get(pageUrl + "#fleet");
     browser.waitForText("main", "Down 0");
+    LocalNode worker = cluster.listNodes().getLast();
     ProcessHandle.of(findLeader().pid()).orElseThrow().destroyForcibly();
-    cluster.listNodes().getLast().findProcess().orElseThrow().destroyForcibly();
+    worker.findProcess().orElseThrow().destroyForcibly();
 
     browser.waitForText("main", "Down 2");
     browser.driver().navigate().refresh();
     browser.waitForText("main", "Workers up 2 of 3");
     assertThat(browser.driver().getCurrentUrl()).isEqualTo(pageUrl + "#fleet");
+
+    response.complete(MockS3Server.Fault.NONE);
+    CommandRunner.waitUntil(
+        () ->
+            client.listJobs("blocked").stream().allMatch(job -> job.state() == JobState.SUCCEEDED));
+    JobStatus rerunJob =
+        client.listJobs("blocked").stream()
+            .filter(job -> job.rounds().getFirst().rerunWorkerIds().contains(worker.getId()))
+            .findFirst()
+            .orElseThrow();
+    browser.driver().get(pageUrl + "#jobs/" + rerunJob.id());
+    browser.waitForText("main", "Reruns from");
+    assertThat(browser.getText("tbody tr")).startsWith("1. ").contains(worker.getId());
+    assertThat(client.getJob(lateJob.id()).isWaitingForInput()).isTrue();
   }
 
   @Test
   @Order(Integer.MAX_VALUE)
   void showsAndCancelsAnOldActiveJob() throws Exception {
-    Files.writeString(directory.resolve("upload.csv"), "1,2\n");
-    JobSpec spec =
-        JobSpec.createWithDefaults(
-            "stalled", "msf", directory.resolve("upload.csv").toString(), 0, Map.of());
-    // The client stops before its upload, so the job stays active.
-    assertThatThrownBy(
-            () ->
-                client.submitJob(
-                    "old/stalled",
-                    spec,
-                    true,
-                    _ -> {
-                      throw new CancellationException();
-                    }))
-        .isInstanceOf(CancellationException.class);
     JobSpec invalidSpec = JobSpec.createWithDefaults("invalid", "kmeans", "/missing", 0, Map.of());
     try (ExecutorService executor = Executors.newFixedThreadPool(16)) {
       IntStream.range(0, 500)
