@@ -39,10 +39,10 @@ public sealed interface TaskMessage extends Message {
       implements TaskMessage {}
 
   /** A writer's query before it sends copies that can wait. */
-  record GetSaturation() implements TaskMessage {}
+  record GetActivity(JobLease lease) implements TaskMessage {}
 
-  /** Whether tasks keep the worker's cores busy. */
-  record Saturation(boolean saturated) implements TaskMessage {}
+  /** The reply to {@link GetActivity}. */
+  record Activity(JobActivity activity) implements TaskMessage {}
 
   /** Fails with {@code INPUT_NOT_READY} unless the worker sees the input's {@code _SUCCESS}. */
   record CheckMarker(long jobId, String location) implements TaskMessage {}

@@ -20,6 +20,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage.StoreOutcome;
 import com.bilwater.winnow.protocol.message.BlockMessage.VerifyBlock;
 import com.bilwater.winnow.protocol.message.BlockMessage.WritePages;
 import com.bilwater.winnow.protocol.message.BlockQuota;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Ack;
@@ -145,7 +146,9 @@ final class BlockRequestHandler {
     store.recordStoreRequest(key, request.sequence());
     StoredBlock existing = adoptReplica(key, request.durable());
     if (existing != null) {
-      if (request.durable() && environment.isSaturated() && hasManyReplicas(key)) {
+      if (request.durable()
+          && hasManyReplicas(key)
+          && environment.getActivity(request.lease()) == JobActivity.READING_INPUT) {
         evictFromFastDisk(existing);
       }
       return new StoreOutcome(true, List.of());

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.protocol.message.JobActivity;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.node.CallFailures;
@@ -54,8 +56,8 @@ final class RpcReplicationEnvironment implements ReplicationEnvironment, AutoClo
   }
 
   @Override
-  public boolean isSaturated() {
-    return environment.isSaturated();
+  public JobActivity getActivity(JobLease lease) {
+    return environment.getActivity(lease);
   }
 
   @Override

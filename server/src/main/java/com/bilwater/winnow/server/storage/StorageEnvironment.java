@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 
 /** What storage needs from its worker. Storage holds no lock of its own while it calls these. */
@@ -18,8 +19,8 @@ public interface StorageEnvironment {
     return false;
   }
 
-  /** Returns whether tasks keep this worker's cores busy. */
-  default boolean isSaturated() {
-    return false;
+  /** Returns what this worker is doing for the job of {@code lease}. */
+  default JobActivity getActivity(JobLease lease) {
+    return JobActivity.IDLE;
   }
 }

@@ -7,6 +7,7 @@ import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -40,7 +41,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,7 +106,7 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.maxDiskBytes(),
                 coreCount,
                 new WorkerStorageEnvironment(
-                    address, fences, membership, health, this::isSaturated),
+                    address, fences, membership, health, this::getActivity),
                 client));
     workerInfo =
         new WorkerInfo(
@@ -235,8 +236,8 @@ public final class WorkerNode implements AutoCloseable {
         reporter);
   }
 
-  private boolean isSaturated() {
-    return tasks.isSaturated();
+  private JobActivity getActivity(JobLease lease) {
+    return tasks.getActivity(lease);
   }
 
   private void sendReadiness(HttpCall call) throws IOException {
@@ -261,7 +262,8 @@ public final class WorkerNode implements AutoCloseable {
               new TaskMessage.AttemptStatuses(
                   tasks.updateAttempts(update), storage.getFreeBytes()));
         }
-        case TaskMessage.GetSaturation _ -> Reply.of(new TaskMessage.Saturation(isSaturated()));
+        case TaskMessage.GetActivity(JobLease lease) ->
+            Reply.of(new TaskMessage.Activity(getActivity(lease)));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.ReadPart read ->
@@ -287,7 +289,7 @@ public final class WorkerNode implements AutoCloseable {
       EpochFences fences,
       MembershipAgent membership,
       HealthAgent health,
-      BooleanSupplier saturation)
+      Function<JobLease, JobActivity> activities)
       implements StorageEnvironment {
     @Override
     public String getAddress() {
@@ -310,8 +312,8 @@ public final class WorkerNode implements AutoCloseable {
     }
 
     @Override
-    public boolean isSaturated() {
-      return saturation.getAsBoolean();
+    public JobActivity getActivity(JobLease lease) {
+      return activities.apply(lease);
     }
   }
 }

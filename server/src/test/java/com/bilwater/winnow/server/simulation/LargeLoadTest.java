@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.TaskMessage;
-import java.util.Collections;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,7 @@ class LargeLoadTest extends ScriptedScenario {
     startCluster(new SimulatedCluster.Topology(MACHINE_COUNT, 1, 8, 3, LARGE_DISK_BYTES));
     job =
         cluster.submitJob(
-            new JobShape(1, 8, 4, 1, false, 8),
+            new JobShape(1, 3 * MACHINE_COUNT, 1, 1, false, 8),
             new SimulatedInput(
                 cluster, SimulatedInput.Location.SHARED, MACHINE_COUNT * 180_000_000L, 384, 26),
             0.625,
@@ -34,16 +36,26 @@ class LargeLoadTest extends ScriptedScenario {
             .filter(sent -> storesInput(sent) && !isLocal(sent))
             .collect(groupingBy(SentMessage::source, groupingBy(SentMessage::target, counting())));
     assertThat(copyCounts).hasSize(MACHINE_COUNT);
-    for (Map<String, Long> counts : copyCounts.values()) {
-      assertThat(counts).hasSize(3);
-      assertThat(Collections.max(counts.values())).isLessThan(2 * Collections.min(counts.values()));
-    }
+    assertThat(copyCounts.values()).allMatch(counts -> counts.size() == 3);
+    List<Attempt> loads =
+        getStartedAttempts().stream()
+            .filter(attempt -> attempt.work() instanceof TaskWork.LoadInput)
+            .toList();
+    assertThat(loads)
+        .filteredOn(load -> load.quota() != null && load.quota().successors().size() == 3)
+        .hasSizeGreaterThan(loads.size() * 4 / 5);
     assertThat(
             sentMessages.stream()
-                .anyMatch(sent -> sent.message() instanceof TaskMessage.GetSaturation))
+                .anyMatch(sent -> sent.message() instanceof TaskMessage.GetActivity))
         .as("copies were deferrable")
         .isTrue();
     assertJobSucceeds();
+    TaskWork.Compute reduce =
+        (TaskWork.Compute) getStartedAttempts(SyntheticTask::isReduceTask).getLast().work();
+    assertThat(reduce.inputs().stream().flatMap(run -> run.slices().stream()))
+        .as("the shuffle is replicated although the cap was short at the start of the load")
+        .isNotEmpty()
+        .allMatch(slice -> slice.addresses().size() == 2);
   }
 
   /** The victim is a writer with a backlog, and also the successor of other writers. */

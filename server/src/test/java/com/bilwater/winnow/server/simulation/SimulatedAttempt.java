@@ -68,6 +68,10 @@ final class SimulatedAttempt {
         : new AttemptStatus(id, state, getRunMillis(), progress, null, null, List.of());
   }
 
+  @Nullable Attempt findUnfinishedAttempt() {
+    return attempt;
+  }
+
   private long getRunMillis() {
     return state == AttemptStatus.State.RUNNING ? worker.loop.getTimeMillis() - startMillis : -1;
   }

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The model of a worker's task service: one attempt per slot, and a FIFO queue. */
 final class SimulatedExecutor {
@@ -30,6 +32,12 @@ final class SimulatedExecutor {
 
   boolean hasFreeSlot() {
     return runningAttempts.size() + queue.size() < worker.info.slotCount();
+  }
+
+  JobActivity getActivity(JobLease lease) {
+    return JobActivity.classifyAttempts(
+        attemptsByLease.getOrDefault(lease, Map.of()).values().stream()
+            .flatMap(attempt -> Stream.ofNullable(attempt.findUnfinishedAttempt())));
   }
 
   Message updateAttempts(TaskMessage.UpdateAttempts request) {

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -103,8 +104,8 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   }
 
   @Override
-  public boolean isSaturated() {
-    return !executor.hasFreeSlot();
+  public JobActivity getActivity(JobLease lease) {
+    return executor.getActivity(lease);
   }
 
   void callCoordinator(Message request, Consumer<Message> onReply) {
@@ -119,7 +120,8 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
         info.requireIncarnation(incarnation);
         storage.handleRequest(store, onReply);
       }
-      case TaskMessage.GetSaturation _ -> onReply.accept(new TaskMessage.Saturation(isSaturated()));
+      case TaskMessage.GetActivity(JobLease lease) ->
+          onReply.accept(new TaskMessage.Activity(getActivity(lease)));
       case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
       case DriverMessage.StartDriver start -> onReply.accept(startDriver(start));
       case DriverMessage.Request message -> {

@@ -25,7 +25,7 @@ final class ShuffleReplication {
   private final JobStorage storage;
   private final List<Block> copiedBlocks = new ArrayList<>();
   private long lastCopyMillis;
-  private boolean disabled;
+  private long suspendedUntilMillis = Long.MIN_VALUE;
 
   ShuffleReplication(DriverContext context, JobStorage storage) {
     this.context = context;
@@ -36,7 +36,7 @@ final class ShuffleReplication {
   void copyOutput(Task task) {
     for (Map.Entry<OutputKind, List<Block>> stream : task.getStreams().entrySet()) {
       long byteCount = Block.countBytes(stream.getValue());
-      if (!disabled
+      if (context.getTimeMillis() >= suspendedUntilMillis
           && stream.getKey().isShuffle()
           && byteCount * MIN_REDUCTION_FACTOR <= task.getWorkBytes()
           && byteCount * task.stage.tasks.size() >= SpeculationPolicy.MIN_CRITICAL_TASK_BYTES) {
@@ -56,9 +56,11 @@ final class ShuffleReplication {
             .allMatch(block -> block.isRetired() || storage.replicator.isReplicated(block));
   }
 
-  /** Makes the copies surplus and orders no more, because the plan does not count them. */
+  /**
+   * Makes the copies surplus and orders no more for a while, because the plan does not count them.
+   */
   void releaseCopies() {
-    disabled = true;
+    suspendedUntilMillis = context.getTimeMillis() + SpeculationPolicy.SPECULATION_BACKOFF_MILLIS;
     copiedBlocks.forEach(block -> block.limitReplicas(1));
     copiedBlocks.clear();
   }

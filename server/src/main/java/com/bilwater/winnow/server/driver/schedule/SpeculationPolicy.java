@@ -21,7 +21,7 @@ final class SpeculationPolicy {
 
   private static final int MAX_MOVES = 4;
 
-  private static final long SPECULATION_BACKOFF_MILLIS = 5000;
+  static final long SPECULATION_BACKOFF_MILLIS = 5000;
 
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
   private static final long INPUT_CHECK_MILLIS = 200;

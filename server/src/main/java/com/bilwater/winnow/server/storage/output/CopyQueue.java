@@ -25,20 +25,15 @@ import org.jspecify.annotations.Nullable;
  * successor. A block for which no successor remains is reported as it is, and the driver replicates
  * it.
  *
- * <p>While {@link CopyDeferral} allows it, an input block is copied only when tasks saturate
- * neither this worker nor the successor. So the machine that is last with its tasks spends no time
- * on copies.
+ * <p>{@link CopyDeferral} may hold back the copy of an input block.
  */
 final class CopyQueue {
   private static final int REPLICA_COUNT = 2;
   private static final int MAX_REQUESTS_PER_PEER = 4;
   private static final long CHECK_INTERVAL_MILLIS = 100;
-  private static final long MAX_SATURATION_AGE_MILLIS = 300;
 
   /** A block whose requests are all slow is left to the driver after this many hedge timeouts. */
   private static final int MAX_HEDGE_TIMEOUTS = 3;
-
-  private static final long QUERY_TIMEOUT_MILLIS = 2000;
 
   /** A timeout closes the connection, so a short one adds handshakes to an overloaded driver. */
   private static final long REPORT_TIMEOUT_MILLIS = 10_000;
@@ -49,9 +44,6 @@ final class CopyQueue {
     final List<Request> requests = new ArrayList<>();
     long slowUntilMillis = Long.MIN_VALUE;
     boolean slow;
-    boolean saturated = true;
-    boolean queryPending;
-    long nextQueryMillis = Long.MIN_VALUE;
   }
 
   private record Request(Peer peer, String address, long sentMillis, long byteCount) {}
@@ -98,11 +90,10 @@ final class CopyQueue {
   private final ReplicationEnvironment environment;
   private final Runnable onIdle;
   private final StoreLatency latency = new StoreLatency();
-  private final CopyDeferral deferral = new CopyDeferral();
+  private final CopyDeferral deferral;
   private final Map<Long, QuotaState> quotasById = new HashMap<>();
   private final Map<String, Peer> peersByAddress = new HashMap<>();
   private final List<PendingBlock> pendingBlocks = new ArrayList<>();
-  private boolean saturated;
 
   /** Creates a queue that calls {@code onIdle} once it has no quota or request left. */
   CopyQueue(
@@ -111,6 +102,7 @@ final class CopyQueue {
     this.driverAddress = driverAddress;
     this.environment = environment;
     this.onIdle = onIdle;
+    deferral = new CopyDeferral(lease, environment, this::advanceBlocks);
     environment.scheduleAction(CHECK_INTERVAL_MILLIS, this::checkTimeouts);
   }
 
@@ -118,10 +110,7 @@ final class CopyQueue {
     QuotaState owner = quotasById.computeIfAbsent(quota.firstBlockId(), _ -> new QuotaState(quota));
     owner.pendingBlockCount++;
     pendingBlocks.add(
-        new PendingBlock(
-            owner,
-            block,
-            quota.deferrable() ? deferral.addBlock(environment.getTimeMillis()) : null));
+        new PendingBlock(owner, block, quota.deferrable() ? deferral.addBlock() : null));
     advanceBlocks();
   }
 
@@ -141,7 +130,6 @@ final class CopyQueue {
   private void checkTimeouts() {
     advanceBlocks();
     if (quotasById.isEmpty()
-        && !deferral.isLoading(environment.getTimeMillis())
         && peersByAddress.values().stream().allMatch(peer -> peer.requests.isEmpty())) {
       onIdle.run();
     } else {
@@ -150,7 +138,7 @@ final class CopyQueue {
   }
 
   private void advanceBlocks() {
-    saturated = pendingBlocks.stream().anyMatch(this::isDeferrable) && environment.isSaturated();
+    deferral.startPass();
     peersByAddress.forEach(this::updatePeer);
     pendingBlocks.removeIf(pending -> !advanceBlock(pending));
   }
@@ -211,47 +199,14 @@ final class CopyQueue {
     return !finished;
   }
 
-  private boolean isDeferrable(PendingBlock pending) {
-    return pending.ticket != null
-        && deferral.isDeferrable(pending.ticket, environment.getTimeMillis());
-  }
-
-  /** Returns null if the copy waits for idle cores. */
+  /** Returns null if the copy is deferred. */
   private BlockQuota.@Nullable Holder chooseSuccessor(PendingBlock pending) {
-    boolean deferrable = isDeferrable(pending);
-    if (deferrable && saturated) {
-      return null;
-    }
     List<BlockQuota.Holder> healthy =
         pending.untriedSuccessors.stream().filter(holder -> !getPeer(holder).slow).toList();
-    List<BlockQuota.Holder> idle =
-        pending.ticket == null
-            ? healthy
-            : healthy.stream().filter(holder -> !pollSaturation(holder)).toList();
-    return (deferrable || !idle.isEmpty() ? idle : healthy)
+    return (pending.ticket == null ? healthy : deferral.selectSuccessors(pending.ticket, healthy))
         .stream()
             .min(Comparator.comparingInt(holder -> getPeer(holder).requests.size()))
             .orElse(null);
-  }
-
-  /** Returns true unless {@code holder} has recently reported idle cores, and asks it again. */
-  private boolean pollSaturation(BlockQuota.Holder holder) {
-    Peer peer = getPeer(holder);
-    long now = environment.getTimeMillis();
-    if (!peer.queryPending && now >= peer.nextQueryMillis) {
-      peer.queryPending = true;
-      environment.callNode(
-          holder.address(),
-          new TaskMessage.GetSaturation(),
-          QUERY_TIMEOUT_MILLIS,
-          reply -> {
-            peer.queryPending = false;
-            peer.nextQueryMillis = environment.getTimeMillis() + CHECK_INTERVAL_MILLIS;
-            peer.saturated = !reply.equals(new TaskMessage.Saturation(false));
-            advanceBlocks();
-          });
-    }
-    return peer.saturated || now > peer.nextQueryMillis + MAX_SATURATION_AGE_MILLIS;
   }
 
   /** Returns false if {@code holder} has too many unanswered requests. */

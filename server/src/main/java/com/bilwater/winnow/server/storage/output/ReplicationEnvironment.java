@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.storage.output;
 
+import com.bilwater.winnow.protocol.message.JobActivity;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.function.Consumer;
 
@@ -20,6 +22,6 @@ public interface ReplicationEnvironment {
   /** Returns whether the worker at {@code address} is suspect, degraded or down. */
   boolean isSuspect(String address);
 
-  /** Returns whether tasks keep this worker's cores busy. */
-  boolean isSaturated();
+  /** Returns what this worker is doing for the job of {@code lease}. */
+  JobActivity getActivity(JobLease lease);
 }

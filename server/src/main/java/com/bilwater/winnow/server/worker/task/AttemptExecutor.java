@@ -11,9 +11,4 @@ public interface AttemptExecutor {
 
   /** Runs the attempt. When it returns or throws, no thread uses {@code memory} any more. */
   TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory);
-
-  /** Returns whether an attempt of a round or of a publication is running. */
-  default boolean isRunningRoundTask() {
-    return false;
-  }
 }

@@ -109,11 +109,6 @@ final class TaskScheduler implements AutoCloseable {
     return new TaskLoad(runningTasks.size(), queue.getSize(), pool.getReservedBytes());
   }
 
-  /** Returns the number of running tasks that are not blocked at this moment. */
-  synchronized int countRunnableTasks() {
-    return (int) runningTasks.stream().filter(task -> !task.isBlocked()).count();
-  }
-
   /** Interrupts the running tasks and waits for them. */
   @Override
   public void close() {

@@ -10,12 +10,12 @@ import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.transport.RpcClient;
-import com.bilwater.winnow.server.node.MonotonicClock;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.time.Duration;
 import java.util.Collections;
@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +55,6 @@ public final class TaskService implements AutoCloseable {
   private final int coreCount;
   private final MemoryPool pool;
   private final TaskScheduler scheduler;
-  private final SaturationMeter saturation;
   private final Map<JobLease, Map<Long, TrackedAttempt>> attemptsByLease = new HashMap<>();
   private final Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
   private final Thread expiryThread;
@@ -71,7 +71,6 @@ public final class TaskService implements AutoCloseable {
     coreCount = budget.coreCount();
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
-    saturation = new SaturationMeter(coreCount, this::countClaimedCores);
     expiryThread = Thread.ofPlatform().daemon().name("task-expiry").start(this::runExpiryLoop);
   }
 
@@ -123,17 +122,11 @@ public final class TaskService implements AutoCloseable {
     return scheduler.getLoad();
   }
 
-  /**
-   * A round's task claims all cores. It may use several threads, and when it is blocked, it usually
-   * needs the network.
-   */
-  private int countClaimedCores() {
-    return executor.isRunningRoundTask() ? coreCount : scheduler.countRunnableTasks();
-  }
-
-  /** Returns whether tasks have recently kept the cores busy. */
-  public boolean isSaturated() {
-    return saturation.isSaturated(MonotonicClock.getTimeMillis());
+  /** Returns what this worker is doing for the job of {@code lease}. */
+  public synchronized JobActivity getActivity(JobLease lease) {
+    return JobActivity.classifyAttempts(
+        attemptsByLease.getOrDefault(lease, Map.of()).values().stream()
+            .flatMap(tracked -> Stream.ofNullable(tracked.findUnfinishedAttempt())));
   }
 
   /** Returns the number of finished attempts by "SUCCEEDED" or reason code. */
@@ -209,6 +202,10 @@ public final class TaskService implements AutoCloseable {
       } catch (RuntimeException e) {
         recordOutcome(null, describeFailure(newContext, e));
       }
+    }
+
+    synchronized @Nullable Attempt findUnfinishedAttempt() {
+      return context == null || finalStatus != null ? null : context.getAttempt();
     }
 
     synchronized void cancelAttempt() {

@@ -22,7 +22,6 @@ import com.bilwater.winnow.server.worker.result.DigestCheckpoints;
 import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Executes each kind of {@link TaskWork} against the worker's storage and input stores. */
 public final class WorkExecutor implements AttemptExecutor {
@@ -34,7 +33,6 @@ public final class WorkExecutor implements AttemptExecutor {
   private final ParallelLoops loops;
   private final MemoryBudget budget;
   private final DigestCheckpoints digestCheckpoints = new DigestCheckpoints();
-  private final AtomicInteger roundTaskCount = new AtomicInteger();
 
   public WorkExecutor(
       AlgorithmRegistry algorithms,
@@ -49,11 +47,6 @@ public final class WorkExecutor implements AttemptExecutor {
     this.inputStore = inputStore;
     this.lister = new InputLister(inputStore, budget.heapBytes());
     this.loops = new ParallelLoops(budget.coreCount());
-  }
-
-  @Override
-  public boolean isRunningRoundTask() {
-    return roundTaskCount.get() > 0;
   }
 
   @Override
@@ -86,16 +79,10 @@ public final class WorkExecutor implements AttemptExecutor {
             attempt.attemptId(),
             attempt.quota(),
             cancellationCheck);
-    int addedCount =
-        attempt.work() instanceof TaskWork.Compute || attempt.work() instanceof TaskWork.DigestTable
-            ? 1
-            : 0;
-    roundTaskCount.addAndGet(addedCount);
     try (session;
         output) {
       return output.finishOutput(executeWork(context, memory, session, output));
     } finally {
-      roundTaskCount.addAndGet(-addedCount);
       List<ReplicaFailure> failures = new ArrayList<>(session.getReplicaFailures());
       failures.addAll(output.getReplicaFailures());
       context.setReplicaFailures(failures);

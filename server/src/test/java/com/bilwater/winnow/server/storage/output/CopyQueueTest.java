@@ -7,14 +7,17 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,7 +30,7 @@ class CopyQueueTest implements ReplicationEnvironment {
   private static final long BLOCK_INTERVAL_MILLIS = 100;
 
   private final TreeMap<Long, Deque<Runnable>> actionsByTime = new TreeMap<>();
-  private final Set<String> saturatedAddresses = new HashSet<>();
+  private final Map<String, JobActivity> activities = new HashMap<>();
   private final Set<String> silentAddresses = new HashSet<>();
   private final List<String> copyAddresses = new ArrayList<>();
   private final List<DriverMessage.ReplicatedBlock> reportedBlocks = new ArrayList<>();
@@ -36,77 +39,78 @@ class CopyQueueTest implements ReplicationEnvironment {
   private final CopyQueue queue = new CopyQueue(new JobLease(1, 1), "driver", this, () -> {});
 
   @Test
-  void saturatedWriterSyncsAtOnceAndCopiesWhenIdle() {
-    saturatedAddresses.add(WRITER);
+  void loadingWriterSyncsAtOnceAndCopiesAfterItsScan() {
+    setActivity(JobActivity.READING_INPUT, WRITER);
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
+    advanceTime(25_000);
     assertThat(syncCount).isEqualTo(100);
     assertThat(copyAddresses).isEmpty();
     assertThat(reportedBlocks).isEmpty();
 
-    saturatedAddresses.clear();
+    setActivity(JobActivity.COMPUTING, WRITER);
     advanceTime(500);
     assertReplicated(100);
   }
 
   @Test
-  void saturatedSuccessorsGetNoDeferrableCopies() {
-    saturatedAddresses.addAll(List.of("a", "c"));
+  void loadingSuccessorsGetNoDeferrableCopies() {
+    setActivity(JobActivity.READING_INPUT, "a", "c");
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
     assertThat(copyAddresses).containsOnly("b");
     assertReplicated(100);
   }
 
   @Test
-  void deferralEndsAfterTheDurationOfTheLoad() {
-    saturatedAddresses.add(WRITER);
-    saturatedAddresses.addAll(SUCCESSORS);
+  void computingSuccessorIsAvoidedWhileTwoOthersAreIdle() {
+    setActivity(JobActivity.COMPUTING, "a");
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
-    advanceTime(9000);
-    assertThat(copyAddresses).isEmpty();
-    advanceTime(1500);
     assertReplicated(100);
+    // The first block is sent upon the first reply.
+    assertThat(copyAddresses.subList(1, 100)).containsOnly("b", "c");
   }
 
   @Test
-  void copiesPreferAnIdleSuccessorAfterTheDeferral() {
-    saturatedAddresses.addAll(List.of(WRITER, "a", "c"));
+  void computingSuccessorIsUsedBesideASingleIdleOne() {
+    setActivity(JobActivity.COMPUTING, "a");
+    setActivity(JobActivity.READING_INPUT, "c");
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
-    advanceTime(11_000);
     assertReplicated(100);
-    // Each successor gets 4 requests before the first replies to GetSaturation arrive.
-    assertThat(copyAddresses.subList(12, 100)).containsOnly("b");
+    assertThat(copyAddresses).containsOnly("a", "b");
   }
 
   @Test
   void backlogIsLimitedInSize() {
-    saturatedAddresses.add(WRITER);
+    setActivity(JobActivity.READING_INPUT, WRITER);
     writeBlocks(500, true, BLOCK_INTERVAL_MILLIS);
     assertThat(copyAddresses).hasSize(500 - CopyDeferral.MAX_DEFERRED_BLOCKS);
   }
 
   @Test
   void backlogIsLimitedInAge() {
-    saturatedAddresses.add(WRITER);
+    setActivity(JobActivity.READING_INPUT, WRITER, "a", "b", "c");
     writeBlocks(100, true, 1000);
     assertThat(copyAddresses).hasSizeBetween(60, 61);
   }
 
   @Test
   void otherOutputIsNeverDeferred() {
-    saturatedAddresses.add(WRITER);
-    saturatedAddresses.addAll(SUCCESSORS);
+    setActivity(JobActivity.READING_INPUT, WRITER, "a", "b", "c");
     writeBlocks(100, false, BLOCK_INTERVAL_MILLIS);
     assertReplicated(100);
   }
 
   @Test
   void copiesAvoidAnIdleSuccessorThatStopsAnswering() {
-    saturatedAddresses.addAll(List.of(WRITER, "b", "c"));
+    setActivity(JobActivity.READING_INPUT, WRITER, "b", "c");
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
     silentAddresses.add("a");
-    saturatedAddresses.removeAll(List.of(WRITER, "b"));
+    setActivity(JobActivity.IDLE, WRITER, "b");
     advanceTime(500);
     assertReplicated(100);
+  }
+
+  private void setActivity(JobActivity activity, String... addresses) {
+    Stream.of(addresses).forEach(address -> activities.put(address, activity));
   }
 
   private void assertReplicated(int blockCount) {
@@ -164,8 +168,8 @@ class CopyQueueTest implements ReplicationEnvironment {
       String address, Message request, long timeoutMillis, Consumer<Message> onReply) {
     Message reply =
         switch (request) {
-          case TaskMessage.GetSaturation _ ->
-              new TaskMessage.Saturation(saturatedAddresses.contains(address));
+          case TaskMessage.GetActivity _ ->
+              new TaskMessage.Activity(activities.getOrDefault(address, JobActivity.IDLE));
           case DriverMessage.QuotaReplicated report -> {
             reportedBlocks.addAll(report.blocks());
             yield new Message.Ack();
@@ -190,7 +194,7 @@ class CopyQueueTest implements ReplicationEnvironment {
   }
 
   @Override
-  public boolean isSaturated() {
-    return saturatedAddresses.contains(WRITER);
+  public JobActivity getActivity(JobLease lease) {
+    return activities.getOrDefault(WRITER, JobActivity.IDLE);
   }
 }
