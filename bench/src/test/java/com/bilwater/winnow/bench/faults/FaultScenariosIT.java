@@ -7,8 +7,13 @@ import com.bilwater.winnow.cli.cluster.ClusterSettings;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.generator.Dataset;
+import com.bilwater.winnow.generator.GraphDataset;
+import com.bilwater.winnow.generator.GraphSpec;
 import com.bilwater.winnow.generator.NightJob;
 import com.bilwater.winnow.generator.PointDataset;
 import com.bilwater.winnow.generator.PointSpec;
@@ -17,6 +22,7 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.reference.ResultVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,6 +157,69 @@ class FaultScenariosIT {
 
     assertExpectedResult();
     assertNoEarlyRoundRerun();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"msf", "matching", "kmeans"})
+  void optionalTablesAreIdenticalAfterTheDriverIsKilledInTheLastRound(String type)
+      throws Exception {
+    JobSpec tableSpec = createJobWithOptionalTable(type);
+    RecordedJob faultFreeJob = night.addJob(tableSpec);
+    faultFreeJob.submitJob(false);
+    JobStatus expected = faultFreeJob.waitForJob(Polling.TIMEOUT);
+    int roundCount = expected.committedRounds();
+    CompletableFuture<ClusterLog.Line> lastRound =
+        expectLine(
+            roundCount == 1 ? " accepted with " : " committed round " + (roundCount - 1) + "$");
+    job = night.addJob(tableSpec);
+
+    job.submitJob(false);
+    awaitSource(lastRound).killProcess();
+
+    JobStatus status = job.waitForJob(Polling.TIMEOUT);
+    assertThat(status.result()).as("%s", status).isEqualTo(expected.result());
+    assertThat(status.result().tables()).hasSize(2);
+    WinnowClient client = cluster.getAccess().createClient(Polling.TIMEOUT);
+    Path resultFile = createDirectory().resolve("result.csv");
+    Path tableFile = resultFile.resolveSibling("table.csv");
+    String tableName = status.result().tables().getLast().name();
+    client.downloadResult(status, resultFile);
+    client.downloadTable(status, tableName, tableFile);
+    InputStore store = InputStores.createUnrestricted(Map.of());
+    ResultVerifier.verifyResult(store, tableSpec, resultFile.toString());
+    ResultVerifier.verifyTable(store, tableSpec, resultFile.toString(), tableName, tableFile);
+  }
+
+  private JobSpec createJobWithOptionalTable(String type) throws IOException {
+    if (type.equals("kmeans")) {
+      // The first coordinate serves as a string id.
+      return spec.toBuilder()
+          .inputOptions(InputOptions.DEFAULTS.withIdColumn("1", null))
+          .maxRounds(3)
+          .parameters(Map.of("k", "20", "list_assignments", "true"))
+          .build();
+    }
+    Dataset graph =
+        new GraphDataset(
+            new GraphSpec(
+                1,
+                400_000,
+                200_000,
+                GraphSpec.Topology.CITIES,
+                GraphSpec.Weights.INTEGER,
+                GraphSpec.Ids.IPV4,
+                0,
+                new GraphSpec.ProbeLog(1, false, 0.1)));
+    return Workload.writeInputs(
+            List.of(new NightJob("graph", type, 1, 0, graph)), createDirectory())
+        .getFirst()
+        .toBuilder()
+        .inputOptions(InputOptions.DEFAULTS.withMaxInvalidFraction(0.2))
+        .parameters(
+            type.equals("msf")
+                ? Map.of("list_components", "true")
+                : Map.of("list_unmatched", "true", "maximize_pairs", "true"))
+        .build();
   }
 
   @Test
