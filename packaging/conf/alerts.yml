@@ -1,4 +1,13 @@
-# Prometheus alert rules. Scrape /metrics of every coordinator, with the client token as the bearer token.
+# Prometheus alert rules. Scrape /metrics of every coordinator, with the client token as the bearer token:
+#
+#   rule_files: [/opt/winnow/conf/alerts.yml]
+#   scrape_configs:
+#     - job_name: winnow
+#       scheme: https
+#       authorization: {credentials_file: /etc/winnow/client/client.token}
+#       tls_config: {ca_file: /etc/winnow/client/ca.pem, server_name: winnow-node}
+#       static_configs:
+#         - targets: [c0.example.com:7400, c1.example.com:7400, c2.example.com:7400]
 groups:
   - name: winnow
     rules:
@@ -7,9 +16,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $value }} jobs take much longer than their previous run"
-      # Change 6 to the UTC hour by which the night must have finished.
+      # The deadline is the first 06:00 UTC after the oldest unfinished job's submission. Change both 6s to move it.
       - alert: WinnowNightMissesDeadline
-        expr: hour(winnow_estimated_finish_timestamp_seconds) >= 6 and on () hour() < 6
+        expr: >
+          floor(((max(winnow_estimated_finish_timestamp_seconds) or vector(time())) - 6 * 3600) / 86400)
+          > floor((time() - max(winnow_job_age_seconds) - 6 * 3600) / 86400)
         for: 2m
         annotations:
           summary: The night is expected to finish after its deadline
@@ -22,6 +33,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ or $labels.worker $labels.instance }} is degraded; 'winnow cluster status' has the reason"
+      - alert: WinnowNodeDown
+        expr: winnow_workers{state="DOWN"} > 0 or winnow_coordinator_ready == 0
+        for: 15m
+        annotations:
+          summary: "Nodes are down or not ready; 'winnow cluster status' lists them"
       - alert: WinnowReplicasMissing
         expr: winnow_under_replicated_blocks > 0
         for: 30m
@@ -39,4 +55,4 @@ groups:
       - alert: WinnowCertificateExpiring
         expr: winnow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days; see 'winnow credentials rotate'"

@@ -15,19 +15,19 @@ from typing import Any
 
 from winnow import Client, WinnowError
 
-MAX_CONCURRENT_JOBS = 64
+MAX_CONCURRENT_JOBS = 128
 
 
 def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output_directory: Path, date: str) -> bool:
     name = entry.get("name")
     try:
         job = client.submit_manifest_entry(entry, input_directory, request_id=f"night-{date}/{name}")
-    except WinnowError as error:
+        job = client.wait_for_job(job.id)
+        if job.state == "SUCCEEDED":
+            client.download_tables(job, output_directory / f"{name}.csv")
+    except (WinnowError, OSError) as error:
         sys.stdout.write(f"{name}: ERROR {error}\n")
         return False
-    job = client.wait_for_job(job.id)
-    if job.state == "SUCCEEDED":
-        client.download_tables(job, output_directory / f"{name}.csv")
     sys.stdout.write(f"{name}: {job.state} {job.reason.message if job.reason else ''}\n")
     return job.state == "SUCCEEDED"
 

@@ -6,6 +6,7 @@ import json
 import tempfile
 import threading
 import unittest
+from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -65,11 +66,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.request_bodies, 3 * self.request_bodies[:1])
         self.assertEqual(json.loads(self.request_bodies[0])["job"]["parameters"], {"distances": "true"})
 
-    def test_adds_max_invalid_fraction_to_the_input_options(self) -> None:
+    def test_submits_keyword_arguments_and_api_members_as_one_manifest_entry(self) -> None:
         client = Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory)
-        client.submit_job("msf", "worker:///probes", options={"input_options": {"header": True}}, max_invalid_fraction=0.01)
-        input_options = json.loads(self.request_bodies[0])["job"]["input_options"]
-        self.assertEqual(input_options, {"header": True, "max_invalid_fraction": 0.01})
+        options = {"input_options": {"header": True}, "timeout_seconds": 60}
+        client.submit_job("kmeans", "worker:///a", parameters={"k": 2}, options=options, wait_for_input=timedelta(hours=1))
+        self.assertEqual(
+            json.loads(self.request_bodies[0])["manifest_entry"],
+            {"name": "kmeans", "type": "kmeans", "input": "worker:///a", "parameter": {"k": "2"}}
+            | {"header": True, "timeout": 60, "wait_for_input": 3600},
+        )
 
     def test_does_not_retry_rejected_request(self) -> None:
         url = self.start_server((404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}'))
@@ -113,9 +118,9 @@ class ClientTest(unittest.TestCase):
 
             do_GET = do_POST
 
-        job = Client(self.serve_requests(Handler), self.directory).submit_job("msf", export, wait_for_input=59.5)
+        job = Client(self.serve_requests(Handler), self.directory).submit_job("msf", export, wait_for_input="1m")
         first, second = (json.loads(body) for body in request_bodies if body)
-        self.assertEqual((job.state, first["job"]["wait_for_input_seconds"]), ("ACCEPTED", 60))
+        self.assertEqual((job.state, first["manifest_entry"]["wait_for_input"]), ("ACCEPTED", "1m"))
         self.assertEqual(first, dict(second, upload=None))
         self.assertEqual([file["location"] for file in second["upload"]["files"]], [str(export / "part.csv")])
 

@@ -6,6 +6,7 @@ import math
 import time
 import uuid
 from collections.abc import Mapping, Sequence
+from datetime import timedelta
 from pathlib import Path
 from typing import cast
 from urllib.parse import quote, urlencode
@@ -16,6 +17,13 @@ from .transport import RETRY_DELAY_SECONDS, RetrySchedule, TransientError, Trans
 from .upload import LocalInput, Upload, resolve_location
 
 POLL_SECONDS = 1.0
+MANIFEST_KEYS_BY_MEMBER = {
+    "parameters": "parameter",
+    "side_input": "initial_centers",
+    "task_memory_bytes": "task_memory",
+    "timeout_seconds": "timeout",
+    "wait_for_input_seconds": "wait_for_input",
+}
 
 
 class Client:
@@ -41,16 +49,14 @@ class Client:
         request_id: str | None = None,
         parameters: Mapping[str, str | int | float | bool] | None = None,
         options: Mapping[str, object] | None = None,
-        max_invalid_fraction: float | None = None,
-        wait_for_input: float | None = None,
+        **manifest_keys: object,
     ) -> Job:
         """Submits a job and returns when it is accepted or refused.
 
         A local file, directory or glob is uploaded if the workers cannot read it. A repeated call
-        with the same request_id returns the same job. parameters are the algorithm's, such as k;
-        options are further members of the API's job object, such as seed or input_options.
-        max_invalid_fraction is the fraction of the rows that may be skipped for an invalid value.
-        wait_for_input is how many seconds the job may wait for a _SUCCESS file in its input's directory.
+        with the same request_id returns the same job. Any key of a manifest is a keyword argument,
+        such as k=5000 or wait_for_input="2h". parameters and options set the same values by their
+        API names: the algorithm's parameters, and the other members of the job object.
         """
         location = resolve_location(input_location, Path())
         spec: dict[str, object] = {
@@ -63,11 +69,9 @@ class Client:
             },
             **(options or {}),
         }
-        if max_invalid_fraction is not None:
-            input_options = cast(Mapping[str, object], spec.get("input_options") or {})
-            spec["input_options"] = dict(input_options, max_invalid_fraction=max_invalid_fraction)
-        if wait_for_input is not None:
-            spec["wait_for_input_seconds"] = math.ceil(wait_for_input)
+        if manifest_keys:
+            entry = _convert_to_entry(spec) | {key: _encode_value(value) for key, value in manifest_keys.items()}
+            return self.submit_manifest_entry(entry, Path(), request_id=request_id)
         side_location = None
         if spec.get("side_input") is not None:
             spec["side_input"] = side_location = resolve_location(spec["side_input"], Path())
@@ -163,6 +167,19 @@ class Client:
 
     def _request_job(self, method: str, path: str, document: object = None) -> Job:
         return Job.from_json(self._transport.request_json(method, path, document))
+
+
+def _convert_to_entry(spec: Mapping[str, object]) -> dict[str, object]:
+    """Returns the manifest entry that equals an API job object."""
+    entry = {MANIFEST_KEYS_BY_MEMBER.get(member, member): _encode_value(value) for member, value in spec.items()}
+    input_options = cast(Mapping[str, object], entry.pop("input_options", None) or {})
+    return {**entry, **input_options}
+
+
+def _encode_value(value: object) -> object:
+    if isinstance(value, timedelta):
+        return value.total_seconds()
+    return str(value) if isinstance(value, Path) else value
 
 
 def _get_job_path(job_id: str) -> str:

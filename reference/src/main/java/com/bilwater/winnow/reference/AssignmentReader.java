@@ -36,19 +36,15 @@ final class AssignmentReader {
             store,
             location,
             InputShape.POINTS,
-            new InputOptions(
-                null,
-                null,
-                true,
-                List.of("2", "3"),
-                null,
-                idType,
-                "euclidean",
-                null,
-                "doubled",
-                "point",
-                null,
-                "1"));
+            InputOptions.builder()
+                .header(true)
+                .columns(List.of("2", "3"))
+                .idType(idType)
+                .metric("euclidean")
+                .quoting("doubled")
+                .decimalMark("point")
+                .idColumn("1")
+                .build());
     String idName =
         idColumn == null ? "row" : idColumn.name().replaceFirst("(?i)^(center|distance)$", "id");
     List<String> expectedNames = List.of(idName, "center", "distance");

@@ -49,7 +49,12 @@ final class FileInput implements BatchInput {
         store,
         location,
         shape,
-        new InputOptions(null, null, null, columns, null, idType, metric, null, "doubled", null));
+        InputOptions.builder()
+            .columns(columns)
+            .idType(idType)
+            .metric(metric)
+            .quoting("doubled")
+            .build());
   }
 
   @Override

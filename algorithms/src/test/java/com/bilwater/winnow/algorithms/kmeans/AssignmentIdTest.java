@@ -68,7 +68,7 @@ class AssignmentIdTest {
   void refusesAnIdColumnWithoutTheTable() {
     JobSpec spec =
         KMeansJobs.createSpec(12, 1).toBuilder()
-            .inputOptions(InputOptions.DEFAULTS.withIdColumn("viewer", null))
+            .inputOptions(InputOptions.builder().idColumn("viewer").build())
             .build();
 
     assertThatThrownBy(() -> KMeansJobs.ALGORITHM.validateSpec(spec))

@@ -194,7 +194,7 @@ class FaultScenariosIT {
     if (type.equals("kmeans")) {
       // The first coordinate serves as a string id.
       return spec.toBuilder()
-          .inputOptions(InputOptions.DEFAULTS.withIdColumn("1", null))
+          .inputOptions(InputOptions.builder().idColumn("1").build())
           .maxRounds(3)
           .parameters(Map.of("k", "20", "list_assignments", "true"))
           .build();
@@ -214,7 +214,7 @@ class FaultScenariosIT {
             List.of(new NightJob("graph", type, 1, 0, graph)), createDirectory())
         .getFirst()
         .toBuilder()
-        .inputOptions(InputOptions.DEFAULTS.withMaxInvalidFraction(0.2))
+        .inputOptions(InputOptions.builder().maxInvalidFraction(0.2).build())
         .parameters(
             type.equals("msf")
                 ? Map.of("list_components", "true")

@@ -33,65 +33,16 @@ public record InputOptions(
     @Nullable String decimalMark,
     @Nullable Double maxInvalidFraction,
     @Nullable String idColumn) {
-  public static final InputOptions DEFAULTS =
-      new InputOptions(null, null, null, null, null, null, null, null, null, null);
+  public static final InputOptions DEFAULTS = builder().build();
 
-  public InputOptions(
-      @Nullable String format,
-      @Nullable String delimiter,
-      @Nullable Boolean header,
-      @Nullable List<String> columns,
-      @Nullable String weightColumn,
-      @Nullable String idType,
-      @Nullable String metric,
-      @Nullable String workerParts,
-      @Nullable String quoting,
-      @Nullable String decimalMark) {
-    this(
-        format,
-        delimiter,
-        header,
-        columns,
-        weightColumn,
-        idType,
-        metric,
-        workerParts,
-        quoting,
-        decimalMark,
-        null,
-        null);
+  /** Returns a builder that starts from the defaults. */
+  public static InputOptionsBuilder builder() {
+    return new InputOptionsBuilder();
   }
 
-  public InputOptions withMaxInvalidFraction(@Nullable Double fraction) {
-    return new InputOptions(
-        format,
-        delimiter,
-        header,
-        columns,
-        weightColumn,
-        idType,
-        metric,
-        workerParts,
-        quoting,
-        decimalMark,
-        fraction,
-        idColumn);
-  }
-
-  public InputOptions withIdColumn(@Nullable String column, @Nullable String type) {
-    return new InputOptions(
-        format,
-        delimiter,
-        header,
-        columns,
-        weightColumn,
-        type,
-        metric,
-        workerParts,
-        quoting,
-        decimalMark,
-        maxInvalidFraction,
-        column);
+  /** Returns a builder that starts from these options. */
+  public InputOptionsBuilder toBuilder() {
+    return new InputOptionsBuilder(this);
   }
 
   /**

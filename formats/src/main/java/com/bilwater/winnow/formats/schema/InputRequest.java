@@ -48,7 +48,7 @@ public record InputRequest(
   public InputRequest withTextRowIds() {
     return options.idColumn() == null || options.idType() != null
         ? this
-        : new InputRequest(shape, options.withIdColumn(options.idColumn(), "string"), mainSchema);
+        : new InputRequest(shape, options.toBuilder().idType("string").build(), mainSchema);
   }
 
   public boolean isGraph() {

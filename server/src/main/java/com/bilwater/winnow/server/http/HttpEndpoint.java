@@ -169,7 +169,8 @@ public final class HttpEndpoint implements AutoCloseable {
       call.setHeader("WWW-Authenticate", "Bearer");
       throw new WinnowException(
           ErrorCode.UNAUTHENTICATED,
-          "The Authorization header must be 'Bearer TOKEN', with the cluster's client.token");
+          "The request lacks the cluster's current client.token; send it as 'Authorization: Bearer"
+              + " TOKEN'");
     }
   }
 }
