@@ -28,6 +28,14 @@ final class GiantComponent {
   /** An edge that only the table rejects costs as much as sweeping this many other slots. */
   private static final int SWEPT_SLOTS_PER_MISSED_EDGE = 12;
 
+  /** The same for a table of at most {@link #MAX_CACHED_SLOTS}. */
+  private static final int SWEPT_SLOTS_PER_CACHED_EDGE = 3;
+
+  private static final int MAX_CACHED_SLOTS = 4 << 20;
+
+  /** A sweep that adds less than a third of the other slots doubles the interval between sweeps. */
+  private static final int MAX_SWEPT_SLOTS_PER_MEMBER = 3;
+
   private static final int SWEPT_WORDS_PER_STEP = EdgeBatch.MAX_CAPACITY / Integer.SIZE;
 
   private final MemorySegment bitmap;
@@ -39,6 +47,12 @@ final class GiantComponent {
   private final AtomicInteger nextWord = new AtomicInteger();
 
   private volatile int memberSlot;
+
+  /** The missed edges after which the next sweep is considered. */
+  private volatile long maxMissedCount;
+
+  private long sweptCount;
+  private int backoffShift;
 
   GiantComponent(VertexTable vertices) {
     bitmap = vertices.getBitmap();
@@ -59,6 +73,9 @@ final class GiantComponent {
     memberSlot = NO_SLOT;
     missedCount.set(0);
     memberCount.set(0);
+    sweptCount = Long.MAX_VALUE;
+    backoffShift = 0;
+    maxMissedCount = getSweepCost(getSlotCount());
     nextWord.set(wordCount);
   }
 
@@ -93,7 +110,7 @@ final class GiantComponent {
    * starts once their cache misses have cost as much, and every caller takes part in it.
    */
   void recordMissedEdges(int edgeCount, UnionFind components) {
-    if (wordCount > 0 && missedCount.addAndGet(edgeCount) > getSweepCost()) {
+    if (wordCount > 0 && missedCount.addAndGet(edgeCount) > maxMissedCount) {
       startSweep(components);
     }
     while (nextWord.get() < wordCount) {
@@ -106,28 +123,45 @@ final class GiantComponent {
     }
   }
 
-  private long getSweepCost() {
-    return Math.max(wordCount * 4L, (long) wordCount * Integer.SIZE - memberCount.get())
-        / SWEPT_SLOTS_PER_MISSED_EDGE;
+  private long getSlotCount() {
+    return (long) wordCount * Integer.SIZE;
+  }
+
+  /** Returns the missed edges that cost as much as a sweep of {@code otherCount} slots. */
+  private long getSweepCost(long otherCount) {
+    return Math.max(getSlotCount() / 8, otherCount)
+        / (getSlotCount() > MAX_CACHED_SLOTS
+            ? SWEPT_SLOTS_PER_MISSED_EDGE
+            : SWEPT_SLOTS_PER_CACHED_EDGE);
   }
 
   private synchronized void startSweep(UnionFind components) {
-    if (missedCount.get() <= getSweepCost()) {
+    if (missedCount.get() <= maxMissedCount) {
       return;
     }
     missedCount.set(0);
-    if (isEmpty()) {
-      int maxSlot = (int) Math.min(Integer.MAX_VALUE, (long) wordCount * Integer.SIZE);
-      int[] roots = components.findSeenRoots(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, maxSlot));
-      Map.Entry<Integer, Integer> mode = UnionFind.findMostFrequentRoot(roots);
-      if (MAX_SAMPLES_PER_MEMBER * mode.getValue() <= roots.length) {
-        return;
-      }
-      bitmap.fill((byte) 0);
-      memberSlot = mode.getKey();
+    if (isEmpty() && !chooseComponent(components)) {
+      return;
     }
-    addMember(components.findRoot(memberSlot), 1);
+    long otherCount = getSlotCount() - memberCount.get();
+    backoffShift += sweptCount - otherCount < sweptCount / MAX_SWEPT_SLOTS_PER_MEMBER ? 1 : 0;
+    sweptCount = otherCount;
+    maxMissedCount = getSweepCost(otherCount / 2) << backoffShift;
+    addMembers(new int[] {components.findRoot(memberSlot)}, 1);
     nextWord.set(0);
+  }
+
+  /** Returns false if no component is large enough. */
+  private boolean chooseComponent(UnionFind components) {
+    int slotLimit = (int) Math.min(Integer.MAX_VALUE, getSlotCount());
+    int[] roots = components.findSeenRoots(new SplittableRandom(0).ints(SAMPLE_SIZE, 0, slotLimit));
+    Map.Entry<Integer, Integer> mode = UnionFind.findMostFrequentRoot(roots);
+    if (MAX_SAMPLES_PER_MEMBER * mode.getValue() <= roots.length) {
+      return false;
+    }
+    bitmap.fill((byte) 0);
+    memberSlot = mode.getKey();
+    return true;
   }
 
   /** Adds the slots whose parents are members. Most parents precede their children. */
@@ -139,7 +173,9 @@ final class GiantComponent {
     vertices.getValues(slots, otherCount, parents);
     findParents(slots, otherCount, parents);
     getWords(parents, otherCount, words);
-    memberCount.addAndGet(addChildren(slots, parents, words, otherCount));
+    int addedCount = selectChildren(slots, parents, words, otherCount);
+    addMembers(slots, addedCount);
+    memberCount.addAndGet(addedCount);
   }
 
   private static void findParents(int[] slots, int count, int[] values) {
@@ -148,21 +184,21 @@ final class GiantComponent {
     }
   }
 
-  private int addChildren(int[] slots, int[] parents, int[] parentWords, int count) {
-    int addedCount = 0;
+  private static int selectChildren(int[] slots, int[] parents, int[] parentWords, int count) {
+    int selectedCount = 0;
     for (int index = 0; index < count; index++) {
-      int bit = (parentWords[index] >>> parents[index]) & 1;
-      addMember(slots[index], bit);
-      addedCount += bit;
+      slots[selectedCount] = slots[index];
+      selectedCount += (parentWords[index] >>> parents[index]) & 1;
     }
-    return addedCount;
+    return selectedCount;
   }
 
   /** Not atomic: a lost update only leaves a member unknown. */
-  private void addMember(int slot, int bit) {
-    bitmap.set(
-        JAVA_INT_UNALIGNED,
-        (long) (slot >>> 5) * Integer.BYTES,
-        getWord(slot >>> 5) | (bit << slot));
+  private void addMembers(int[] slots, int count) {
+    for (int index = 0; index < count; index++) {
+      long offset = (long) (slots[index] >>> 5) * Integer.BYTES;
+      bitmap.set(
+          JAVA_INT_UNALIGNED, offset, bitmap.get(JAVA_INT_UNALIGNED, offset) | (1 << slots[index]));
+    }
   }
 }
