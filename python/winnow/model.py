@@ -5,7 +5,7 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
-JobState = Literal["LOADING", "REFUSED", "ACCEPTED", "RUNNING", "SUCCEEDED", "FAILED", "CANCELLED"]
+JobState = Literal["LOADING", "REFUSED", "ACCEPTED", "RUNNING", "EXPORTING", "SUCCEEDED", "FAILED", "CANCELLED"]
 
 
 class WinnowError(Exception):
@@ -26,11 +26,15 @@ class Reason:
 
 @dataclass(frozen=True)
 class Table:
-    """A result table; digest and byte_count are the SHA-256 and the size of its CSV form."""
+    """A result table; digest and byte_count are the SHA-256 and the size of its CSV form.
+
+    location is the object that the workers have written, if the job has an output.
+    """
 
     record_count: int
     digest: str
     byte_count: int = 0
+    location: str | None = None
 
 
 @dataclass(frozen=True)
@@ -54,7 +58,9 @@ class Job:
             state=document["state"],
             reason=Reason(reason["code"], reason["message"]) if reason else None,
             tables={
-                table["name"]: Table(table["record_count"], table["digest"], table.get("byte_count", 0))
+                table["name"]: Table(
+                    table["record_count"], table["digest"], table.get("byte_count", 0), table.get("location")
+                )
                 for table in tables
             },
             document=document,
@@ -66,4 +72,4 @@ class Job:
 
     @property
     def is_terminal(self) -> bool:
-        return self.state not in ("LOADING", "ACCEPTED", "RUNNING")
+        return self.state not in ("LOADING", "ACCEPTED", "RUNNING", "EXPORTING")

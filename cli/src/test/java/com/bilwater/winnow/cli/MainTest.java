@@ -77,7 +77,10 @@ class MainTest {
           2 | run forest --input a --output DIR/b | msf, matching, kmeans
           2 | run msf --input a --output DIR/b --task-memory much | is not a size
           2 | run msf --input a --output DIR/b --cluster DIR --workers 2 | temporary cluster
-          2 | run msf --input a --output s3://results/today | has the scheme s3
+          2 | run msf --input a --output gs://results/today | has the scheme gs
+          2 | run msf --input a --output s3://results/today/ | must be s3://BUCKET/KEY
+          2 | submit msf --input a --output DIR/b | must be s3://BUCKET/KEY
+          2 | batch DIR/night.json --output s3://Results | must be s3://BUCKET/KEY
           2 | batch DIR/night.json --output gs://results | has the scheme gs
           2 | result 1 --output file:/tmp/a.csv | has the scheme file
           2 | generate night --output s3://inputs | has the scheme s3

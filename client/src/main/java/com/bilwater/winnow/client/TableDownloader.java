@@ -9,7 +9,6 @@ import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class TableDownloader {
 
   void downloadTable(String jobId, JobStatus.Table table, Path outputFile)
       throws IOException, InterruptedException {
-    boolean parquet = outputFile.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
+    boolean parquet = ResultFormat.fromLocation(outputFile.toString()) == ResultFormat.PARQUET;
     try (AtomicFile file = new AtomicFile(outputFile)) {
       for (int mismatchCount = 0; mismatchCount < MAX_MISMATCH_COUNT; mismatchCount++) {
         if (writeFile(jobId, table, file, parquet).equals(table.digest())) {

@@ -203,7 +203,7 @@ class TableDownloaderTest {
         new CoordinatorConnection(
             List.of(URI.create(workerUrls.getFirst())), transport, Duration.ofMinutes(1));
     JobStatus.Table table =
-        new JobStatus.Table("result", rowCount, formatCsv(0, rowCount).length, digest);
+        new JobStatus.Table("result", rowCount, formatCsv(0, rowCount).length, digest, null);
     new TableDownloader(coordinators, transport, true)
         .downloadTable("7", table, directory.resolve(fileName));
     return directory.resolve(fileName);

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.result.ResultWriter;
+import com.bilwater.winnow.formats.result.FilePart;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.formats.result.RowSource;
 import java.io.ByteArrayOutputStream;
@@ -141,6 +142,39 @@ class ResultFormatTest {
             new MemoryInput(InputShape.EDGES, writeRows(format, idType, List.of(), 1)).readRows())
         .isEmpty();
     Path path = Files.write(directory.resolve("result." + format), bytes);
+    assertThat(
+            Arrays.mismatch(DuckDb.runQuery("FROM '%s'".formatted(path)).toArray(), rows.toArray()))
+        .isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CSV, 100", "PARQUET, 100", "PARQUET, 1000000"})
+  void independentPartsConcatenateToOneFile(ResultFormat format, long maxBufferedRowCount)
+      throws Exception {
+    List<List<Object>> rows = generateRows(ColumnType.STRING);
+    List<Column> columns =
+        List.of(
+            new Column("source", ColumnType.STRING),
+            new Column("target", ColumnType.STRING),
+            new Column("weight", ColumnType.FLOAT64));
+    int[] boundaries = {0, 70_000, 70_001, rows.size()};
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    List<byte[]> layouts = new ArrayList<>();
+    for (int index = 0; index < boundaries.length - 1; index++) {
+      List<List<Object>> partRows = rows.subList(boundaries[index], boundaries[index + 1]);
+      RowSource source =
+          (firstRow, rowCount) ->
+              new ListReader(partRows.subList((int) firstRow, (int) (firstRow + rowCount)));
+      FilePart part =
+          new FilePart(
+              format,
+              columns,
+              partRows.size(),
+              index == 0,
+              index == boundaries.length - 2 ? layouts : null);
+      layouts.add(part.writePart(source, source, maxBufferedRowCount, file));
+    }
+    Path path = Files.write(directory.resolve("result." + format), file.toByteArray());
     assertThat(
             Arrays.mismatch(DuckDb.runQuery("FROM '%s'".formatted(path)).toArray(), rows.toArray()))
         .isEqualTo(-1);

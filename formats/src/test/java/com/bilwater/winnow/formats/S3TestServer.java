@@ -1,5 +1,7 @@
 package com.bilwater.winnow.formats;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -54,6 +56,12 @@ final class S3TestServer implements AutoCloseable {
 
   void putObject(String key, String content) {
     putObject(key, content.getBytes(StandardCharsets.UTF_8));
+  }
+
+  byte[] readObject(String key) throws IOException {
+    try (InputStream content = objects.getBlob("bucket", key).getPayload().openStream()) {
+      return content.readAllBytes();
+    }
   }
 
   @Override

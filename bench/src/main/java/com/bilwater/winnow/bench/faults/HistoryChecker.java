@@ -117,7 +117,7 @@ final class HistoryChecker {
     return switch (status.state()) {
       case LOADING -> 1;
       case ACCEPTED -> 2;
-      case RUNNING -> 3 + status.committedRounds();
+      case RUNNING, EXPORTING -> 3 + status.committedRounds();
       case REFUSED, SUCCEEDED, FAILED, CANCELLED -> FINISHED;
     };
   }

@@ -3,9 +3,13 @@ package com.bilwater.winnow.bench.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.bench.cli.CommandRunner.Execution;
+import com.bilwater.winnow.bench.s3.MockS3Server;
+import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -27,6 +31,35 @@ class TemporaryClusterIT {
     assertThat(runner.runWinnow(0, BATCH).readStdout()).contains("3 of 3 jobs succeeded");
     runner.runWinnow(0, "verify-batch examples/night.json --results results");
     assertThat(directory).isDirectoryNotContaining("glob:**/winnow-*");
+  }
+
+  @Test
+  void writesExampleNightToS3() throws Exception {
+    try (MockS3Server server = new MockS3Server()) {
+      Map<String, String> digestsByName = new HashMap<>();
+      CommandRunner.create(directory)
+          .startProgram(
+              CommandRunner.WINNOW,
+              "batch examples/night.json --output s3://bucket/night --workers 2 --json",
+              server.getEnvironment())
+          .expectExit(0)
+          .readJson(JobList.class)
+          .jobs()
+          .forEach(job -> digestsByName.put(job.name() + ".csv", job.result().digest()));
+
+      assertThat(digestsByName).hasSize(3);
+      String manifest =
+          new String(
+              server.findObject("night/_MANIFEST.json").orElseThrow(), StandardCharsets.UTF_8);
+      for (Map.Entry<String, String> entry : digestsByName.entrySet()) {
+        assertThat(
+                Files.write(
+                    directory.resolve("object"),
+                    server.findObject("night/" + entry.getKey()).orElseThrow()))
+            .hasDigest("SHA-256", entry.getValue());
+        assertThat(manifest).contains('"' + entry.getKey() + '"', entry.getValue());
+      }
+    }
   }
 
   /**

@@ -134,8 +134,7 @@ class S3LoadingIT {
    */
   private synchronized MockS3Server.Fault injectFault(HttpExchange exchange, FaultCluster cluster) {
     String range = exchange.getRequestHeaders().getFirst("Range");
-    String accessKey = exchange.getRequestHeaders().getFirst("Authorization").split("[=/]", 3)[1];
-    NodeProcess worker = cluster.findWorker(accessKey).orElseThrow();
+    NodeProcess worker = cluster.findWorker(MockS3Server.getAccessKey(exchange)).orElseThrow();
     if (exchange.getRequestURI().getPath().endsWith("/" + (PART_COUNT - 1))
         && !range.startsWith("bytes=0-")
         && failedWorkers.size() < 2

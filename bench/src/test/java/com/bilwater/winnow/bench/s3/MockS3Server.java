@@ -2,8 +2,10 @@ package com.bilwater.winnow.bench.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.bilwater.winnow.core.result.DigestSink;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
@@ -11,16 +13,29 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** One S3 bucket on loopback, with injected faults. It does not verify signatures. */
 public final class MockS3Server implements AutoCloseable {
   private static final String BUCKET_PATH = "/bucket/";
+  private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
+  private static final int MIN_PART_BYTES = 5 << 20;
+  private static final int PARTS_PER_PAGE = 2;
 
   private final NavigableMap<String, S3Object> objects = new ConcurrentSkipListMap<>();
+  private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
+  private final AtomicInteger createdUploadCount = new AtomicInteger();
   private final HttpServer server;
   private volatile Function<HttpExchange, Fault> faultSelector = _ -> Fault.NONE;
 
@@ -31,6 +46,10 @@ public final class MockS3Server implements AutoCloseable {
     TRUNCATED_BODY(0, ""),
     IGNORED_PRECONDITION(0, ""),
     WRONG_RANGE(0, ""),
+    /** The request takes effect, but the connection closes before the response. */
+    LOST_RESPONSE(0, ""),
+    ERROR_WITH_STATUS_OK(200, "InternalError"),
+    NOT_IMPLEMENTED(501, "NotImplemented"),
     WRONG_REGION(301, "PermanentRedirect"),
     REQUEST_TIMEOUT(400, "RequestTimeout"),
     ACCESS_DENIED(403, "AccessDenied"),
@@ -48,7 +67,19 @@ public final class MockS3Server implements AutoCloseable {
     }
   }
 
-  private record S3Object(byte[] content, String entityTag) {}
+  private record S3Object(byte[] content, String entityTag, String digest) {
+    S3Object(byte[] content, String digest) {
+      this(content, "\"%x\"".formatted(Arrays.hashCode(content)), digest);
+    }
+  }
+
+  private record Upload(String digest, NavigableMap<Integer, S3Object> parts) {}
+
+  private record Response(int status, String body) {
+    static Response createError(int status, String code) {
+      return new Response(status, "<Error><Code>" + code + "</Code></Error>");
+    }
+  }
 
   public MockS3Server() throws IOException {
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
@@ -65,7 +96,20 @@ public final class MockS3Server implements AutoCloseable {
   }
 
   public void putObject(String key, byte[] content) {
-    objects.put(key, new S3Object(content, "\"%x\"".formatted(Arrays.hashCode(content))));
+    objects.put(key, new S3Object(content, ""));
+  }
+
+  public Optional<byte[]> findObject(String key) {
+    return Optional.ofNullable(objects.get(key)).map(S3Object::content);
+  }
+
+  public int getCreatedUploadCount() {
+    return createdUploadCount.get();
+  }
+
+  /** Returns the ids of the unfinished uploads. Removing one aborts it. */
+  public Set<String> getOpenUploadIds() {
+    return uploads.keySet();
   }
 
   /** Sets the function that is called before each response, on the request's own thread. */
@@ -78,13 +122,18 @@ public final class MockS3Server implements AutoCloseable {
     server.stop(0);
   }
 
-  /** Returns a query parameter of a listing request, or the empty string. */
-  static String getParameter(HttpExchange exchange, String name) {
-    return Stream.of(exchange.getRequestURI().getRawQuery().split("&", 0))
+  /** Returns a query parameter of a request, or the empty string. */
+  public static String getParameter(HttpExchange exchange, String name) {
+    return Stream.of(Objects.toString(exchange.getRequestURI().getRawQuery(), "").split("&", 0))
         .filter(parameter -> parameter.startsWith(name + "="))
         .map(parameter -> URLDecoder.decode(parameter.substring(name.length() + 1), UTF_8))
         .findFirst()
         .orElse("");
+  }
+
+  /** Returns the access key that has signed a request. */
+  public static String getAccessKey(HttpExchange exchange) {
+    return exchange.getRequestHeaders().getFirst("Authorization").split("[=/]", 3)[1];
   }
 
   /** An exception closes the connection. */
@@ -94,14 +143,135 @@ public final class MockS3Server implements AutoCloseable {
     if (fault == Fault.CLOSED_CONNECTION) {
       throw new IOException(fault.name());
     } else if (fault.status != 0) {
-      String body = "<Error><Code>" + fault.errorCode + "</Code></Error>";
-      sendResponse(exchange, fault.status, body.getBytes(UTF_8), fault);
+      sendResponse(
+          exchange,
+          fault.status,
+          Response.createError(fault.status, fault.errorCode).body().getBytes(UTF_8),
+          fault);
     } else if (key.isEmpty()) {
       sendResponse(exchange, 200, listObjects(exchange).getBytes(UTF_8), fault);
-    } else {
+    } else if (exchange.getRequestHeaders().containsKey("Range")) {
       sendRange(exchange, key, fault);
+    } else {
+      Response response = applyRequest(exchange, key, exchange.getRequestBody().readAllBytes());
+      if (fault == Fault.LOST_RESPONSE) {
+        throw new IOException(fault.name());
+      } else if (response.body().isEmpty()) {
+        exchange.sendResponseHeaders(response.status(), -1);
+      } else {
+        sendResponse(exchange, response.status(), response.body().getBytes(UTF_8), fault);
+      }
     }
     exchange.close();
+  }
+
+  private synchronized Response applyRequest(HttpExchange exchange, String key, byte[] body) {
+    DigestSink digest = new DigestSink();
+    digest.write(body);
+    if (!digest
+        .finishDigest()
+        .equals(exchange.getRequestHeaders().getFirst("x-amz-content-sha256"))) {
+      return Response.createError(400, "XAmzContentSHA256Mismatch");
+    }
+    String uploadId = getParameter(exchange, "uploadId");
+    if (uploadId.isEmpty()) {
+      return applyObjectRequest(exchange, key, body);
+    }
+    Upload upload = uploads.get(uploadId);
+    if (upload == null) {
+      return Response.createError(404, "NoSuchUpload");
+    }
+    return switch (exchange.getRequestMethod()) {
+      case "GET" ->
+          listParts(upload, Integer.parseInt("0" + getParameter(exchange, "part-number-marker")));
+      case "POST" -> completeUpload(exchange, key, uploadId, new String(body, UTF_8));
+      case "PUT" -> {
+        upload
+            .parts()
+            .put(Integer.valueOf(getParameter(exchange, "partNumber")), new S3Object(body, ""));
+        yield new Response(200, "");
+      }
+      default -> {
+        uploads.remove(uploadId);
+        yield new Response(204, "");
+      }
+    };
+  }
+
+  private Response applyObjectRequest(HttpExchange exchange, String key, byte[] body) {
+    switch (exchange.getRequestMethod()) {
+      case "POST" -> {
+        String uploadId = "upload+" + createdUploadCount.incrementAndGet();
+        uploads.put(
+            uploadId,
+            new Upload(exchange.getRequestHeaders().getFirst(DIGEST_HEADER), new TreeMap<>()));
+        return new Response(
+            200,
+            "<InitiateMultipartUploadResult><UploadId>%s</UploadId></InitiateMultipartUploadResult>"
+                .formatted(uploadId));
+      }
+      case "PUT" -> putObject(key, body);
+      case "DELETE" -> objects.remove(key);
+      default -> {
+        S3Object object = objects.get(key);
+        if (object == null) {
+          return new Response(404, "");
+        }
+        exchange.getResponseHeaders().set("ETag", object.entityTag());
+        exchange.getResponseHeaders().set(DIGEST_HEADER, object.digest());
+      }
+    }
+    return new Response(200, "");
+  }
+
+  private static Response listParts(Upload upload, int marker) {
+    List<Integer> numbers =
+        upload.parts().tailMap(marker, false).keySet().stream().limit(PARTS_PER_PAGE).toList();
+    StringBuilder parts = new StringBuilder();
+    for (int number : numbers) {
+      S3Object part = upload.parts().get(number);
+      parts.append(
+          "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag><Size>%d</Size></Part>"
+              .formatted(number, part.entityTag(), part.content().length));
+    }
+    int nextMarker = numbers.isEmpty() ? marker : numbers.getLast();
+    return new Response(
+        200,
+        "<ListPartsResult>%s<IsTruncated>%b</IsTruncated><NextPartNumberMarker>%d</NextPartNumberMarker></ListPartsResult>"
+            .formatted(parts, upload.parts().higherKey(nextMarker) != null, nextMarker));
+  }
+
+  private Response completeUpload(HttpExchange exchange, String key, String uploadId, String body) {
+    S3Object previous = objects.get(key);
+    String requiredTag = exchange.getRequestHeaders().getFirst("If-Match");
+    if (previous != null
+        && (exchange.getRequestHeaders().containsKey("If-None-Match")
+            || (requiredTag != null && !requiredTag.equals(previous.entityTag())))) {
+      return Response.createError(412, "PreconditionFailed");
+    }
+    Upload upload = uploads.get(uploadId);
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    int precedingPartBytes = MIN_PART_BYTES;
+    for (MatchResult match :
+        Pattern.compile("<PartNumber>(\\d+)</PartNumber><ETag>(.*?)</ETag>")
+            .matcher(body)
+            .results()
+            .toList()) {
+      S3Object part = upload.parts().get(Integer.valueOf(match.group(1)));
+      if (part == null || !part.entityTag().equals(match.group(2))) {
+        return Response.createError(400, "InvalidPart");
+      } else if (precedingPartBytes < MIN_PART_BYTES) {
+        return Response.createError(400, "EntityTooSmall");
+      }
+      content.writeBytes(part.content());
+      precedingPartBytes = part.content().length;
+    }
+    objects.put(key, new S3Object(content.toByteArray(), upload.digest()));
+    uploads.remove(uploadId);
+    return new Response(
+        200,
+        " \n<CompleteMultipartUploadResult><Key>%s</Key></CompleteMultipartUploadResult>"
+            .formatted(key));
   }
 
   private String listObjects(HttpExchange exchange) {

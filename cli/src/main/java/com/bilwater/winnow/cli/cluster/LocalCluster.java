@@ -201,6 +201,7 @@ public final class LocalCluster {
       settings.setValue(NodeOption.MEMORY, cluster.memoryBytes());
       settings.setValue(NodeOption.CORES, cluster.coreCount());
       settings.setValue(NodeOption.INPUT_ROOTS, "/,s3://");
+      settings.setValue(NodeOption.OUTPUT_ROOTS, "s3://");
       if (cluster.rackCount() > 0) {
         settings.setValue(NodeOption.RACK, "rack-" + node.index() % cluster.rackCount());
       }

@@ -20,7 +20,7 @@ public final class ExitStatus {
       case SUCCEEDED -> SUCCESS;
       case FAILED, CANCELLED -> FAILURE;
       case REFUSED -> REFUSED;
-      case LOADING, ACCEPTED, RUNNING -> STILL_RUNNING;
+      case LOADING, ACCEPTED, RUNNING, EXPORTING -> STILL_RUNNING;
     };
   }
 

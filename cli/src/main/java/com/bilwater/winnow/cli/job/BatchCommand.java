@@ -3,6 +3,7 @@ package com.bilwater.winnow.cli.job;
 import com.bilwater.winnow.cli.cluster.TemporaryClusterOptions;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.Failures;
+import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.cli.console.Units;
@@ -59,8 +60,10 @@ public final class BatchCommand implements Callable<Integer> {
       names = "--output",
       paramLabel = "DIRECTORY",
       required = true,
-      description = "Receives NAME.csv for each job, then _MANIFEST.json.")
-  private Path outputDirectory;
+      description =
+          "Receives NAME.csv for each job, then _MANIFEST.json. The workers write the results under"
+              + " an s3://BUCKET/PREFIX.")
+  private String outputLocation;
 
   @Option(
       names = "--output-format",
@@ -81,16 +84,19 @@ public final class BatchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    List<JobSpec> jobs = BatchManifest.readJobs(manifestFile);
+    BatchOutput destination =
+        ObjectOutputOption.isObjectLocation(outputLocation)
+            ? new BatchPrefix(outputLocation, outputFormat, System.getenv())
+            : new BatchDirectory(
+                LocalPathConverter.parsePath("--output", outputLocation), outputFormat);
+    List<JobSpec> jobs = destination.assignOutputs(BatchManifest.readJobs(manifestFile));
     if (failedRetried && !submission.hasRequestId()) {
       throw new UsageException("--retry-failed requires the --request-id of the earlier batch");
     }
     WinnowClient client = cluster.createClient();
-    BatchDirectory directory = new BatchDirectory(outputDirectory, outputFormat);
-    directory.validateFiles(jobs);
     long startNanos = System.nanoTime();
     client.checkConnection();
-    directory.moveEarlierResults(jobs);
+    destination.startBatch(jobs);
     if (failedRetried) {
       deleteFailedJobs(client, jobs);
     }
@@ -110,7 +116,7 @@ public final class BatchCommand implements Callable<Integer> {
                 () -> {
                   try {
                     order.awaitPredecessor(jobIndex);
-                    return runJob(client, job, directory.getResultFile(job), listener);
+                    return runJob(client, job, destination.findDownloadFile(job), listener);
                   } finally {
                     order.finishSubmission(jobIndex);
                   }
@@ -122,8 +128,7 @@ public final class BatchCommand implements Callable<Integer> {
     }
     double makespanSeconds = (System.nanoTime() - startNanos) / 1e9;
 
-    directory.writeManifest(submission.getRequestId(), outcomes);
-    directory.deleteEarlierResults(outcomes);
+    destination.finishBatch(submission.getRequestId(), outcomes);
     output.printResult(
         new Report(makespanSeconds, outcomes.stream().map(JobOutcome::toJson).toList()),
         () -> formatSummary(outcomes, makespanSeconds));
@@ -153,7 +158,7 @@ public final class BatchCommand implements Callable<Integer> {
   }
 
   private JobOutcome runJob(
-      WinnowClient client, JobSpec spec, Path resultFile, Consumer<JobStatus> listener)
+      WinnowClient client, JobSpec spec, @Nullable Path resultFile, Consumer<JobStatus> listener)
       throws InterruptedException {
     AtomicReference<@Nullable JobStatus> lastStatus = new AtomicReference<>();
     try {
@@ -197,6 +202,6 @@ public final class BatchCommand implements Callable<Integer> {
             successCount,
             outcomes.size(),
             Units.formatSeconds(makespanSeconds),
-            outputDirectory);
+            outputLocation);
   }
 }

@@ -36,7 +36,9 @@ public final class BatchManifest {
   private static final int MAX_NAME_BYTES = 200;
 
   private final JobArguments arguments = new JobArguments();
-  private final CommandLine parser = new CommandLine(arguments).setExpandAtFiles(false);
+  private final ObjectOutputOption output = new ObjectOutputOption();
+  private final CommandLine parser =
+      new CommandLine(arguments).addMixin("output", output).setExpandAtFiles(false);
   private final Path baseDirectory;
 
   private BatchManifest(Path baseDirectory) {
@@ -124,7 +126,7 @@ public final class BatchManifest {
     JobSpec spec;
     try {
       parser.parseArgs(options.toArray(String[]::new));
-      spec = arguments.createSpec(baseDirectory);
+      spec = output.applyTo(arguments.createSpec(baseDirectory));
     } catch (ParameterException | InvalidPathException e) {
       throw new UsageException(String.valueOf(e.getMessage()), e);
     }

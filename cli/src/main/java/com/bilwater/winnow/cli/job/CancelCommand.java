@@ -8,6 +8,7 @@ import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobList;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.util.List;
@@ -59,7 +60,10 @@ public final class CancelCommand implements Callable<Integer> {
             ErrorCode.JOB_NOT_FOUND,
             "No retained job or batch has the request id '%s'".formatted(requestId));
       }
-      List<JobStatus> activeJobs = jobs.stream().filter(job -> !job.state().isTerminal()).toList();
+      List<JobStatus> activeJobs =
+          jobs.stream()
+              .filter(job -> !job.state().isTerminal() && job.state() != JobState.EXPORTING)
+              .toList();
       if (activeJobs.isEmpty()) {
         return jobs;
       }

@@ -8,7 +8,6 @@ import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobEventList;
-import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,11 +77,12 @@ public final class JobCommands {
     public Integer call() throws IOException, InterruptedException {
       WinnowClient client = connection.createClient();
       JobStatus status = client.getJob(jobId);
-      if (status.state() == JobState.SUCCEEDED) {
+      // A job whose export is unfinished or has failed has a result too.
+      if (status.result() != null) {
         ResultFiles.downloadTables(client, status, outputFile);
       }
       JobText.printJob(status, output);
-      return ExitStatus.fromJobState(status.state());
+      return status.result() != null ? ExitStatus.SUCCESS : ExitStatus.fromJobState(status.state());
     }
   }
 

@@ -4,6 +4,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.google.gson.JsonObject;
 import java.util.Objects;
@@ -25,6 +26,13 @@ record JobOutcome(JobSpec spec, @Nullable JobStatus status, @Nullable Reason err
 
   @Nullable Reason getReason() {
     return error != null || status == null ? error : status.reason();
+  }
+
+  /** Returns the result if it has reached its file or object. */
+  JobStatus.@Nullable Result findDeliveredResult() {
+    return error == null && status != null && status.state() == JobState.SUCCEEDED
+        ? status.result()
+        : null;
   }
 
   int getExitStatus() {

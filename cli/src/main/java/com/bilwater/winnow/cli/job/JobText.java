@@ -79,6 +79,9 @@ final class JobText {
     if (job.result() != null) {
       appendLine(text, "  Result    " + formatResult(job.result()));
       appendLine(text, "  SHA-256   " + job.result().digest());
+      job.result().tables().stream()
+          .filter(table -> table.location() != null)
+          .forEach(table -> appendLine(text, "  Object    " + table.location()));
     }
     if (!job.rounds().isEmpty()) {
       TextTable table =

@@ -1,11 +1,13 @@
 package com.bilwater.winnow.cli.job;
 
+import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
@@ -15,6 +17,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps a job's tables to files: the primary table to NAME.csv, any other to NAME.TABLE.csv. */
@@ -22,17 +26,34 @@ final class ResultFiles {
   private ResultFiles() {}
 
   static Path getTableFile(Path primaryFile, String tableName) {
-    if (tableName.equals(ResultTable.PRIMARY_NAME)) {
-      return primaryFile;
+    return Path.of(ResultTable.formatLocation(primaryFile.toString(), tableName));
+  }
+
+  /**
+   * Returns the location of each table that a job of this type can have, now or in an earlier run.
+   */
+  static List<String> listLocations(JobSpec job, String primaryLocation) {
+    return Stream.concat(
+            Stream.of(ResultTable.PRIMARY_NAME),
+            Algorithms.createRegistry().getAlgorithm(job.type()).getParameters().stream()
+                .map(Parameter::tableName)
+                .filter(Objects::nonNull))
+        .map(tableName -> ResultTable.formatLocation(primaryLocation, tableName))
+        .toList();
+  }
+
+  /** Throws if two of {@code jobs} would write one file or object. */
+  static void requireDistinctLocations(
+      List<JobSpec> jobs, Function<JobSpec, String> primaryLocator) {
+    Set<String> locations = new HashSet<>();
+    for (JobSpec job : jobs) {
+      for (String location : listLocations(job, primaryLocator.apply(job))) {
+        if (!locations.add(location)) {
+          throw new UsageException(
+              "Two jobs would write " + location + "; rename job '" + job.name() + "'");
+        }
+      }
     }
-    String fileName = String.valueOf(primaryFile.getFileName());
-    int extensionIndex =
-        fileName.lastIndexOf('.') > 0 ? fileName.lastIndexOf('.') : fileName.length();
-    return primaryFile.resolveSibling(
-        fileName.substring(0, extensionIndex)
-            + "."
-            + tableName
-            + fileName.substring(extensionIndex));
   }
 
   /** Downloads every table of a succeeded job; the primary file appears last. */

@@ -2,6 +2,7 @@ package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.cli.cluster.TemporaryClusterOptions;
 import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.client.AtomicFile;
 import com.bilwater.winnow.client.WinnowClient;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,8 +26,10 @@ public final class RunCommand implements Callable<Integer> {
       names = "--output",
       paramLabel = "FILE",
       required = true,
-      description = "The result file: Parquet if it ends in .parquet, else CSV.")
-  private Path outputFile;
+      description =
+          "The result file, or s3://BUCKET/KEY for an object that the workers write: Parquet if it"
+              + " ends in .parquet, else CSV.")
+  private String outputLocation;
 
   @Mixin private final JobArguments job = new JobArguments();
   @Mixin private final SubmissionOptions submission = new SubmissionOptions();
@@ -35,8 +39,14 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     JobSpec spec = job.createSpec(Path.of(""));
-    ResultFiles.requireSeparateFromInput(
-        List.of(spec), List.of(AtomicFile.resolveTarget(outputFile)));
+    Path outputFile = null;
+    if (ObjectOutputOption.isObjectLocation(outputLocation)) {
+      spec = ObjectOutputOption.setOutput(spec, outputLocation);
+    } else {
+      outputFile = LocalPathConverter.parsePath("--output", outputLocation);
+      ResultFiles.requireSeparateFromInput(
+          List.of(spec), List.of(AtomicFile.resolveTarget(outputFile)));
+    }
     WinnowClient client = cluster.createClient();
     client.checkConnection();
     JobStatus status =
@@ -51,20 +61,23 @@ public final class RunCommand implements Callable<Integer> {
     return ExitStatus.fromJobState(status.state());
   }
 
-  /** Submits a job, waits until it ends, and downloads its tables if it succeeded. */
+  /**
+   * Submits a job, waits until it ends, and downloads its tables if it succeeded and has a {@code
+   * resultFile}.
+   */
   static JobStatus runJob(
       WinnowClient client,
       String requestId,
       JobSpec spec,
       boolean forceUpload,
-      Path resultFile,
+      @Nullable Path resultFile,
       Consumer<JobStatus> listener)
       throws IOException, InterruptedException {
     JobStatus status = client.submitJob(requestId, spec, forceUpload, listener);
     if (!status.state().isTerminal()) {
       status = client.waitForJob(status.id(), null, listener);
     }
-    if (status.state() == JobState.SUCCEEDED) {
+    if (status.state() == JobState.SUCCEEDED && resultFile != null) {
       ResultFiles.downloadTables(client, status, resultFile);
     }
     return status;

@@ -15,13 +15,14 @@ import picocli.CommandLine.Mixin;
 @Command(name = "submit", description = "Submit one job and return when it is accepted or refused.")
 public final class SubmitCommand implements Callable<Integer> {
   @Mixin private final JobArguments job = new JobArguments();
+  @Mixin private final ObjectOutputOption objectOutput = new ObjectOutputOption();
   @Mixin private final SubmissionOptions submission = new SubmissionOptions();
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JobSpec spec = job.createSpec(Path.of(""));
+    JobSpec spec = objectOutput.applyTo(job.createSpec(Path.of("")));
     JobStatus status =
         connection
             .createClient()

@@ -2,6 +2,7 @@ package com.bilwater.winnow.cli.node;
 
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.formats.source.S3Location;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.coordinator.CoordinatorConfiguration;
@@ -77,9 +78,20 @@ final class NodeConfigurations {
                     memoryBytes, Runtime.getRuntime().availableProcessors())),
         settings.findValue(NodeOption.MAX_DISK, Units::parseSize).orElse(Long.MAX_VALUE),
         settings.findValue(NodeOption.INPUT_ROOTS, NodeConfigurations::splitList).orElse(List.of()),
+        settings
+            .findValue(NodeOption.OUTPUT_ROOTS, NodeConfigurations::parseOutputRoots)
+            .orElse(List.of()),
         System.getenv(),
         settings.isEnabled(NodeOption.WARM_UP),
         settings.getValue(NodeOption.WAIT_TIMEOUT, Units::parseDuration));
+  }
+
+  private static List<String> parseOutputRoots(String value) {
+    List<String> roots = splitList(value);
+    if (!roots.stream().allMatch(root -> root.startsWith(S3Location.SCHEME))) {
+      throw new IllegalArgumentException("each root must start with " + S3Location.SCHEME);
+    }
+    return roots;
   }
 
   private static List<CoordinatorAddress> getCoordinators(NodeSettings settings) {

@@ -89,6 +89,11 @@ public enum NodeOption {
       "ROOT,...",
       null,
       "The directories and s3:// prefixes that jobs may read. Default: none, so clients upload."),
+  OUTPUT_ROOTS(
+      NodeRole.WORKER,
+      "ROOT,...",
+      null,
+      "The s3:// prefixes under which jobs may write their results. Default: none."),
   WAIT_TIMEOUT(
       NodeRole.WORKER,
       "DURATION",

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the algorithm's own options by snake-case name, such as {@code k}
  * @param waitForInputSeconds how long to wait for the {@link SuccessMarker} of the input; null to
  *     require none
+ * @param output {@code s3://BUCKET/KEY} to which the workers write the result, or null
  */
 public record JobSpec(
     String name,
@@ -28,7 +29,8 @@ public record JobSpec(
     int priority,
     @Nullable Long timeoutSeconds,
     Map<String, String> parameters,
-    @Nullable Long waitForInputSeconds) {
+    @Nullable Long waitForInputSeconds,
+    @Nullable String output) {
   public static final int DEFAULT_MAX_ROUNDS = 6;
 
   /** Returns a builder of a job that is named after its type and has the default options. */

@@ -23,6 +23,7 @@ public final class JobSpecBuilder {
   private int priority;
   private @Nullable Long timeoutSeconds;
   private @Nullable Long waitForInputSeconds;
+  private @Nullable String output;
 
   JobSpecBuilder(String type, String input) {
     this.type = type;
@@ -44,6 +45,7 @@ public final class JobSpecBuilder {
     timeoutSeconds = spec.timeoutSeconds();
     parameters.putAll(spec.parameters());
     waitForInputSeconds = spec.waitForInputSeconds();
+    output = spec.output();
   }
 
   /** Sets the name in lists and logs. Default: the type. */
@@ -112,6 +114,15 @@ public final class JobSpecBuilder {
     return this;
   }
 
+  /**
+   * Has the workers write the result to {@code s3://BUCKET/KEY}: as Parquet if the key ends in
+   * {@code .parquet}, else as CSV. Default: the result is only downloaded.
+   */
+  public JobSpecBuilder output(@Nullable String output) {
+    this.output = output;
+    return this;
+  }
+
   /** Sets one of the algorithm's options by its snake-case name, such as {@code k}. */
   public JobSpecBuilder parameter(String key, Object value) {
     parameters.put(key, value.toString());
@@ -140,7 +151,8 @@ public final class JobSpecBuilder {
         priority,
         timeoutSeconds,
         Collections.unmodifiableMap(new TreeMap<>(parameters)),
-        waitForInputSeconds);
+        waitForInputSeconds,
+        output);
   }
 
   private static @Nullable Long roundUpToSeconds(@Nullable Duration duration) {

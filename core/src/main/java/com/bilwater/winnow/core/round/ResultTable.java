@@ -10,4 +10,21 @@ import java.util.List;
  */
 public record ResultTable(String name, List<Column> columns, List<Run> runs) {
   public static final String PRIMARY_NAME = "result";
+
+  /**
+   * Returns the path or URL of a table, given that of the primary table: NAME.csv becomes
+   * NAME.TABLE.csv.
+   */
+  public static String formatLocation(String primaryLocation, String tableName) {
+    if (tableName.equals(PRIMARY_NAME)) {
+      return primaryLocation;
+    }
+    int dotIndex = primaryLocation.lastIndexOf('.');
+    int extensionIndex =
+        dotIndex > primaryLocation.lastIndexOf('/') + 1 ? dotIndex : primaryLocation.length();
+    return primaryLocation.substring(0, extensionIndex)
+        + "."
+        + tableName
+        + primaryLocation.substring(extensionIndex);
+  }
 }

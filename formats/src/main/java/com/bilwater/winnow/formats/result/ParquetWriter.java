@@ -1,7 +1,6 @@
 package com.bilwater.winnow.formats.result;
 
 import com.bilwater.winnow.core.data.Column;
-import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.StringColumn;
@@ -17,32 +16,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
-import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes Parquet with required columns in checksummed, uncompressed PLAIN pages.
  *
- * <p>The heap holds one row group of at most about 1 MiB, and about 200 bytes of metadata for each
- * column of each earlier row group. A row group with more than {@code maxBufferedRowCount} rows is
- * only measured for its page headers, and then read again for each column.
+ * <p>The heap holds one row group of at most about 1 MiB, and a few bytes for each column of each
+ * earlier row group, or about 200 while it writes the footer. A row group with more than {@code
+ * maxBufferedRowCount} rows is only measured for its page headers, and then read again for each
+ * column.
  */
 final class ParquetWriter implements ResultWriter {
-  private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
   private static final int ROW_GROUP_BYTES = 1024 * 1024;
 
   private final List<Column> columns;
@@ -52,7 +43,7 @@ final class ParquetWriter implements ResultWriter {
   private final ByteBuffer[] pages;
   private final CRC32[] pageChecksums;
   private final int[] pageSizes;
-  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final List<ParquetLayout.Group> rowGroups = new ArrayList<>();
   private long fileOffset;
   private long writtenRowCount;
   private int groupRowCount;
@@ -67,7 +58,8 @@ final class ParquetWriter implements ResultWriter {
       List<Column> columns,
       OutputStream output,
       long maxBufferedRowCount,
-      @Nullable RowSource source) {
+      @Nullable RowSource source,
+      boolean startsFile) {
     this.columns = List.copyOf(columns);
     this.output = output;
     this.maxBufferedRowCount = maxBufferedRowCount;
@@ -77,7 +69,9 @@ final class ParquetWriter implements ResultWriter {
     pageChecksums = new CRC32[columns.size()];
     Arrays.setAll(pageChecksums, _ -> new CRC32());
     pageSizes = new int[columns.size()];
-    writeBytes(MAGIC, MAGIC.length);
+    if (startsFile) {
+      writeBytes(ParquetLayout.MAGIC, ParquetLayout.MAGIC.length);
+    }
   }
 
   @Override
@@ -162,8 +156,7 @@ final class ParquetWriter implements ResultWriter {
   }
 
   private void writeRowGroup() {
-    long startOffset = fileOffset;
-    List<ColumnChunk> chunks = new ArrayList<>(pages.length);
+    long[] chunkSizes = new long[pages.length];
     for (int column = 0; column < pages.length; column++) {
       measureValues(column);
       PageHeader header =
@@ -179,72 +172,44 @@ final class ParquetWriter implements ResultWriter {
       }
       pageSizes[column] = 0;
       pageChecksums[column].reset();
-      long chunkBytes = fileOffset - pageOffset;
-      ColumnMetaData metadata =
-          new ColumnMetaData(
-              getPhysicalType(columns.get(column)),
-              List.of(Encoding.PLAIN),
-              List.of(columns.get(column).name()),
-              CompressionCodec.UNCOMPRESSED,
-              groupRowCount,
-              chunkBytes,
-              chunkBytes,
-              pageOffset);
-      chunks.add(new ColumnChunk(0).setMeta_data(metadata));
+      chunkSizes[column] = fileOffset - pageOffset;
     }
-    rowGroups.add(new RowGroup(chunks, fileOffset - startOffset, groupRowCount));
+    rowGroups.add(new ParquetLayout.Group(groupRowCount, chunkSizes));
     writtenRowCount += groupRowCount;
     groupRowCount = 0;
     groupBytes = 0;
   }
 
-  @Override
-  public void finish() {
+  /** Writes the last row group but no footer, and returns what a footer has to describe. */
+  ParquetLayout finishRowGroups() {
     if (groupRowCount > 0) {
       writeRowGroup();
     }
-    List<SchemaElement> schema = new ArrayList<>();
-    schema.add(new SchemaElement("schema").setNum_children(columns.size()));
-    for (Column column : columns) {
-      SchemaElement element =
-          new SchemaElement(column.name())
-              .setType(getPhysicalType(column))
-              .setRepetition_type(FieldRepetitionType.REQUIRED);
-      schema.add(
-          column.type() == ColumnType.STRING && !hasBinaryValues
-              ? element.setConverted_type(ConvertedType.UTF8)
-              : element);
-    }
-    FileMetaData footer =
-        new FileMetaData(1, schema, writtenRowCount, rowGroups).setCreated_by("winnow");
-    long footerOffset = fileOffset;
-    writeStructure(buffer -> Util.writeFileMetaData(footer, buffer));
-    byte[] trailer = new byte[Integer.BYTES + MAGIC.length];
-    ByteBuffer.wrap(trailer)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putInt(Math.toIntExact(fileOffset - footerOffset))
-        .put(MAGIC);
-    writeBytes(trailer, trailer.length);
+    return new ParquetLayout(rowGroups, hasBinaryValues);
+  }
+
+  /** Ends a file whose row groups before this writer's have the layouts {@code precedingParts}. */
+  void finishFile(List<ParquetLayout> precedingParts) {
+    List<ParquetLayout> parts =
+        Stream.concat(precedingParts.stream(), Stream.of(finishRowGroups())).toList();
+    writeStructure(buffer -> ParquetLayout.writeFooter(columns, parts, buffer));
     applyOperation(OutputStream::flush, output);
   }
 
-  private static Type getPhysicalType(Column column) {
-    return switch (column.type()) {
-      case INT64 -> Type.INT64;
-      case FLOAT64 -> Type.DOUBLE;
-      case STRING -> Type.BYTE_ARRAY;
-    };
+  @Override
+  public void finish() {
+    finishFile(List.of());
   }
 
   private static ByteBuffer allocateBuffer(int capacity) {
     return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private interface StreamOperation {
-    void applyTo(OutputStream stream) throws IOException;
+  private interface StreamOperation<S extends OutputStream> {
+    void applyTo(S stream) throws IOException;
   }
 
-  private void writeStructure(StreamOperation serializer) {
+  private void writeStructure(StreamOperation<ByteArrayOutputStream> serializer) {
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     applyOperation(serializer, buffer);
     writeBytes(buffer.toByteArray(), buffer.size());
@@ -255,7 +220,8 @@ final class ParquetWriter implements ResultWriter {
     fileOffset += length;
   }
 
-  private static void applyOperation(StreamOperation operation, OutputStream stream) {
+  private static <S extends OutputStream> void applyOperation(
+      StreamOperation<S> operation, S stream) {
     try {
       operation.applyTo(stream);
     } catch (IOException e) {

@@ -26,20 +26,20 @@ public final class InputStores implements InputStore {
     localStore =
         new LocalInputStore(
             roots.stream()
-                .filter(root -> !root.startsWith(S3InputStore.SCHEME))
+                .filter(root -> !root.startsWith(S3Location.SCHEME))
                 .map(Path::of)
                 .toList(),
             Stream.concat(credentialFiles.stream(), S3Credentials.findFile(environment).stream())
                 .toList());
     s3Store =
         new S3InputStore(
-            roots.stream().filter(root -> root.startsWith(S3InputStore.SCHEME)).toList(),
+            roots.stream().filter(root -> root.startsWith(S3Location.SCHEME)).toList(),
             environment);
   }
 
   /** Returns stores without roots, for commands that run with the user's own permissions. */
   public static InputStores createUnrestricted(Map<String, String> environment) {
-    return new InputStores(List.of("/", S3InputStore.SCHEME), List.of(), environment);
+    return new InputStores(List.of("/", S3Location.SCHEME), List.of(), environment);
   }
 
   /**
@@ -71,7 +71,7 @@ public final class InputStores implements InputStore {
   }
 
   private InputStore getStore(String location) {
-    if (location.startsWith(S3InputStore.SCHEME)) {
+    if (location.startsWith(S3Location.SCHEME)) {
       return s3Store;
     }
     if (!location.startsWith("/")

@@ -5,12 +5,13 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,10 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Sends signed GET requests for one S3 bucket, with timeouts and retries. */
+/** Sends signed requests for one S3 bucket, with timeouts and retries. */
 final class S3Client {
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
-  private static final int READ_TIMEOUT_SECONDS = 20;
+  private static final int IO_TIMEOUT_SECONDS = 20;
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
   private static final long MIN_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 5000;
@@ -82,7 +83,7 @@ final class S3Client {
           if (e instanceof ThrottledException) {
             throw new WinnowException(
                 ErrorCode.INPUT_THROTTLED,
-                "%s%s: %s".formatted(S3InputStore.SCHEME, bucket, e.getMessage()),
+                "%s%s: %s".formatted(S3Location.SCHEME, bucket, e.getMessage()),
                 e);
           }
           throw e;
@@ -107,18 +108,27 @@ final class S3Client {
    */
   ResponseInputStream openResponse(
       String key, Map<String, String> query, Map<String, String> headers) throws IOException {
+    return openResponse(new S3Request("GET", key, query, headers, null), Set.of());
+  }
+
+  /** Also returns a failed response that has one of {@code expectedStatuses}. */
+  ResponseInputStream openResponse(S3Request request, Set<Integer> expectedStatuses)
+      throws IOException {
     S3Credentials credentials = S3Credentials.readCredentials(environment);
-    RegionalRequest request =
-        region -> {
-          URI uri =
-              URI.create(settings.formatUrl(region, bucket, key) + S3Signer.formatQuery(query));
-          Map<String, String> allHeaders = new HashMap<>(headers);
-          allHeaders.putAll(S3Signer.signRequest(uri, region, credentials));
-          return sendRequest(uri, allHeaders);
-        };
-    ResponseInputStream response = sendToBucketRegion(request);
+    ResponseInputStream response =
+        sendToBucketRegion(
+            region -> {
+              URI uri =
+                  URI.create(
+                      settings.formatUrl(region, bucket, request.key())
+                          + S3Signer.formatQuery(request.query()));
+              return sendRequest(
+                  request, uri, S3Signer.signRequest(request, uri, region, credentials));
+            });
     try {
-      checkStatus(S3InputStore.SCHEME + bucket + "/" + key, response);
+      if (!expectedStatuses.contains(response.statusCode())) {
+        checkStatus(new S3Location(bucket, request.key()).formatLocation(), response);
+      }
     } catch (WinnowException e) {
       if (e.getCode() == ErrorCode.INPUT_NOT_ALLOWED
           && !S3Credentials.readCredentials(environment).equals(credentials)) {
@@ -153,15 +163,13 @@ final class S3Client {
   private static void checkStatus(String location, ResponseInputStream response)
       throws IOException {
     int status = response.statusCode();
-    if (status == HttpURLConnection.HTTP_OK || status == HttpURLConnection.HTTP_PARTIAL) {
+    if (status / 100 == 2) {
       return;
     }
     String errorCode;
     try (response) {
-      Matcher matcher =
-          ERROR_CODE.matcher(
-              new String(response.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8));
-      errorCode = matcher.find() ? matcher.group(1) : "no error code";
+      errorCode =
+          findErrorCode(new String(response.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8));
     }
     String problem = "S3 answered with status %d (%s)".formatted(status, errorCode);
     if (THROTTLING_STATUSES.contains(status)) {
@@ -184,14 +192,45 @@ final class S3Client {
             .formatted(location, problem));
   }
 
-  /** Follows no redirect and keeps the connection for reuse. */
-  private static ResponseInputStream sendRequest(URI uri, Map<String, String> headers)
+  static String findErrorCode(String body) {
+    Matcher matcher = ERROR_CODE.matcher(body);
+    return matcher.find() ? matcher.group(1) : "no error code";
+  }
+
+  private static void sendPayload(HttpURLConnection connection, Payload payload)
       throws IOException {
+    connection.setDoOutput(true);
+    connection.setFixedLengthStreamingMode(payload.byteCount());
+    boolean sent = false;
+    try {
+      OutputStream body = connection.getOutputStream();
+      payload
+          .content()
+          .writeTo(new TimedOutputStream(body, Duration.ofSeconds(IO_TIMEOUT_SECONDS)));
+      body.close();
+      sent = true;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      if (!sent) {
+        // Closing a TLS connection writes to it, which may block as well.
+        Thread.startVirtualThread(connection::disconnect);
+      }
+    }
+  }
+
+  /** Follows no redirect and keeps the connection for reuse. */
+  private static ResponseInputStream sendRequest(
+      S3Request request, URI uri, Map<String, String> headers) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_TIMEOUT_SECONDS * 1000);
-    connection.setReadTimeout(READ_TIMEOUT_SECONDS * 1000);
+    connection.setReadTimeout(IO_TIMEOUT_SECONDS * 1000);
+    connection.setRequestMethod(request.method());
     headers.forEach(connection::setRequestProperty);
+    if (request.payload() != null) {
+      sendPayload(connection, request.payload());
+    }
     int status = connection.getResponseCode();
     InputStream body =
         status < HttpURLConnection.HTTP_BAD_REQUEST

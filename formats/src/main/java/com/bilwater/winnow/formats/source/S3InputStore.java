@@ -19,14 +19,9 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 
 /** The objects at {@code s3://BUCKET/KEY} locations under the input roots. */
 final class S3InputStore implements InputStore {
-  static final String SCHEME = "s3://";
-
-  private static final Pattern BUCKET = Pattern.compile("[a-z0-9][a-z0-9._-]{1,62}");
-  private static final int MAX_KEY_BYTES = 1024;
   private static final int MAX_PAGE_COUNT = 2000;
   private static final int KEYS_PER_PAGE = 500;
   private static final int MAX_PAGE_BYTES = 2 << 20;
@@ -34,12 +29,6 @@ final class S3InputStore implements InputStore {
   private final List<String> roots;
   private final Map<String, String> environment;
   private final Map<String, String> regionsByBucket = new ConcurrentHashMap<>();
-
-  private record ObjectName(String bucket, String key) {
-    String formatLocation() {
-      return SCHEME + bucket + "/" + key;
-    }
-  }
 
   S3InputStore(List<String> roots, Map<String, String> environment) {
     this.roots = roots;
@@ -49,7 +38,7 @@ final class S3InputStore implements InputStore {
   /** As on a file system, names that exist are literal even if they have glob characters. */
   @Override
   public List<InputFile> listFiles(String location, long maxListingBytes) {
-    ObjectName name = parseAllowedLocation(location);
+    S3Location name = parseAllowedLocation(location);
     S3Client client = createClient(name);
     Optional<InputFile> object =
         name.key().isEmpty() || location.endsWith("/")
@@ -75,7 +64,8 @@ final class S3InputStore implements InputStore {
             "more than %d objects have this prefix; pass a longer prefix"
                 .formatted(MAX_PAGE_COUNT * KEYS_PER_PAGE));
       }
-      Listing listing = listPage(client, parseLocation(prefix), KEYS_PER_PAGE, continuationToken);
+      Listing listing =
+          listPage(client, S3Location.parseLocation(prefix), KEYS_PER_PAGE, continuationToken);
       listing.objects().forEach(pattern::addObject);
       continuationToken = listing.continuationToken();
     }
@@ -86,7 +76,7 @@ final class S3InputStore implements InputStore {
 
   @Override
   public void requireMarker(String location) {
-    ObjectName name = parseAllowedLocation(location);
+    S3Location name = parseAllowedLocation(location);
     S3Client client = createClient(name);
     boolean singleObject =
         !name.key().isEmpty()
@@ -122,8 +112,8 @@ final class S3InputStore implements InputStore {
   }
 
   private static Optional<InputFile> findFirstObject(S3Client client, String prefix) {
-    ObjectName name = parseLocation(prefix);
-    if (name.key().getBytes(StandardCharsets.UTF_8).length > MAX_KEY_BYTES) {
+    S3Location name = S3Location.parseLocation(prefix);
+    if (name.key().getBytes(StandardCharsets.UTF_8).length > S3Location.MAX_KEY_BYTES) {
       return Optional.empty();
     }
     try {
@@ -141,7 +131,7 @@ final class S3InputStore implements InputStore {
   private record Listing(List<InputFile> objects, String continuationToken) {}
 
   private static Listing listPage(
-      S3Client client, ObjectName prefix, int maxKeyCount, String continuationToken) {
+      S3Client client, S3Location prefix, int maxKeyCount, String continuationToken) {
     // With encoding-type=url, some servers would encode the continuation token too.
     Map<String, String> query =
         new HashMap<>(
@@ -174,7 +164,7 @@ final class S3InputStore implements InputStore {
       for (XmlElement entry : result.childrenWithName("Contents")) {
         objects.add(
             new InputFile(
-                new ObjectName(bucket, entry.content("Key")).formatLocation(),
+                new S3Location(bucket, entry.content("Key")).formatLocation(),
                 Long.parseLong(entry.content("Size")),
                 entry.content("ETag")));
       }
@@ -190,28 +180,21 @@ final class S3InputStore implements InputStore {
 
   @Override
   public ByteSource openFile(InputFile file) {
-    ObjectName name = parseAllowedLocation(file.location());
+    S3Location name = parseAllowedLocation(file.location());
     return new S3ByteSource(file, createClient(name), name.key());
   }
 
-  private S3Client createClient(ObjectName name) {
+  private S3Client createClient(S3Location name) {
     return new S3Client(environment, name.bucket(), regionsByBucket);
   }
 
-  private static ObjectName parseLocation(String location) {
-    String[] parts = location.substring(SCHEME.length()).split("/", 2);
-    return new ObjectName(parts[0], parts.length == 2 ? parts[1] : "");
-  }
-
   private boolean isAllowed(String location) {
-    return roots.stream()
-        .anyMatch(root -> (location + "/").startsWith(root.endsWith("/") ? root : root + "/"));
+    return S3Location.isUnderRoots(location, roots);
   }
 
-  private ObjectName parseAllowedLocation(String location) {
-    ObjectName name = parseLocation(location);
-    // A server or proxy may resolve ".." and so leave the root.
-    if (!BUCKET.matcher(name.bucket()).matches() || (location + "/").contains("/../")) {
+  private S3Location parseAllowedLocation(String location) {
+    S3Location name = S3Location.parseLocation(location);
+    if (!name.isWellFormed()) {
       throw InputErrors.createInvalidParameter(
           "Input %s must have the form s3://BUCKET/KEY, without \"..\" segments"
               .formatted(location));

@@ -46,7 +46,7 @@ record S3Settings(String endpoint, String region, int maxAttemptCount) {
     if (!hasAddress(environment)) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_ALLOWED,
-          "An s3:// input needs the environment variable AWS_REGION, or an http(s) URL in"
+          "An s3:// location needs the environment variable AWS_REGION, or an http(s) URL in"
               + " AWS_ENDPOINT_URL; set it for every worker");
     }
     if (!maxAttempts.matches("|[1-9][0-9]{0,8}")) {

@@ -18,8 +18,8 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * AWS Signature Version 4 for GET requests. The signer of aws-lightweight-client-java encodes "~"
- * and "*" in a query wrongly, so that servers reject prefixes and continuation tokens with them.
+ * AWS Signature Version 4. The signer of aws-lightweight-client-java encodes "~" and "*" in a query
+ * wrongly, so that servers reject prefixes and continuation tokens with them.
  */
 final class S3Signer {
   private static final String ALGORITHM = "AWS4-HMAC-SHA256";
@@ -45,37 +45,42 @@ final class S3Signer {
   }
 
   /**
-   * Returns the headers that authenticate a request for {@code uri}, which is in canonical form.
+   * Returns the headers of {@code request} with those that authenticate it.
+   *
+   * @param uri the request's URI in canonical form
    */
-  static Map<String, String> signRequest(URI uri, String region, S3Credentials credentials) {
+  static Map<String, String> signRequest(
+      S3Request request, URI uri, String region, S3Credentials credentials) {
     try {
       String time = TIME_FORMAT.format(Instant.now());
       String scope = time.substring(0, time.indexOf('T')) + "/" + region + "/s3/aws4_request";
       Map<String, String> headers = new TreeMap<>();
+      request.headers().forEach((name, value) -> headers.put(name.toLowerCase(Locale.ROOT), value));
+      String payloadHash = request.payload() == null ? hashText("") : request.payload().digest();
       headers.put("host", uri.getRawAuthority());
-      headers.put("x-amz-content-sha256", hashText(""));
+      headers.put("x-amz-content-sha256", payloadHash);
       headers.put("x-amz-date", time);
       if (!credentials.sessionToken().isEmpty()) {
         headers.put("x-amz-security-token", credentials.sessionToken());
       }
       String names = String.join(";", headers.keySet());
-      String request =
+      String canonicalRequest =
           String.join(
               "\n",
-              "GET",
+              request.method(),
               uri.getRawPath(),
               Objects.toString(uri.getRawQuery(), ""),
               headers.entrySet().stream()
                   .map(header -> header.getKey() + ":" + header.getValue() + "\n")
                   .collect(Collectors.joining()),
               names,
-              hashText(""));
+              payloadHash);
       byte[] key = ("AWS4" + credentials.secretKey()).getBytes(StandardCharsets.UTF_8);
       for (String part : scope.split("/", 0)) {
         key = computeMac(key, part);
       }
       byte[] signature =
-          computeMac(key, String.join("\n", ALGORITHM, time, scope, hashText(request)));
+          computeMac(key, String.join("\n", ALGORITHM, time, scope, hashText(canonicalRequest)));
       headers.put(
           "authorization",
           "%s Credential=%s/%s, SignedHeaders=%s, Signature=%s"

@@ -6,11 +6,13 @@ public enum JobState {
   REFUSED,
   ACCEPTED,
   RUNNING,
+  /** The result is published, and the workers are writing it to the job's output. */
+  EXPORTING,
   SUCCEEDED,
   FAILED,
   CANCELLED;
 
   public boolean isTerminal() {
-    return this != LOADING && this != ACCEPTED && this != RUNNING;
+    return this != LOADING && this != ACCEPTED && this != RUNNING && this != EXPORTING;
   }
 }

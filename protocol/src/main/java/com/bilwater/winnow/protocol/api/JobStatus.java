@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.api;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.round.ResultMetrics;
+import com.bilwater.winnow.core.round.ResultTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,9 +76,32 @@ public record JobStatus(
    * The primary table's record count and digest. In JSON each of the {@code metrics} is a member of
    * this object.
    */
-  public record Result(
-      long recordCount, String digest, List<Table> tables, ResultMetrics metrics) {}
+  public record Result(long recordCount, String digest, List<Table> tables, ResultMetrics metrics) {
+    /** Returns this result with the locations of a job whose output is {@code output}. */
+    public Result withLocations(String output) {
+      return new Result(
+          recordCount,
+          digest,
+          tables.stream()
+              .map(
+                  table ->
+                      new Table(
+                          table.name(),
+                          table.recordCount(),
+                          table.byteCount(),
+                          table.digest(),
+                          ResultTable.formatLocation(output, table.name())))
+              .toList(),
+          metrics);
+    }
+  }
 
-  /** A downloadable table; {@code digest} is the SHA-256 of its CSV form. */
-  public record Table(String name, long recordCount, long byteCount, String digest) {}
+  /**
+   * A downloadable table.
+   *
+   * @param digest the SHA-256 of its CSV form
+   * @param location the object that the workers have written, or null
+   */
+  public record Table(
+      String name, long recordCount, long byteCount, String digest, @Nullable String location) {}
 }

@@ -48,9 +48,16 @@ public sealed interface CatalogMessage extends Message {
       JobCounters counters)
       implements DriverRequest {}
 
-  /** Moves a job to SUCCEEDED and ends the lease. */
+  /** Ends the lease, and moves a job to SUCCEEDED or, if it has an output, to EXPORTING. */
   record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters)
       implements DriverRequest {}
+
+  /** Sets the upload of a table of an EXPORTING job. */
+  record RecordUpload(JobLease lease, String tableName, ObjectUpload upload)
+      implements DriverRequest {}
+
+  /** Moves a job from EXPORTING to SUCCEEDED and ends the lease. */
+  record FinishExport(JobLease lease, JobCounters counters) implements DriverRequest {}
 
   /** Applies {@code requests}, which all have {@code lease}, in order and atomically. */
   record CommitBatch(JobLease lease, List<DriverRequest> requests) implements DriverRequest {}

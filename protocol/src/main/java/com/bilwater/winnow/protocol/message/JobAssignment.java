@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param upload the files that the client sees and offers to upload, if any
  * @param manifests none before acceptance; then the input's, and one for each committed round
  * @param listingsByLocation the worker parts that earlier drivers found; empty after acceptance
+ * @param export set if the result is published, and remains to be written to the output
  */
 public record JobAssignment(
     JobLease lease,
@@ -23,7 +24,12 @@ public record JobAssignment(
     @Nullable UploadOffer upload,
     List<ManifestPointer> manifests,
     JobCounters counters,
-    Map<String, ListingDigest> listingsByLocation) {
+    Map<String, ListingDigest> listingsByLocation,
+    @Nullable Export export) {
+  /** A published result, and the uploads that earlier drivers have logged for its tables. */
+  public record Export(
+      CatalogMessage.PublishedResult result, Map<String, ObjectUpload> uploadsByTable) {}
+
   /** Returns a copy that a driver can keep for the whole job without retaining the listing. */
   public JobAssignment withoutUpload() {
     return new JobAssignment(
@@ -34,6 +40,7 @@ public record JobAssignment(
         null,
         manifests,
         counters,
-        listingsByLocation);
+        listingsByLocation,
+        export);
   }
 }

@@ -135,6 +135,9 @@ public sealed interface TaskWork {
   record DigestTable(List<Column> columns, List<LocatedRun> runs, long checkpointId)
       implements TaskWork {}
 
+  /** Applies {@code operation} to the object at {@code location}. */
+  record WriteObject(String location, ObjectOperation operation) implements TaskWork {}
+
   /** The SHA-256, in hexadecimal, and the size of a table's CSV form. */
   record TableDigest(String digest, long csvBytes) {}
 }

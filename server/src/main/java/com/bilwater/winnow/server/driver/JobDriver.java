@@ -21,7 +21,9 @@ import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.phase.CapacityReclaimer;
 import com.bilwater.winnow.server.driver.phase.ComputePhase;
+import com.bilwater.winnow.server.driver.phase.ExportPhase;
 import com.bilwater.winnow.server.driver.phase.LoadPhase;
+import com.bilwater.winnow.server.driver.phase.OutputCheckPhase;
 import com.bilwater.winnow.server.driver.phase.Phase;
 import com.bilwater.winnow.server.driver.phase.RecoveryPhase;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
@@ -29,6 +31,7 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,6 +165,9 @@ public final class JobDriver {
 
   private @Nullable Phase createFirstPhase() {
     JobAssignment job = context.assignment;
+    if (job.export() != null) {
+      return new ExportPhase(context, storage, scheduler, job.export().result());
+    }
     if (workers.getUpMachineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
@@ -198,19 +204,27 @@ public final class JobDriver {
                 statistics,
                 limits,
                 plan);
-    return job.manifests().isEmpty()
-        ? new LoadPhase(
-            context,
-            workers,
-            storage,
-            scheduler,
-            lineage,
-            commits,
-            reloader,
-            algorithm,
-            computeFactory,
-            offer)
-        : new RecoveryPhase(context, workers, storage, reloader, algorithm, computeFactory);
+    if (!job.manifests().isEmpty()) {
+      return new RecoveryPhase(context, workers, storage, reloader, algorithm, computeFactory);
+    }
+    UploadOffer loadOffer = offer;
+    Supplier<Phase> loadPhase =
+        () ->
+            new LoadPhase(
+                context,
+                workers,
+                storage,
+                scheduler,
+                lineage,
+                commits,
+                reloader,
+                algorithm,
+                computeFactory,
+                loadOffer);
+    String output = job.spec().output();
+    return output == null
+        ? loadPhase.get()
+        : new OutputCheckPhase(context, scheduler, output, loadPhase);
   }
 
   private List<Upload> getUploads() {

@@ -99,6 +99,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 1,
                 Long.MAX_VALUE,
                 List.of(directory.toString()),
+                List.of(),
                 Map.of(),
                 false,
                 TIMEOUT);
@@ -128,7 +129,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     int algorithmVersion = algorithms.getAlgorithm(spec.type()).getVersion();
     JobAssignment assignment =
         new JobAssignment(
-            lease, spec, algorithmVersion, 1, upload, List.of(), JobCounters.ZERO, Map.of());
+            lease, spec, algorithmVersion, 1, upload, List.of(), JobCounters.ZERO, Map.of(), null);
     Message request = new DriverMessage.StartDriver(assignment, host.incarnation());
     CoordinatorClient.requireReply(
         client.call(host.address(), request, TIMEOUT), Message.Ack.class);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The settings of one worker process.
@@ -19,6 +20,7 @@ import java.util.Map;
  * @param coreCount the number of tasks that compute at once
  * @param maxDiskBytes the limit on stored blocks; {@link Long#MAX_VALUE} allows the whole disk
  * @param inputRoots the directories and {@code s3://} prefixes under which jobs may read
+ * @param outputRoots the {@code s3://} prefixes under which jobs may write
  * @param environment the variables that configure object store access, such as {@code AWS_REGION}
  * @param warmUpEnabled whether to compile the hot paths on generated data before registering
  * @param waitTimeout how long a job that this worker drives waits without progress before it fails
@@ -39,17 +41,19 @@ public record WorkerConfiguration(
     int coreCount,
     long maxDiskBytes,
     List<String> inputRoots,
+    List<String> outputRoots,
     Map<String, String> environment,
     boolean warmUpEnabled,
     Duration waitTimeout) {
   /** The classes, compiled code and connections of the S3 client; see journal/worker-memory.md. */
   private static final long S3_CLIENT_MEBIBYTES = 8;
 
-  /** Divides {@code memoryBytes}, less the S3 client's share if this worker can read from S3. */
+  /** Divides {@code memoryBytes}, less the S3 client's share if this worker can use S3. */
   public MemoryBudget createMemoryBudget() {
     boolean s3Enabled =
         InputStores.isS3Configured(environment)
-            && inputRoots.stream().anyMatch(root -> root.startsWith("s3://"));
+            && Stream.concat(inputRoots.stream(), outputRoots.stream())
+                .anyMatch(root -> root.startsWith("s3://"));
     return MemoryBudget.create(
         memoryBytes, coreCount, tlsEnabled, s3Enabled ? S3_CLIENT_MEBIBYTES : 0);
   }

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
@@ -125,7 +126,14 @@ public final class WorkerNode implements AutoCloseable {
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
     partLister = new PartLister(inputs, client);
     markerChecker = new MarkerChecker(inputs);
-    WorkExecutor executor = new WorkExecutor(algorithms, storage, inputs, client, budget);
+    WorkExecutor executor =
+        new WorkExecutor(
+            algorithms,
+            storage,
+            inputs,
+            new S3OutputStore(configuration.outputRoots(), configuration.environment()),
+            client,
+            budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
       tasks.populateMemory();

@@ -28,6 +28,7 @@ class ArchitectureTest {
           ROOT + ".schedule",
           ROOT + ".input",
           ROOT + ".commit",
+          ROOT + ".export",
           ROOT + ".phase",
           ROOT);
 

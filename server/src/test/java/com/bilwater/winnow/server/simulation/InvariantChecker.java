@@ -119,7 +119,10 @@ final class InvariantChecker {
   private void checkTransition(
       SimulatedJob job, JobEntry before, CatalogMessage.DriverRequest request) {
     switch (request) {
-      case CatalogMessage.ReserveDisk _, CatalogMessage.RecordListing _ -> {}
+      case CatalogMessage.ReserveDisk _,
+          CatalogMessage.RecordListing _,
+          CatalogMessage.RecordUpload _,
+          CatalogMessage.FinishExport _ -> {}
       case CatalogMessage.ReplanJob _ -> {
         // The manifests of the discarded rounds are no longer needed.
         before.execution().manifests().stream()

@@ -82,6 +82,8 @@ final class WorkEvaluator {
               .computeResult(
                   readRuns(compute.inputs()) + readRuns(compute.broadcast()),
                   compute.inputs().stream().mapToLong(input -> input.run().recordCount()).sum());
+      case TaskWork.WriteObject _ ->
+          throw new IllegalStateException("No simulated job has an output");
       case TaskWork.DigestTable table ->
           TaskResult.createSummary(
               TaskWork.TableDigest.class,

@@ -109,7 +109,7 @@ public final class Catalog {
       case CatalogRecord.MarkJobRunning(long jobId) ->
           updateJob(jobId, JobTransitions::markRunning);
       case CatalogRecord.EndJob(long jobId, Reason reason) ->
-          updateJob(jobId, job -> JobTransitions.endJob(job, reason, time));
+          updateJob(jobId, job -> JobTransitions.interruptJob(job, reason, time));
       case CatalogRecord.RequestRepair(List<Long> jobIds) ->
           jobIds.forEach(jobId -> updateJob(jobId, job -> job.withRepairRequested(true)));
       case CatalogRecord.StartRepair(JobLease lease) ->
@@ -235,7 +235,7 @@ public final class Catalog {
                       && (workerIds.stream().anyMatch(result::isHeldBy)
                           || (capacityAdded
                               && (result.minReplicaCount() < StoredResult.TARGET_REPLICA_COUNT
-                                  || job.getReason() != null))));
+                                  || job.getLoss() != null))));
           return affected && !job.driver().repairRequested() ? job.withRepairRequested(true) : job;
         });
   }
@@ -300,7 +300,7 @@ public final class Catalog {
   /** Returns a job's published result, or throws the reason why there is none. */
   public StoredResult getResult(long jobId) {
     JobEntry job = getJob(jobId);
-    StoredResult result = job.getResult();
+    StoredResult result = job.getPublishedResult();
     if (result == null) {
       Reason reason = job.getReason();
       String prefix = "Job %d is %s and has no result".formatted(jobId, job.getState());
@@ -313,7 +313,7 @@ public final class Catalog {
 
   /** Throws the job's {@code RESULT_LOST} if a block of the table has no holder that is live. */
   public void requireTableAvailable(long jobId, @Nullable String tableName) {
-    Reason loss = getJob(jobId).getReason();
+    Reason loss = getJob(jobId).getLoss();
     if (loss == null) {
       return;
     }

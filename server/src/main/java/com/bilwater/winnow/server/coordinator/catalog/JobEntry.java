@@ -2,25 +2,30 @@ package com.bilwater.winnow.server.coordinator.catalog;
 
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RoundReport;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The committed state of one job.
  *
  * @param outcome null until the job finishes
+ * @param export set while the job is EXPORTING
  */
 public record JobEntry(
     long id,
@@ -28,7 +33,8 @@ public record JobEntry(
     Execution execution,
     DriverSlot driver,
     @Nullable Outcome outcome,
-    List<JobEvent> events) {
+    List<JobEvent> events,
+    @Nullable Export export) {
   private static final int MAX_EVENT_COUNT = 48;
 
   /**
@@ -94,13 +100,22 @@ public record JobEntry(
       boolean repairRequested,
       long diskBytes) {}
 
-  /** How the job finished. A SUCCEEDED job has a reason while its result is lost. */
+  /** A published result that is being written to the job's output. */
+  public record Export(StoredResult result, Map<String, ObjectUpload> uploadsByTable) {}
+
+  /**
+   * How the job finished. A SUCCEEDED job has a reason while its result is lost, and a FAILED job
+   * has a result if only its export failed.
+   */
   public record Outcome(
       JobState state, @Nullable Reason reason, @Nullable StoredResult result, LogTime time) {}
 
   public JobState getState() {
     if (outcome != null) {
       return outcome.state();
+    }
+    if (export != null) {
+      return JobState.EXPORTING;
     }
     if (execution.acceptance() == null) {
       return JobState.LOADING;
@@ -121,6 +136,25 @@ public record JobEntry(
     return new JobLease(id, driver.epoch());
   }
 
+  /** Returns the result that clients can download, which an EXPORTING job has too. */
+  public @Nullable StoredResult getPublishedResult() {
+    return export == null ? getResult() : export.result();
+  }
+
+  /** Returns {@code result} with the job's input-fraction cap. */
+  public CatalogMessage.PublishedResult describeResult(StoredResult result) {
+    long recordCount = Objects.requireNonNull(execution.acceptance()).input().recordCount();
+    return new CatalogMessage.PublishedResult(
+        result.decodeManifest(),
+        RecordCap.computeTotalRecords(submission.maxInputFraction(), recordCount));
+  }
+
+  /** Returns why the result of a SUCCEEDED job is unavailable, or null. */
+  public @Nullable Reason getLoss() {
+    return getState() == JobState.SUCCEEDED ? getReason() : null;
+  }
+
+  /** Returns the result of a finished job, which the leader keeps replicated. */
   public @Nullable StoredResult getResult() {
     return outcome == null ? null : outcome.result();
   }
@@ -139,7 +173,10 @@ public record JobEntry(
         execution.upload(),
         execution.manifests(),
         execution.counters(),
-        execution.listingsByLocation());
+        execution.listingsByLocation(),
+        export == null
+            ? null
+            : new JobAssignment.Export(describeResult(export.result()), export.uploadsByTable()));
   }
 
   JobEntry withAlgorithmVersion(int version) {
@@ -151,7 +188,7 @@ public record JobEntry(
             submission.maxInputFraction(),
             submission.time(),
             submission.inputTime());
-    return new JobEntry(id, pinned, execution, driver, outcome, events);
+    return new JobEntry(id, pinned, execution, driver, outcome, events, export);
   }
 
   /** Returns the job with nothing listed or loaded. A null {@code inputTime} makes it wait. */
@@ -168,11 +205,12 @@ public record JobEntry(
         new Execution(offer, null, false, List.of(), List.of(), execution.counters(), Map.of()),
         new DriverSlot(driver.epoch(), null, 0, false, 0),
         outcome,
-        events);
+        events,
+        export);
   }
 
   JobEntry withExecution(Execution newExecution) {
-    return new JobEntry(id, submission, newExecution, driver, outcome, events);
+    return new JobEntry(id, submission, newExecution, driver, outcome, events, export);
   }
 
   JobEntry withDriver(int epoch, @Nullable WorkerProcess host, int attemptCount) {
@@ -182,7 +220,8 @@ public record JobEntry(
         execution,
         new DriverSlot(epoch, host, attemptCount, driver.repairRequested(), driver.diskBytes()),
         outcome,
-        events);
+        events,
+        export);
   }
 
   JobEntry withRepairRequested(boolean requested) {
@@ -193,7 +232,8 @@ public record JobEntry(
         new DriverSlot(
             driver.epoch(), driver.host(), driver.attemptCount(), requested, driver.diskBytes()),
         outcome,
-        events);
+        events,
+        export);
   }
 
   JobEntry withDiskBytes(long diskBytes) {
@@ -204,11 +244,20 @@ public record JobEntry(
             driver.attemptCount(),
             driver.repairRequested(),
             diskBytes);
-    return new JobEntry(id, submission, execution, slot, outcome, events);
+    return new JobEntry(id, submission, execution, slot, outcome, events, export);
+  }
+
+  JobEntry withExport(Export newExport) {
+    return new JobEntry(id, submission, execution, driver, outcome, events, newExport);
   }
 
   JobEntry withOutcome(Outcome newOutcome) {
-    return new JobEntry(id, submission, execution, driver, newOutcome, events);
+    return new JobEntry(id, submission, execution, driver, newOutcome, events, null);
+  }
+
+  /** Appends an event that is named after the job's state. */
+  JobEntry withStateEvent(LogTime time, String message) {
+    return withEvent(time, getState().name(), message);
   }
 
   /** Appends an event. A full history keeps its oldest and its newest half. */
@@ -218,6 +267,6 @@ public record JobEntry(
       newEvents.remove(MAX_EVENT_COUNT / 2);
     }
     newEvents.add(new JobEvent(time.wallMillis(), type, message));
-    return new JobEntry(id, submission, execution, driver, outcome, List.copyOf(newEvents));
+    return new JobEntry(id, submission, execution, driver, outcome, List.copyOf(newEvents), export);
   }
 }

@@ -14,6 +14,7 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry.Execution;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry.Outcome;
 import java.util.HashMap;
@@ -47,7 +48,8 @@ final class JobTransitions {
                     Map.of()),
                 new JobEntry.DriverSlot(0, null, 0, false, 0),
                 null,
-                List.of())
+                List.of(),
+                null)
             .withEvent(time, "SUBMITTED", spec.type() + " job with input " + spec.input());
     if (submit.refusal() != null) {
       return endJob(job, submit.refusal(), time);
@@ -114,6 +116,8 @@ final class JobTransitions {
         case CatalogMessage.ReplanJob replan -> replanJob(job, replan, time);
         case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
+        case CatalogMessage.RecordUpload record -> recordUpload(job, record);
+        case CatalogMessage.FinishExport finish -> finishExport(job, finish, time);
         case CatalogMessage.FailJob fail -> failJob(job, fail, time);
         case CatalogMessage.CommitBatch batch -> applyBatch(job, batch, time);
       };
@@ -123,7 +127,9 @@ final class JobTransitions {
             ? batch.requests().getLast()
             : request;
     boolean repeated =
-        (lastRequest instanceof CatalogMessage.PublishResult && job.getResult() != null)
+        (lastRequest instanceof CatalogMessage.PublishResult && job.getPublishedResult() != null)
+            || (lastRequest instanceof CatalogMessage.FinishExport
+                && job.getState() == JobState.SUCCEEDED)
             || (lastRequest instanceof CatalogMessage.FailJob fail
                 && fail.reason().equals(job.getReason()));
     if (currentEpoch && repeated) {
@@ -302,9 +308,30 @@ final class JobTransitions {
           time);
     }
     StoredResult result = StoredResult.fromManifest(publish.manifest());
-    return endLease(job, publish.counters())
-        .withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time))
-        .withEvent(time, "SUCCEEDED", result.summary().recordCount() + " records published");
+    JobEntry published = endLease(job, publish.counters());
+    return (job.submission().spec().output() == null
+            ? published.withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time))
+            : published.withExport(new JobEntry.Export(result, Map.of())))
+        .withStateEvent(time, result.summary().recordCount() + " records published");
+  }
+
+  private static JobEntry recordUpload(JobEntry job, CatalogMessage.RecordUpload record) {
+    JobEntry.Export export = requireExport(job);
+    Map<String, ObjectUpload> uploads = new HashMap<>(export.uploadsByTable());
+    uploads.put(record.tableName(), record.upload());
+    return resetAttempts(job).withExport(new JobEntry.Export(export.result(), Map.copyOf(uploads)));
+  }
+
+  private static JobEntry finishExport(
+      JobEntry job, CatalogMessage.FinishExport finish, LogTime time) {
+    return endLease(job, finish.counters())
+        .withOutcome(new Outcome(JobState.SUCCEEDED, null, requireExport(job).result(), time))
+        .withStateEvent(time, "The result is written to " + job.submission().spec().output());
+  }
+
+  private static JobEntry.Export requireExport(JobEntry job) {
+    requireInOrder(job, job.export() != null, "export its result");
+    return Objects.requireNonNull(job.export());
   }
 
   private static JobEntry failJob(JobEntry job, CatalogMessage.FailJob fail, LogTime time) {
@@ -340,14 +367,29 @@ final class JobTransitions {
     Reason loss = finish.loss();
     JobEntry repaired =
         job.withDriver(job.driver().epoch(), null, 0)
-            .withOutcome(new Outcome(outcome.state(), loss, result, outcome.time()));
-    if (Objects.equals(loss, outcome.reason()) && (loss != null || finish.blocks() == null)) {
+            .withOutcome(
+                new Outcome(
+                    outcome.state(),
+                    outcome.state() == JobState.SUCCEEDED ? loss : outcome.reason(),
+                    result,
+                    outcome.time()));
+    if (Objects.equals(loss, job.getLoss()) && (loss != null || finish.blocks() == null)) {
       return repaired;
     }
     return loss == null
         ? repaired.withEvent(
             time, "RESULT_REPAIRED", "Replicas of each block: at least " + result.minReplicaCount())
         : repaired.withEvent(time, "REPAIR_FAILED", loss.code() + ": " + loss.message());
+  }
+
+  /**
+   * Ends a job from outside its driver. A published job cannot be cancelled, because a request that
+   * completes its object may already be in flight.
+   */
+  static JobEntry interruptJob(JobEntry job, Reason reason, LogTime time) {
+    return job.export() != null && reason.code() != ErrorCode.INSUFFICIENT_WORKERS
+        ? job
+        : endJob(job, reason, time);
   }
 
   static JobEntry endJob(JobEntry job, Reason reason, LogTime time) {
@@ -357,8 +399,8 @@ final class JobTransitions {
     JobState failedState = job.getState() == JobState.LOADING ? JobState.REFUSED : JobState.FAILED;
     JobState state = reason.code() == ErrorCode.CANCELLED ? JobState.CANCELLED : failedState;
     return endLease(job, job.execution().counters())
-        .withOutcome(new Outcome(state, reason, null, time))
-        .withEvent(time, state.name(), reason.code() + ": " + reason.message());
+        .withOutcome(new Outcome(state, reason, job.getPublishedResult(), time))
+        .withStateEvent(time, reason.code() + ": " + reason.message());
   }
 
   private static JobEntry endLease(JobEntry job, JobCounters counters) {

@@ -34,7 +34,7 @@ public record StoredResult(
             .map(
                 table ->
                     new JobStatus.Table(
-                        table.name(), table.recordCount(), table.csvBytes(), table.digest()))
+                        table.name(), table.recordCount(), table.csvBytes(), table.digest(), null))
             .toList();
     return new StoredResult(
         new JobStatus.Result(

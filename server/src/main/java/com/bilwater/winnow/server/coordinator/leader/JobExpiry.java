@@ -79,7 +79,7 @@ final class JobExpiry {
   private @Nullable Reason findExceededLimit(JobEntry job, long nowMillis) {
     long ageMillis = nowMillis - job.submission().getStartTime().clusterMillis();
     Long timeoutSeconds = job.submission().spec().timeoutSeconds();
-    if (timeoutSeconds != null && ageMillis / 1_000 >= timeoutSeconds) {
+    if (timeoutSeconds != null && job.export() == null && ageMillis / 1_000 >= timeoutSeconds) {
       return new Reason(
           ErrorCode.JOB_TIMEOUT,
           "The job did not finish within its timeout of %d s; increase --timeout"

@@ -36,7 +36,6 @@ final class JobReporter {
     long endMillis = job.outcome() == null ? nowMillis : job.outcome().time().wallMillis();
     long acceptedMillis = acceptance == null ? endMillis : acceptance.time().wallMillis();
     long recordCount = acceptance == null ? 0 : acceptance.input().recordCount();
-    StoredResult result = job.getResult();
     FinishEstimator.Timeline timeline = FinishEstimator.Timeline.create(job, nowMillis);
     FinishEstimator.Timeline previousRun = estimator.findPreviousRun(job);
     int plannedRounds = acceptance == null ? 0 : acceptance.plannedRounds();
@@ -77,13 +76,24 @@ final class JobReporter {
         acceptance == null ? null : acceptance.input(),
         job.isFinished() ? null : createProgress(job, progress),
         job.execution().rounds(),
-        result == null ? null : result.summary(),
+        summarizeResult(job),
         submission.time().wallMillis(),
         submission.requestId(),
         submission.findBatchId(),
         finishMillis,
         FinishEstimator.isLate(timeline, previousRun),
         timeline.waitMillis() / 1e3);
+  }
+
+  private static JobStatus.@Nullable Result summarizeResult(JobEntry job) {
+    StoredResult result = job.getPublishedResult();
+    if (result == null) {
+      return null;
+    }
+    String output = job.submission().spec().output();
+    return output == null || job.getState() != JobState.SUCCEEDED
+        ? result.summary()
+        : result.summary().withLocations(output);
   }
 
   /** Rounds may start before the acceptance, and then the whole input is loaded. */

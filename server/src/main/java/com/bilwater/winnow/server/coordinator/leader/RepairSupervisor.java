@@ -109,10 +109,10 @@ final class RepairSupervisor {
       if (surplusCount < 0
           || census.hasSurplusReplicas(job)
           || (racksAvailable && census.hasSingleRackBlock(job))
-          || (surplusCount > 0 && (targets.isRetaining(workerId) || job.getReason() != null))) {
+          || (surplusCount > 0 && (targets.isRetaining(workerId) || job.getLoss() != null))) {
         RepairState state = getState(job.id());
         state.retryRequired = true;
-        if (state.otherHolderIds.add(workerId) && job.getReason() != null) {
+        if (state.otherHolderIds.add(workerId) && job.getLoss() != null) {
           state.nextRetryMillis = Long.MIN_VALUE;
         }
       }
@@ -146,7 +146,7 @@ final class RepairSupervisor {
       StoredResult result = job.getResult();
       if (result != null
           && job.driver().host() == null
-          && (job.getReason() != null
+          && (job.getLoss() != null
               || result.minReplicaCount() < replicaCount
               || (replicaCount == StoredResult.TARGET_REPLICA_COUNT
                   && !result.holderIds().stream().allMatch(targets::isRetaining)))) {

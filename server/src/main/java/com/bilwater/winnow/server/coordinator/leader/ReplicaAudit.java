@@ -52,7 +52,7 @@ public final class ReplicaAudit {
     for (long jobId : jobIds) {
       JobEntry job = catalog.getJob(jobId);
       if (!isPending(jobId) && census.countUnderReplicatedBlocks(job) > 0) {
-        (job.getReason() == null ? underReplicatedJobIds : lostJobIds).add(Long.toString(jobId));
+        (job.getLoss() == null ? underReplicatedJobIds : lostJobIds).add(Long.toString(jobId));
       }
     }
     return new ReplicaCheck(

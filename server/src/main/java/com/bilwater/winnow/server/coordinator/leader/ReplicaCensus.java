@@ -84,7 +84,7 @@ final class ReplicaCensus {
         result.holderIds().stream().filter(workerId -> !targets.isRetaining(workerId)).toList();
     if (absentIds.isEmpty()
         && result.minReplicaCount() >= StoredResult.TARGET_REPLICA_COUNT
-        && job.getReason() == null) {
+        && job.getLoss() == null) {
       return 0;
     }
     Counts counts = getCounts(job);
@@ -101,7 +101,7 @@ final class ReplicaCensus {
               .count();
     }
     // The holders of a lost block may be up, and yet not answer.
-    return Math.max(counts.underReplicatedBlockCount, job.getReason() == null ? 0 : 1);
+    return Math.max(counts.underReplicatedBlockCount, job.getLoss() == null ? 0 : 1);
   }
 
   void forgetDeletedJobs() {

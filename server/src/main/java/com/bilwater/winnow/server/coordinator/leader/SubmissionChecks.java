@@ -8,10 +8,12 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.formats.source.S3Location;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What can be decided about a submission before any input is read. */
@@ -140,6 +142,15 @@ final class SubmissionChecks {
         "max_input_fraction",
         fraction,
         "above 0 and at most the cluster's fraction of " + clusterFraction);
+    String output = spec.output();
+    if (output != null) {
+      S3Location.validateOutput(output);
+      requireValid(
+          !S3Location.isUnderRoots(output, List.of(spec.input())),
+          "output",
+          "'" + output + "'",
+          "outside the input " + spec.input());
+    }
     WorkerPartMode.parseMode(spec.inputOptions());
     algorithm.validateSpec(spec);
   }

@@ -3,16 +3,13 @@ package com.bilwater.winnow.server.coordinator.leader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
-import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
@@ -170,10 +167,6 @@ final class WorkerRequestHandler {
   }
 
   private CatalogMessage.PublishedResult createPublishedResult(long jobId) {
-    ResultManifest manifest = catalog.getResult(jobId).decodeManifest();
-    JobEntry job = catalog.getJob(jobId);
-    long recordCount = Objects.requireNonNull(job.execution().acceptance()).input().recordCount();
-    return new CatalogMessage.PublishedResult(
-        manifest, RecordCap.computeTotalRecords(job.submission().maxInputFraction(), recordCount));
+    return catalog.getJob(jobId).describeResult(catalog.getResult(jobId));
   }
 }

@@ -15,7 +15,8 @@ final class RetryPolicy {
   /** Delays the next attempt of {@code task}, or sets its failure once the budget is used up. */
   static void recordFailure(
       Task task, WorkerState worker, Reason reason, long now, long waitTimeoutMillis) {
-    if (reason.code() == ErrorCode.INPUT_THROTTLED) {
+    if (reason.code() == ErrorCode.INPUT_THROTTLED
+        || reason.code() == ErrorCode.OUTPUT_UNWRITABLE) {
       task.firstThrottledMillis = Math.min(task.firstThrottledMillis, now);
       task.failureWeight +=
           now - task.firstThrottledMillis >= waitTimeoutMillis ? FAILURE_BUDGET : 0;
@@ -54,7 +55,7 @@ final class RetryPolicy {
           DRIVER_FAILED ->
           1;
       // Retried until the wait timeout.
-      case INPUT_THROTTLED -> 0;
+      case INPUT_THROTTLED, OUTPUT_UNWRITABLE -> 0;
       case TASK_FAILED, INCOMPATIBLE_VERSION -> FAILURE_BUDGET / 10;
       case INTERNAL_ERROR, INPUT_UNREADABLE -> FAILURE_BUDGET / 4;
       default -> FAILURE_BUDGET;

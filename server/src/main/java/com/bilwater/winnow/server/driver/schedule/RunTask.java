@@ -11,7 +11,6 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.BlockRange;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,15 +81,8 @@ public sealed class RunTask extends Task permits DigestTask {
 
   @Override
   protected Map<WorkerState, Long> getLocalBytes() {
-    Map<WorkerState, Long> localBytes = new LinkedHashMap<>();
-    for (Run run : inputs.unpackRuns()) {
-      for (BlockRange range : lineage.getRanges(run)) {
-        for (WorkerState holder : range.block().getHolders()) {
-          localBytes.merge(holder, range.estimateBytes(), Long::sum);
-        }
-      }
-    }
-    return localBytes;
+    return BlockRange.sumBytesByHolder(
+        inputs.unpackRuns().stream().flatMap(run -> lineage.getRanges(run).stream()));
   }
 
   @Override

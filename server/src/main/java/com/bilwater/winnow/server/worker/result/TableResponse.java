@@ -59,7 +59,7 @@ final class TableResponse {
       byteCount = measureCsv(firstRow, rowCount);
     }
     RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
-    writeCsv(reader, firstRow, startResponse(reader, "text/csv; charset=utf-8", byteCount));
+    writeCsv(reader, firstRow, startResponse(reader, ResultFormat.CSV.getContentType(), byteCount));
   }
 
   private long measureCsv(long firstRow, long rowCount) throws IOException {
@@ -103,7 +103,7 @@ final class TableResponse {
    */
   void sendParquet(long maxBufferedRowCount, boolean hasTrailer) throws IOException {
     RecordReader reader = session.openRows(0, table.recordCount(), 0, 2);
-    OutputStream body = startResponse(reader, "application/vnd.apache.parquet", -1);
+    OutputStream body = startResponse(reader, ResultFormat.PARQUET.getContentType(), -1);
     DigestSink fileDigest = new DigestSink();
     DigestSink csvDigest = new DigestSink();
     csvDigest.write(CsvWriter.encodeHeader(table.columns()));

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
@@ -19,6 +20,7 @@ import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.storage.TaskOutputWriter;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import com.bilwater.winnow.server.worker.result.DigestCheckpoints;
+import com.bilwater.winnow.server.worker.result.ObjectExporter;
 import com.bilwater.winnow.server.worker.result.TableDigester;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,7 @@ public final class WorkExecutor implements AttemptExecutor {
   private final AlgorithmRegistry algorithms;
   private final StorageService storage;
   private final InputStore inputStore;
+  private final S3OutputStore outputStore;
   private final InputLister lister;
   private final RpcClient<Message> client;
   private final ParallelLoops loops;
@@ -38,6 +41,7 @@ public final class WorkExecutor implements AttemptExecutor {
       AlgorithmRegistry algorithms,
       StorageService storage,
       InputStore inputStore,
+      S3OutputStore outputStore,
       RpcClient<Message> client,
       MemoryBudget budget) {
     this.client = client;
@@ -45,6 +49,7 @@ public final class WorkExecutor implements AttemptExecutor {
     this.algorithms = algorithms;
     this.storage = storage;
     this.inputStore = inputStore;
+    this.outputStore = outputStore;
     this.lister = new InputLister(inputStore, budget.heapBytes());
     this.loops = new ParallelLoops(budget.coreCount());
   }
@@ -54,6 +59,7 @@ public final class WorkExecutor implements AttemptExecutor {
     return switch (attempt.work()) {
       case TaskWork.Compute _ -> attempt.memoryBytes();
       case TaskWork.ListInput _ -> 0;
+      case TaskWork.WriteObject work -> ObjectExporter.getMemoryBytes(work.operation());
       case TaskWork.ChecksumSplits _ -> ChecksumTask.BUFFER_BYTES;
       case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work.files());
       case TaskWork.CountRecords work -> getReadMemoryBytes(work.inspection(), work.splits());
@@ -117,6 +123,14 @@ public final class WorkExecutor implements AttemptExecutor {
                       loops,
                       getRuns(work.inputs()),
                       getRuns(work.broadcast())));
+      case TaskWork.WriteObject work ->
+          new ObjectExporter(
+                  work.location(),
+                  outputStore.openObject(work.location(), context::checkCancellation),
+                  session,
+                  memory,
+                  context.getAttempt().bufferedRecords())
+              .executeOperation(work.operation());
       case TaskWork.ListInput work -> lister.listInput(work);
       case TaskWork.ChecksumSplits work ->
           new ChecksumTask(context, inputStore, memory).checksumSplits(work);

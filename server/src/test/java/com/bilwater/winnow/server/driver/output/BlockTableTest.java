@@ -49,7 +49,7 @@ class BlockTableTest {
                 });
     JobAssignment assignment =
         new JobAssignment(
-            new JobLease(1, 1), null, 1, 1, null, List.of(), JobCounters.ZERO, Map.of());
+            new JobLease(1, 1), null, 1, 1, null, List.of(), JobCounters.ZERO, Map.of(), null);
     return new DriverContext(assignment, environment, DriverSettings.DEFAULTS, () -> {});
   }
 }

@@ -1,0 +1,293 @@
+package com.bilwater.winnow.formats.source;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.github.davidmoten.aws.lw.client.ResponseInputStream;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that write one object.
+ *
+ * <p>Each method retries transient failures, and then throws {@code OUTPUT_UNWRITABLE}. A rejected
+ * request gives {@code OUTPUT_NOT_ALLOWED}. {@code OUTPUT_CHANGED} means that the upload has ended,
+ * or that the object has been replaced.
+ */
+public final class S3ObjectWriter {
+  /** S3's minimum for each part but the last. */
+  public static final long MIN_PART_BYTES = 5 << 20;
+
+  private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
+  private static final int MAX_RESPONSE_BYTES = 2 << 20;
+  private static final int NOT_FOUND = HttpURLConnection.HTTP_NOT_FOUND;
+  private static final int NOT_IMPLEMENTED = HttpURLConnection.HTTP_NOT_IMPLEMENTED;
+  private static final Set<Integer> CHANGE_STATUSES =
+      Set.of(NOT_FOUND, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED);
+
+  /** An existing object. {@code digest} is that of its table if a job wrote it, or else empty. */
+  public record StoredObject(String entityTag, String digest) {}
+
+  /** A part that S3 has received in full. */
+  public record StoredPart(int partNumber, long byteCount, String entityTag) {}
+
+  private record Response(int status, String body, Function<String, Optional<String>> headers) {
+    XmlElement parseBody() {
+      return XmlElement.parse(body.strip(), false);
+    }
+  }
+
+  @FunctionalInterface
+  private interface Operation<T> {
+    T runOperation(S3Client client) throws IOException;
+  }
+
+  private final Supplier<S3Client> clientFactory;
+  private final S3Location location;
+  private final Runnable cancellationCheck;
+
+  S3ObjectWriter(
+      Supplier<S3Client> clientFactory, S3Location location, Runnable cancellationCheck) {
+    this.clientFactory = clientFactory;
+    this.location = location;
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  public Optional<StoredObject> findObject() {
+    return runWithRetries(this::findObject);
+  }
+
+  private Optional<StoredObject> findObject(S3Client client) throws IOException {
+    Response response = sendRequest(client, "HEAD", Map.of(), Map.of(), null, Set.of(NOT_FOUND));
+    return response.status() == NOT_FOUND
+        ? Optional.empty()
+        : Optional.of(
+            new StoredObject(
+                response.headers().apply("ETag").orElseThrow(),
+                response.headers().apply(DIGEST_HEADER).orElse("")));
+  }
+
+  /** Returns the id of a new upload, whose object will have {@code digest} in its metadata. */
+  public String createUpload(String contentType, String digest) {
+    Map<String, String> headers = Map.of("content-type", contentType, DIGEST_HEADER, digest);
+    return runWithRetries(
+        client ->
+            sendRequest(client, "POST", Map.of("uploads", ""), headers, createPayload(""), Set.of())
+                .parseBody()
+                .content("UploadId"));
+  }
+
+  /** Returns the parts in ascending order, or nothing if the upload was completed or aborted. */
+  public Optional<List<StoredPart>> listParts(String uploadId) {
+    return runWithRetries(client -> listParts(client, uploadId));
+  }
+
+  private Optional<List<StoredPart>> listParts(S3Client client, String uploadId)
+      throws IOException {
+    List<StoredPart> parts = new ArrayList<>();
+    Map<String, String> query = new HashMap<>(Map.of("uploadId", uploadId));
+    while (true) {
+      Response response = sendRequest(client, "GET", query, Map.of(), null, Set.of(NOT_FOUND));
+      if (response.status() == NOT_FOUND) {
+        return Optional.empty();
+      }
+      XmlElement page = response.parseBody();
+      for (XmlElement part : page.childrenWithName("Part")) {
+        parts.add(
+            new StoredPart(
+                Integer.parseInt(part.content("PartNumber")),
+                Long.parseLong(part.content("Size")),
+                part.content("ETag")));
+      }
+      // Some servers omit this element from a complete listing.
+      if (page.childrenWithName("IsTruncated").stream()
+          .noneMatch(flag -> Boolean.parseBoolean(flag.content()))) {
+        parts.sort(Comparator.comparingInt(StoredPart::partNumber));
+        return Optional.of(parts);
+      }
+      String marker = page.content("NextPartNumberMarker");
+      if (marker.equals(query.put("part-number-marker", marker))) {
+        throw new IOException("the listing of parts does not advance");
+      }
+    }
+  }
+
+  /** Stores a part. Repeating this with the same payload changes no byte of the object. */
+  public void uploadPart(String uploadId, int partNumber, Payload payload) {
+    Map<String, String> query =
+        Map.of("partNumber", Integer.toString(partNumber), "uploadId", uploadId);
+    Map<String, String> headers = Map.of("content-type", "application/octet-stream");
+    AtomicBoolean attempted = new AtomicBoolean();
+    runWithRetries(
+        client -> {
+          // A server may reject a part by closing the connection. A small request learns the
+          // reason, or the bucket's region.
+          if ((attempted.getAndSet(true) && listParts(client, uploadId).isEmpty())
+              || sendRequest(client, "PUT", query, headers, payload, Set.of(NOT_FOUND)).status()
+                  == NOT_FOUND) {
+            throw createChangeFailure();
+          }
+          return true;
+        });
+  }
+
+  /**
+   * Makes the object appear, unless another one has been written since the upload began.
+   *
+   * @param partSizes the size that each part must have
+   * @param previousEntityTag the tag of the object that may be replaced, or empty for none
+   */
+  public void completeUpload(String uploadId, long[] partSizes, String previousEntityTag) {
+    runWithRetries(
+        client -> {
+          // The tags are listed here, because a repeated part may have got a new one.
+          List<StoredPart> parts =
+              listParts(client, uploadId).orElseThrow(this::createChangeFailure);
+          // This comparison also protects the objects of a server that ignores the condition.
+          Optional<String> entityTag = findObject(client).map(StoredObject::entityTag);
+          if (!Arrays.equals(parts.stream().mapToLong(StoredPart::byteCount).toArray(), partSizes)
+              || !entityTag.orElse(previousEntityTag).equals(previousEntityTag)) {
+            throw createChangeFailure();
+          }
+          Map<String, String> condition =
+              entityTag.map(tag -> Map.of("if-match", tag)).orElse(Map.of("if-none-match", "*"));
+          Response response = sendCompletion(client, uploadId, parts, condition);
+          if (response.status() == NOT_IMPLEMENTED) {
+            response = sendCompletion(client, uploadId, parts, Map.of());
+          }
+          if (CHANGE_STATUSES.contains(response.status())) {
+            throw createChangeFailure();
+          }
+          // S3 sends status 200 before it knows the outcome.
+          if (!response.parseBody().name().equals("CompleteMultipartUploadResult")) {
+            throw new IOException(
+                "the completion failed with " + S3Client.findErrorCode(response.body()));
+          }
+          return true;
+        });
+  }
+
+  private Response sendCompletion(
+      S3Client client, String uploadId, List<StoredPart> parts, Map<String, String> condition)
+      throws IOException {
+    StringBuilder body = new StringBuilder("<CompleteMultipartUpload>");
+    for (StoredPart part : parts) {
+      body.append(
+          "<Part><PartNumber>%s</PartNumber><ETag>%s</ETag></Part>"
+              .formatted(
+                  part.partNumber(), part.entityTag().replace("&", "&amp;").replace("<", "&lt;")));
+    }
+    Map<String, String> headers = new HashMap<>(condition);
+    headers.put("content-type", "application/xml");
+    Set<Integer> expectedStatuses = new HashSet<>(CHANGE_STATUSES);
+    // Status 400 reports a part whose tag has changed since it was listed.
+    expectedStatuses.addAll(List.of(NOT_IMPLEMENTED, HttpURLConnection.HTTP_BAD_REQUEST));
+    return sendRequest(
+        client,
+        "POST",
+        Map.of("uploadId", uploadId),
+        headers,
+        createPayload(body + "</CompleteMultipartUpload>"),
+        expectedStatuses);
+  }
+
+  /** Deletes the parts of an upload, unless it has already ended. */
+  public void abortUpload(String uploadId) {
+    runWithRetries(
+        client ->
+            sendRequest(
+                client, "DELETE", Map.of("uploadId", uploadId), Map.of(), null, Set.of(NOT_FOUND)));
+  }
+
+  /** Creates or replaces a small object in one request. */
+  public void putObject(String contentType, String text) {
+    runWithRetries(
+        client ->
+            sendRequest(
+                client,
+                "PUT",
+                Map.of(),
+                Map.of("content-type", contentType),
+                createPayload(text),
+                Set.of()));
+  }
+
+  /** Deletes the object if it exists. */
+  public void deleteObject() {
+    runWithRetries(client -> sendRequest(client, "DELETE", Map.of(), Map.of(), null, Set.of()));
+  }
+
+  private static Payload createPayload(String text) {
+    return Payload.measureContent(output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  public WinnowException createChangeFailure() {
+    return new WinnowException(
+        ErrorCode.OUTPUT_CHANGED,
+        "Another writer has replaced %s or ended its upload; give each job its own --output"
+            .formatted(location.formatLocation()));
+  }
+
+  private Response sendRequest(
+      S3Client client,
+      String method,
+      Map<String, String> query,
+      Map<String, String> headers,
+      @Nullable Payload payload,
+      Set<Integer> expectedStatuses)
+      throws IOException {
+    cancellationCheck.run();
+    S3Request request = new S3Request(method, location.key(), query, headers, payload);
+    try (ResponseInputStream response = client.openResponse(request, expectedStatuses)) {
+      return new Response(
+          response.statusCode(),
+          new String(response.readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.UTF_8),
+          response::header);
+    }
+  }
+
+  private <T> T runWithRetries(Operation<T> operation) {
+    try {
+      S3Client client = clientFactory.get();
+      return client.runWithRetries(
+          () -> {
+            try {
+              return operation.runOperation(client);
+            } catch (XmlParseException | NoSuchElementException | NumberFormatException e) {
+              throw new IOException("the response is truncated or malformed: " + e.getMessage(), e);
+            }
+          });
+    } catch (IOException e) {
+      throw new WinnowException(
+          ErrorCode.OUTPUT_UNWRITABLE,
+          "Cannot write %s: %s; check the S3 endpoint and the workers' network"
+              .formatted(location.formatLocation(), e.getMessage()),
+          e);
+    } catch (WinnowException e) {
+      // The client reports failures with the codes of an input.
+      throw switch (e.getCode()) {
+        case INPUT_THROTTLED ->
+            new WinnowException(ErrorCode.OUTPUT_UNWRITABLE, e.getReason().message(), e);
+        case INPUT_NOT_ALLOWED, INPUT_NOT_FOUND, INPUT_UNREADABLE ->
+            new WinnowException(ErrorCode.OUTPUT_NOT_ALLOWED, e.getReason().message(), e);
+        default -> e;
+      };
+    }
+  }
+}

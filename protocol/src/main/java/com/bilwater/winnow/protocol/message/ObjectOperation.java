@@ -1,0 +1,47 @@
+package com.bilwater.winnow.protocol.message;
+
+import com.bilwater.winnow.core.data.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One step of writing a table to an object. Every step can be repeated. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface ObjectOperation {
+  /** Fails unless the worker could write the object, and leaves it unchanged. */
+  record CheckAccess() implements ObjectOperation {}
+
+  /**
+   * Resumes {@code loggedUpload} if possible, and otherwise creates an upload. The summary is an
+   * {@link UploadState}.
+   */
+  record OpenUpload(String digest, @Nullable ObjectUpload loggedUpload)
+      implements ObjectOperation {}
+
+  /** The upload and the parts that it has. It is null if the object has already been written. */
+  record UploadState(@Nullable ObjectUpload upload, List<Integer> storedPartNumbers) {}
+
+  /**
+   * Formats {@code rows} as one part. The summary is a {@link PartSummary}.
+   *
+   * @param partNumber counts from 1
+   * @param stored whether the upload has the part, so that only its summary is needed
+   * @param precedingLayouts for the last part of a Parquet file, those of the earlier parts
+   */
+  record WritePart(
+      ObjectUpload upload,
+      int partNumber,
+      boolean stored,
+      List<Column> columns,
+      List<BlockSlice> rows,
+      @Nullable List<byte[]> precedingLayouts)
+      implements ObjectOperation {}
+
+  /** The size of a part, and its {@code layout}, which is opaque to the driver. */
+  record PartSummary(long byteCount, byte[] layout) {}
+
+  /** Makes the object appear. */
+  record CompleteUpload(ObjectUpload upload, long[] partSizes) implements ObjectOperation {}
+
+  /** Deletes the parts if it can, and never fails. */
+  record AbortUpload(ObjectUpload upload) implements ObjectOperation {}
+}

@@ -1,0 +1,107 @@
+package com.bilwater.winnow.server.driver.export;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.driver.output.BlockRange;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import java.util.List;
+import java.util.Map;
+
+/** Applies one operation to an object, on any worker. */
+public final class ObjectTask extends Task {
+  /** Another worker may have newer credentials. */
+  private static final int MAX_REJECTION_COUNT = 3;
+
+  /** Creates the operation of an attempt, given the task's rows and their present holders. */
+  interface OperationFactory {
+    ObjectOperation createOperation(List<BlockSlice> rows);
+  }
+
+  private final DriverContext context;
+  private final String location;
+  private final List<BlockRange> rows;
+  private final OperationFactory factory;
+
+  /** Creates a task and adds it to {@code stage}. */
+  ObjectTask(
+      Stage stage,
+      DriverContext context,
+      String location,
+      List<BlockRange> rows,
+      OperationFactory factory) {
+    super(stage);
+    this.context = context;
+    this.location = location;
+    this.rows = rows;
+    this.factory = factory;
+    stage.tasks.add(this);
+  }
+
+  /** Returns a stage whose only task applies {@code operation}, which reads no rows. */
+  public static Stage createStage(
+      String name, DriverContext context, String location, ObjectOperation operation) {
+    return new ObjectTask(
+            new Stage(name, Stage.Output.NONE), context, location, List.of(), _ -> operation)
+        .stage;
+  }
+
+  static void reportMissingBlock(DriverContext context, long blockId) {
+    context.reportWait(ErrorCode.RESULT_LOST, "a replica of result block " + blockId);
+  }
+
+  @Override
+  protected Resources getResources(RecordCap cap) {
+    return rows.isEmpty() ? new Resources(0, 0, 1) : Resources.createStreaming(cap);
+  }
+
+  @Override
+  protected long getWorkBytes() {
+    return rows.stream().mapToLong(BlockRange::estimateBytes).sum();
+  }
+
+  @Override
+  protected boolean prepareInputs() {
+    for (BlockRange range : rows) {
+      if (!range.block().isAvailable()) {
+        reportMissingBlock(context, range.block().getId());
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  protected Map<WorkerState, Long> getLocalBytes() {
+    return BlockRange.sumBytesByHolder(rows.stream());
+  }
+
+  @Override
+  public List<WorkerState> getRequiredWorkers() {
+    return List.of();
+  }
+
+  @Override
+  protected boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
+    return code == ErrorCode.OUTPUT_NOT_ALLOWED && getFailedWorkers().size() < MAX_REJECTION_COUNT;
+  }
+
+  @Override
+  protected TaskWork createWork(WorkerState worker) {
+    return new TaskWork.WriteObject(
+        location,
+        factory.createOperation(
+            rows.stream().map(range -> range.toSlice(range.block().getAddresses())).toList()));
+  }
+
+  @Override
+  protected TaskOutput acceptOutput(TaskOutput attemptOutput) {
+    return attemptOutput;
+  }
+}

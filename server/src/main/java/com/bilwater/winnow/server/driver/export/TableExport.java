@@ -1,0 +1,219 @@
+package com.bilwater.winnow.server.driver.export;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ObjectOperation.PartSummary;
+import com.bilwater.winnow.protocol.message.ObjectOperation.UploadState;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.BlockRange;
+import com.bilwater.winnow.server.driver.output.BlockTable;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one table as one multipart upload: it opens the upload, logs it, has the workers write the
+ * parts, and completes it.
+ *
+ * <p>Only a logged upload gets parts, and S3 completes an upload once. So a stale driver can at
+ * most repeat what its successor does, with the same bytes.
+ */
+public final class TableExport {
+  private static final String STAGE_NAME = "exporting";
+
+  /** Opening the upload again tells whether it was completed, aborted or overtaken. */
+  private static final int MAX_OPEN_COUNT = 4;
+
+  private enum Step {
+    OPEN,
+    LOG,
+    WRITE_PARTS,
+    COMPLETE,
+    ABORT,
+    FINISHED
+  }
+
+  private final DriverContext context;
+  private final TaskScheduler scheduler;
+  private final ResultManifest.Table table;
+  private final String location;
+  private final ResultFormat format;
+  private final List<List<BlockRange>> parts;
+  private final List<PartSummary> writtenParts = new ArrayList<>();
+  private @Nullable ObjectUpload upload;
+  private Set<Integer> storedPartNumbers = Set.of();
+  private Step step = Step.OPEN;
+  private Stage stage;
+  private int openCount;
+  private @Nullable WinnowException failure;
+
+  private TableExport(
+      DriverContext context,
+      TaskScheduler scheduler,
+      ResultManifest.Table table,
+      List<BlockRange> rows) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.table = table;
+    location =
+        ResultTable.formatLocation(
+            requireNonNull(context.assignment.spec().output()), table.name());
+    format = ResultFormat.fromLocation(location);
+    parts = PartPlanner.planParts(rows, table.columns().size());
+    upload = requireNonNull(context.assignment.export()).uploadsByTable().get(table.name());
+    stage = new Stage(STAGE_NAME, Stage.Output.NONE);
+    openUpload();
+  }
+
+  /** Starts the export, or returns null while no worker has reported one of the table's blocks. */
+  public static @Nullable TableExport startExport(
+      DriverContext context,
+      TaskScheduler scheduler,
+      BlockTable blocks,
+      ResultManifest.Table table) {
+    List<BlockRange> rows = new ArrayList<>();
+    for (BlockSlice slice : table.slices()) {
+      Block block = blocks.findBlock(slice.blockId());
+      if (block == null) {
+        ObjectTask.reportMissingBlock(context, slice.blockId());
+        return null;
+      }
+      rows.add(new BlockRange(block, slice.firstRecord(), slice.recordCount()));
+    }
+    return new TableExport(context, scheduler, table, rows);
+  }
+
+  public Stage getCurrentStage() {
+    return stage;
+  }
+
+  /** Returns whether the object is complete. A failure is thrown after the upload is aborted. */
+  public boolean advanceExport() {
+    if (step == Step.ABORT && stage.checkFinished()) {
+      throw requireNonNull(failure);
+    }
+    try {
+      if (stage.checkFinished()) {
+        finishStep();
+      }
+    } catch (WinnowException e) {
+      if (upload == null || step == Step.ABORT) {
+        throw e;
+      }
+      if (e.getCode() == ErrorCode.OUTPUT_CHANGED
+          && step != Step.OPEN
+          && openCount < MAX_OPEN_COUNT) {
+        openUpload();
+      } else {
+        failure = e;
+        startOperation(Step.ABORT, new ObjectOperation.AbortUpload(upload));
+      }
+    }
+    return step == Step.FINISHED;
+  }
+
+  private void finishStep() {
+    switch (step) {
+      case OPEN -> resumeUpload(stage.tasks.getFirst().decodeSummary(UploadState.class));
+      case WRITE_PARTS -> {
+        stage.tasks.forEach(task -> writtenParts.add(task.decodeSummary(PartSummary.class)));
+        if (writtenParts.size() < parts.size()) {
+          writeParts();
+        } else {
+          completeUpload();
+        }
+      }
+      case COMPLETE -> step = Step.FINISHED;
+      case LOG, ABORT, FINISHED -> {}
+    }
+  }
+
+  private void openUpload() {
+    openCount++;
+    writtenParts.clear();
+    startOperation(Step.OPEN, new ObjectOperation.OpenUpload(table.digest(), upload));
+  }
+
+  private void resumeUpload(UploadState state) {
+    ObjectUpload openUpload = state.upload();
+    storedPartNumbers = Set.copyOf(state.storedPartNumbers());
+    if (openUpload == null) {
+      step = Step.FINISHED;
+    } else if (openUpload.equals(upload)) {
+      context.logEvent(
+          "resumes the upload of %s with %d of %d parts"
+              .formatted(location, storedPartNumbers.size(), parts.size()));
+      writeParts();
+    } else {
+      step = Step.LOG;
+      upload = openUpload;
+      context.commitEntry(
+          new CatalogMessage.RecordUpload(context.lease, table.name(), openUpload),
+          () -> context.runAction(this::writeParts));
+    }
+  }
+
+  /** Starts every part that can be written. A Parquet file's last part has to follow the others. */
+  private void writeParts() {
+    ObjectUpload loggedUpload = requireNonNull(upload);
+    boolean parquet = format == ResultFormat.PARQUET;
+    boolean writesFooter = parquet && writtenParts.size() == parts.size() - 1;
+    List<byte[]> layouts =
+        writesFooter ? writtenParts.stream().map(PartSummary::layout).toList() : null;
+    Stage partStage = new Stage(STAGE_NAME, Stage.Output.NONE);
+    for (int index = writtenParts.size();
+        index < parts.size() - (parquet && !writesFooter ? 1 : 0);
+        index++) {
+      int partNumber = index + 1;
+      boolean stored = storedPartNumbers.contains(partNumber);
+      var _ =
+          new ObjectTask(
+              partStage,
+              context,
+              location,
+              parts.get(index),
+              rows ->
+                  new ObjectOperation.WritePart(
+                      loggedUpload, partNumber, stored, table.columns(), rows, layouts));
+    }
+    startStep(Step.WRITE_PARTS, partStage);
+  }
+
+  private void completeUpload() {
+    long[] partSizes = writtenParts.stream().mapToLong(PartSummary::byteCount).toArray();
+    long byteCount = Arrays.stream(partSizes).sum();
+    if (format == ResultFormat.CSV && byteCount != table.csvBytes()) {
+      throw new WinnowException(
+          ErrorCode.NONDETERMINISTIC_TASK,
+          "The parts of %s have %d bytes, but the published table has %d"
+              .formatted(location, byteCount, table.csvBytes()));
+    }
+    startOperation(
+        Step.COMPLETE, new ObjectOperation.CompleteUpload(requireNonNull(upload), partSizes));
+  }
+
+  private void startOperation(Step nextStep, ObjectOperation operation) {
+    startStep(nextStep, ObjectTask.createStage(STAGE_NAME, context, location, operation));
+  }
+
+  private void startStep(Step nextStep, Stage nextStage) {
+    step = nextStep;
+    stage = nextStage;
+    scheduler.submitStage(nextStage);
+    context.requestAdvance();
+  }
+}

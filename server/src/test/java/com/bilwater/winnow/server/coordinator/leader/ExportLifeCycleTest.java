@@ -1,0 +1,95 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The catalog's states between the publication of a job with an output and its end. */
+class ExportLifeCycleTest {
+  private static final ObjectUpload UPLOAD = new ObjectUpload("id", "tag");
+
+  private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
+  private long jobId;
+  private JobLease publisherLease;
+
+  @BeforeEach
+  void publishResult() {
+    jobId = cluster.submitJob("'output': 's3://bucket/a.csv', 'timeout_seconds': 5,");
+    publisherLease = cluster.getLease(jobId);
+    cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(publisherLease));
+    cluster.sendAcknowledged(CoordinatorFixtures.createPublication(publisherLease, "a", "b", "c"));
+    cluster.advanceTime(500);
+  }
+
+  @Test
+  void onlyTheCurrentDriverLogsAnUploadOrEndsTheJob() throws IOException {
+    assertEquals(
+        ErrorCode.STALE_EPOCH,
+        cluster.sendRejected(new CatalogMessage.RecordUpload(publisherLease, "result", UPLOAD)));
+    assertEquals(
+        ErrorCode.STALE_EPOCH,
+        cluster.sendRejected(new CatalogMessage.FinishExport(publisherLease, JobCounters.ZERO)));
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", UPLOAD));
+    cluster.commitRecord(new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.CANCELLED, "")));
+    cluster.failOver();
+    cluster.advanceTime(10_000);
+
+    assertEquals(JobState.EXPORTING, cluster.getStatus(jobId).state());
+    assertNull(cluster.getStatus(jobId).result().tables().getFirst().location());
+    assertNull(cluster.findRetirement(jobId));
+    assertEquals(
+        Map.of("result", UPLOAD),
+        cluster.catalog.getJob(jobId).createAssignment().export().uploadsByTable());
+
+    Message finish = new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO);
+    cluster.sendAcknowledged(finish);
+    cluster.sendAcknowledged(finish);
+    assertEquals(JobState.SUCCEEDED, cluster.getStatus(jobId).state());
+    assertEquals(
+        "s3://bucket/a.csv", cluster.getStatus(jobId).result().tables().getFirst().location());
+  }
+
+  @Test
+  void failedExportKeepsItsReasonAndItsRepairedResult() {
+    Reason reason = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");
+    cluster.sendAcknowledged(
+        new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO));
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(5_000);
+
+    assertEquals(JobState.FAILED, cluster.getStatus(jobId).state());
+    assertEquals(reason, cluster.getStatus(jobId).reason());
+    assertThat(cluster.catalog.getResult(jobId).holderIds()).contains("b", "c", "d");
+  }
+
+  @Test
+  void refusesAnOutputInsideTheInput() {
+    JobSpec spec =
+        JobSpec.builder("test", "s3://bucket/edges").output("s3://bucket/edges/part-1.csv").build();
+    assertThatThrownBy(
+            () ->
+                SubmissionChecks.validateSpec(
+                    spec, CoordinatorFixtures.ALGORITHMS.getAlgorithm("test"), 1))
+        .hasMessageContaining("outside the input");
+  }
+}
