@@ -21,6 +21,7 @@ import com.bilwater.winnow.server.coordinator.raft.RaftConfiguration;
 import com.bilwater.winnow.server.coordinator.raft.RaftNetwork;
 import com.bilwater.winnow.server.coordinator.raft.RatisLog;
 import com.bilwater.winnow.server.coordinator.service.CatalogStateMachine;
+import com.bilwater.winnow.server.coordinator.service.CoordinatorHealthAnnouncer;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.coordinator.service.PeerDirectory;
 import com.bilwater.winnow.server.coordinator.service.PeerMessage;
@@ -58,6 +59,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final RaftConfiguration raftConfiguration;
   private final RatisLog log;
   private final CoordinatorService service;
+  private final CoordinatorHealthAnnouncer announcer;
   private final PeerDirectory peers;
   private final RequestRelay relay;
 
@@ -140,15 +142,11 @@ public final class CoordinatorNode implements AutoCloseable {
                 algorithms,
                 workerClient,
                 termination::completeExceptionally));
+    announcer = new CoordinatorHealthAnnouncer(service);
     peers =
         resources.add(
             new PeerDirectory(
-                raftAddresses,
-                index,
-                log,
-                peerClient,
-                this::describeNode,
-                this::checkCoordinatorCount));
+                raftAddresses, index, log, peerClient, this::describeNode, this::observePeer));
 
     new CoordinatorApi(endpoint, service, peers, log, credentials)
         .addRoutes(workerClient, entryParser);
@@ -267,6 +265,12 @@ public final class CoordinatorNode implements AutoCloseable {
         service.isAdmitted(),
         log.findDiskProblem().orElse(null),
         configuration.credentials().getCredentialsId());
+  }
+
+  private void observePeer(PeerMessage.NodeDescription peer, int peerIndex) {
+    checkCoordinatorCount(peer);
+    announcer.recordProblem(peerIndex, peer.diskProblem());
+    announcer.recordProblem(configuration.index(), log.findDiskProblem().orElse(null));
   }
 
   /** A coordinator with an empty directory learns the size of the cluster only from its peers. */

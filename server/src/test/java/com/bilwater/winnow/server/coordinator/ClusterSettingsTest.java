@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
@@ -70,6 +71,8 @@ class ClusterSettingsTest {
     try (var cluster = new CoordinatorCluster(directory, 3, false)) {
       int leader = cluster.waitForLeader();
       int follower = (leader + 1) % 3;
+      String submission = CoordinatorFixtures.createSubmissionJson("unfinished", "");
+      String jobId = cluster.callApi("POST", "/v1/jobs", submission, JobStatus.class).id();
       try (Stream<Path> roots = Files.list(cluster.getDataDirectory(follower).resolve("raft"))) {
         Path probe = roots.findFirst().orElseThrow().resolve("probe");
         Files.deleteIfExists(probe);
@@ -79,6 +82,11 @@ class ClusterSettingsTest {
       cluster.waitForResponse(follower, "GET", "/ready", "Cannot write to");
 
       cluster.waitForResponse(follower, "GET", "/metrics", "degraded{reason=\"Cannot write to");
+      cluster.waitForResponse(
+          leader,
+          "GET",
+          "/v1/jobs/" + jobId + "/events",
+          "coordinator-" + follower + " is degraded: Cannot write to");
       cluster.nodes.remove(follower);
       ClusterStatus.Node node =
           cluster.callApi("GET", "/v1/cluster", "", ClusterStatus.class).nodes().get(follower);

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -30,17 +30,17 @@ public final class PeerDirectory implements AutoCloseable {
   private final Supplier<PeerMessage.NodeDescription> localDescription;
   private final Map<Integer, PeerMessage.NodeDescription> descriptions = new ConcurrentHashMap<>();
   private final Set<Integer> answeringIndexes = ConcurrentHashMap.newKeySet();
-  private final Consumer<PeerMessage.NodeDescription> peerListener;
+  private final ObjIntConsumer<PeerMessage.NodeDescription> peerListener;
   private final ExecutorService pollers = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** Starts polling, and passes each peer's description to {@code peerListener}. */
+  /** Starts polling, and passes each peer's description and index to {@code peerListener}. */
   public PeerDirectory(
       List<String> raftAddresses,
       int localIndex,
       ReplicatedLog log,
       RpcClient<PeerMessage> client,
       Supplier<PeerMessage.NodeDescription> localDescription,
-      Consumer<PeerMessage.NodeDescription> peerListener) {
+      ObjIntConsumer<PeerMessage.NodeDescription> peerListener) {
     this.peerListener = peerListener;
     this.raftAddresses = raftAddresses;
     this.localIndex = localIndex;
@@ -73,7 +73,7 @@ public final class PeerDirectory implements AutoCloseable {
       descriptions.put(index, description);
       answeringIndexes.add(index);
       if (index != localIndex) {
-        peerListener.accept(description);
+        peerListener.accept(description, index);
       }
       return true;
     } catch (TransportException _) {
