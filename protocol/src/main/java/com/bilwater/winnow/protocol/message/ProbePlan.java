@@ -26,8 +26,8 @@ public record ProbePlan(List<String> peerAddresses, boolean large, int intervalM
     return large ? 16 << 20 : 1 << 20;
   }
 
-  /** Workers that share a host also share its cores, so their pings get as long as transfers. */
-  public int getPingTimeoutMillis() {
+  /** Returns the timeout of a ping or transfer, which is longer where workers share cores. */
+  public int getFetchTimeoutMillis() {
     return large ? intervalMillis : getTimeoutMillis();
   }
 

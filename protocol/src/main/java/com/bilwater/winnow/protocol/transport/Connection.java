@@ -96,7 +96,7 @@ final class Connection implements BodyReader, BodyWriter {
     }
     checkMessageLength(messageLength, maxMessageBytes);
     TrafficCounter.RECEIVED_MESSAGES.addCount(1);
-    TrafficCounter.RECEIVED_BYTES.addCount(unreadBodyBytes + HEADER_BYTES + messageLength);
+    TrafficCounter.RECEIVED_BYTES.addCount(HEADER_BYTES + (long) messageLength);
   }
 
   byte getFrameType() {
@@ -138,6 +138,7 @@ final class Connection implements BodyReader, BodyWriter {
     stream.readFully(destination);
     socket.clearDeadline();
     unreadBodyBytes -= byteCount;
+    TrafficCounter.RECEIVED_BYTES.addCount(byteCount);
   }
 
   @Override

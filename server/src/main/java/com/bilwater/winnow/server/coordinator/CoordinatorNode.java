@@ -270,7 +270,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private void observePeer(PeerMessage.NodeDescription peer, int peerIndex) {
     checkCoordinatorCount(peer);
     announcer.recordProblem(peerIndex, peer.diskProblem());
-    announcer.recordProblem(configuration.index(), log.findDiskProblem().orElse(null));
+    announcer.recordProblem(configuration.memberIndex(), log.findDiskProblem().orElse(null));
   }
 
   /** A coordinator with an empty directory learns the size of the cluster only from its peers. */

@@ -74,16 +74,35 @@ class HealthDetectionTest {
   }
 
   @Test
-  void excusesModeratelySlowTransfersAfterHeavyTraffic() {
+  void excusesBriefButNotLastingSlownessAfterHeavyTraffic() {
     startCluster(8, 0);
     getHealth(3).load = new HealthReport.Load(true, 100 << 20, 100 << 20);
     loop.advanceTime(10_000);
     getHealth(3).removeFaults();
     getHealth(3).linkBytesPerMilli = 12_500;
+    loop.scheduleAction(6_000, getHealth(3)::removeFaults);
     expectDegradedWorkers(Set.of());
-
-    getHealth(3).linkBytesPerMilli = 2_000;
+    getHealth(3).linkBytesPerMilli = 12_500;
     expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @Test
+  void findsASaturatedLinkThatDelaysHeartbeats() {
+    startCluster(8, 0);
+    WorkerFault.SLOW_LINK.injectInto(getHealth(3));
+    cluster.network.delayRule = (source, _, _) -> source.equals("worker-3") ? 800 : 0;
+    expectDegradedWorkers(Set.of("worker-3"));
+  }
+
+  @Test
+  void excusesLossAtABusyReceiverButNotAtABusySender() {
+    startCluster(16, 0);
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      worker.health.load = new HealthReport.Load(true, 100 << 20, 100 << 20);
+    }
+    IntStream.range(0, 3).forEach(index -> getHealth(index).inboundLossShare = 0.1);
+    getHealth(9).outboundLossShare = 0.1;
+    expectDegradedWorkers(Set.of("worker-9"));
   }
 
   @Test

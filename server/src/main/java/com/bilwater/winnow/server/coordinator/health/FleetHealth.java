@@ -56,12 +56,21 @@ public final class FleetHealth {
     this.table = table;
   }
 
-  public void recordReport(WorkerInfo info, HealthReport report, long nowMillis) {
+  /**
+   * Records a heartbeat's report, and whether the worker has {@code stalled} by its own measure.
+   */
+  public void recordReport(WorkerInfo info, HealthReport report, boolean stalled, long nowMillis) {
     ObservedWorker worker = findWorker(info);
     if (worker == null) {
       return;
     }
     worker.report = report;
+    worker.reportMillis = nowMillis;
+    if (stalled) {
+      worker.stalledUntilMillis = nowMillis + 2L * worker.plan.getTimeoutMillis();
+      worker.sentSamples.clear();
+      worker.receivedSamples.clear();
+    }
     for (HealthReport.Transfer transfer : report.transfers()) {
       ObservedWorker sender = workersByAddress.get(transfer.address());
       if (sender != null) {

@@ -24,9 +24,6 @@ final class LinkAssessment {
   private static final int MAX_SAMPLE_AGE_INTERVALS = 12;
   private static final int MAX_FAULT_SAMPLE_AGE_INTERVALS = 40;
 
-  /** A link that carries this much is busy, and one that carries less while idle is slow. */
-  private static final long HEALTHY_BYTES_PER_SECOND = 20_000_000;
-
   private static final double MIN_LONG_TRANSFER_SLOWDOWN = 8;
   private static final double MIN_BUSY_SLOWDOWN = 16;
   private static final double MIN_IDLE_SLOWDOWN = 4;
@@ -35,11 +32,16 @@ final class LinkAssessment {
   private static final long WARM_UP_MILLIS = 20_000;
 
   /**
-   * For this long after heavy traffic, only very slow transfers count: healthy machines lag then.
+   * For this long after heavy traffic, moderately slow transfers count only if all samples are
+   * slow: healthy machines lag briefly then.
    */
   private static final long PROVEN_RATE_MILLIS = 300_000;
 
+  /** A worker that has resumed from a pause reports the stall within this time. */
+  private static final long STALL_REPORT_MILLIS = 200;
+
   private double typicalMillis = Double.POSITIVE_INFINITY;
+  private double typicalBytesPerSecond;
 
   void recordTransfer(ObservedWorker sender, ObservedWorker receiver, long millis, long nowMillis) {
     receiver.lastTransferMillis = millis;
@@ -51,7 +53,7 @@ final class LinkAssessment {
         nowMillis - Math.max(sender.firstSeenMillis, receiver.firstSeenMillis) >= WARM_UP_MILLIS;
     double minRateMillis =
         receiver.plan.large()
-            ? byteCount * 1e3 / HEALTHY_BYTES_PER_SECOND
+            ? byteCount * 1e3 / ObservedWorker.HEALTHY_BYTES_PER_SECOND
             : ProbePlan.SLOW_PROBE_MILLIS;
     boolean strict = idle || sender.finding != null || receiver.finding != null;
     double slowdown = (double) millis / typicalMillis;
@@ -73,31 +75,31 @@ final class LinkAssessment {
           millis,
           typicalMillis);
     }
-    boolean excused = sender.isExcused(nowMillis) || receiver.isExcused(nowMillis);
     boolean explainedByPeer =
-        !verySlow && (isCarryingTraffic(sender) || isCarryingTraffic(receiver));
+        !verySlow && (sender.isCarryingTraffic() || receiver.isCarryingTraffic());
     for (ObservedWorker end : List.of(sender, receiver)) {
-      // While the whole fleet is busy, a transfer below the rate shows no recovery.
+      boolean sent = end.equals(sender);
+      ObservedWorker peer = sent ? receiver : sender;
+      // A saturated link delays heartbeats too, so a worker's own silence excuses nothing. While
+      // the whole fleet is busy, a transfer below the rate shows no recovery.
       boolean inconclusive =
           slow
-              ? excused
+              ? peer.isExcused(nowMillis)
+                  || nowMillis < end.stalledUntilMillis
                   || explainedByPeer
-                  || isCarryingTraffic(end)
-                  || (!verySlow && end.finding == null && nowMillis < end.provenRateUntilMillis)
-              : belowRate && end.finding != null && !isCarryingTraffic(end);
+                  || isBusy(end)
+              : belowRate && end.finding != null && !isBusy(end);
       if (!inconclusive) {
-        boolean sent = end.equals(sender);
         addSample(
             sent ? end.sentSamples : end.receivedSamples,
-            new Sample(sent ? receiver : sender, nowMillis, millis, slow));
+            new Sample(peer, nowMillis, millis, slow, verySlow));
       }
     }
   }
 
-  private static boolean isCarryingTraffic(ObservedWorker worker) {
-    HealthReport.Load load = worker.report.load();
-    return Math.max(load.sentBytesPerSecond(), load.receivedBytesPerSecond())
-        >= HEALTHY_BYTES_PER_SECOND;
+  private boolean isBusy(ObservedWorker worker) {
+    return worker.isCarryingTraffic()
+        && (double) worker.getTrafficBytesPerSecond() >= typicalBytesPerSecond / 2;
   }
 
   private static void addSample(Deque<Sample> samples, Sample sample) {
@@ -115,6 +117,9 @@ final class LinkAssessment {
             workers.stream()
                 .mapToDouble(worker -> (double) worker.lastTransferMillis)
                 .filter(millis -> millis >= 0));
+    typicalBytesPerSecond =
+        Baseline.computeBaseline(
+            workers.stream().mapToDouble(worker -> (double) worker.getTrafficBytesPerSecond()));
     List<ObservedWorker> candidates =
         workers.stream()
             .filter(worker -> countSlowSamples(worker) >= MIN_SLOW_SAMPLE_COUNT)
@@ -125,12 +130,17 @@ final class LinkAssessment {
           sample ->
               !findings.containsKey(sample.peer())
                   && sample.peer().finding == null
+                  && sample.timeMillis() + STALL_REPORT_MILLIS <= worker.reportMillis
                   && nowMillis - sample.timeMillis()
                       <= (long)
                               (worker.finding == null
                                   ? MAX_SAMPLE_AGE_INTERVALS
                                   : MAX_FAULT_SAMPLE_AGE_INTERVALS)
                           * worker.plan.intervalMillis();
+      boolean proven = worker.finding == null && nowMillis < worker.provenRateUntilMillis;
+      if (proven && !isAlwaysSlow(worker)) {
+        evidence = evidence.and(sample -> sample.verySlow() || !sample.slow());
+      }
       long millis =
           Math.max(
               measureSlowness(worker.sentSamples, evidence),
@@ -145,10 +155,14 @@ final class LinkAssessment {
       }
     }
     for (ObservedWorker worker : workers) {
-      if (isCarryingTraffic(worker)) {
+      if (worker.isCarryingTraffic()) {
         worker.provenRateUntilMillis = nowMillis + PROVEN_RATE_MILLIS;
       }
     }
+  }
+
+  private static boolean isAlwaysSlow(ObservedWorker worker) {
+    return countSlowSamples(worker) == 2 * MAX_SAMPLE_COUNT;
   }
 
   private static long countSlowSamples(ObservedWorker worker) {

@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.coordinator.health;
 
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,32 +18,34 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds workers whose link loses packets in either direction. Only a sender counts a loss, and it
  * may be the fault of either end. So each worker's worst peer is left out, as are faulty peers.
+ *
+ * <p>A busy receiver drops packets too. So a busy worker is judged only by what it sends, and
+ * without several of its worst peers. See journal/packet-loss.md.
  */
 final class LossAssessment {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
-  private static final double MIN_LOST_SHARE = 0.025;
+  private static final double MIN_LOST_SHARE = 0.02;
   private static final double MIN_LOSS_RATIO = 5;
   private static final int MIN_LOST_COUNT = 3;
 
   /** Longer than one burst of losses stays in the reports. */
   private static final double PERSISTENCE_INTERVALS = HealthReport.Loss.INTERVAL_COUNT + 0.5;
 
-  /** A link that carries this much loses packets to congestion. */
-  private static final long CONGESTED_BYTES_PER_SECOND = 100_000_000;
+  /** The three successors that get its replicas, and one more. */
+  private static final int BUSY_OMITTED_PEER_COUNT = 4;
 
   /** The segments of one direction of a link, and those that were lost with each peer. */
   private static final class Direction {
+    final List<Integer> lostCounts = new ArrayList<>(0);
     long segmentCount;
-    long lostCount;
-    long maxPeerLostCount;
 
-    void addPeerLoss(int peerLostCount) {
-      lostCount += peerLostCount;
-      maxPeerLostCount = Math.max(maxPeerLostCount, peerLostCount);
-    }
-
-    double getLostShare() {
-      long count = lostCount - maxPeerLostCount;
+    double getLostShare(int omittedPeerCount) {
+      long count =
+          lostCounts.stream()
+              .sorted(Comparator.reverseOrder())
+              .skip(omittedPeerCount)
+              .mapToLong(Integer::longValue)
+              .sum();
       return count < MIN_LOST_COUNT ? 0 : (double) count / (double) Math.max(count, segmentCount);
     }
   }
@@ -56,14 +60,10 @@ final class LossAssessment {
         Baseline.computeBaseline(shares.values().stream().mapToDouble(Double::doubleValue));
     shares.forEach(
         (worker, share) -> {
-          HealthReport.Load load = worker.report.load();
-          if (share > 0) {
-            LOG.debug("{} loses {}: {}, {}", worker.info.id(), share, worker.report.loss(), load);
+          boolean lossy = share >= Math.max(MIN_LOST_SHARE, MIN_LOSS_RATIO * typicalShare);
+          if (lossy) {
+            LOG.debug("{} loses {}: {}", worker.info.id(), share, worker.report);
           }
-          boolean lossy =
-              share >= Math.max(MIN_LOST_SHARE, MIN_LOSS_RATIO * typicalShare)
-                  && Math.max(load.sentBytesPerSecond(), load.receivedBytesPerSecond())
-                      < CONGESTED_BYTES_PER_SECOND;
           worker.lossySinceMillis =
               lossy ? Math.min(worker.lossySinceMillis, nowMillis) : Long.MAX_VALUE;
           if (lossy
@@ -100,7 +100,10 @@ final class LossAssessment {
         loss.lostCountsByHost()
             .forEach(
                 (host, count) ->
-                    inboundByHost.computeIfAbsent(host, _ -> new Direction()).addPeerLoss(count));
+                    inboundByHost
+                        .computeIfAbsent(host, _ -> new Direction())
+                        .lostCounts
+                        .add(count));
       }
     }
     Map<ObservedWorker, Double> shares = new LinkedHashMap<>();
@@ -109,12 +112,14 @@ final class LossAssessment {
       Direction outbound = new Direction();
       outbound.segmentCount = loss.sentCount();
       loss.lostCountsByHost()
-          .forEach((host, count) -> outbound.addPeerLoss(faultyHosts.contains(host) ? 0 : count));
-      double share = outbound.getLostShare();
-      for (String host : loss.localHosts()) {
-        share = Math.max(share, Objects.requireNonNull(inboundByHost.get(host)).getLostShare());
+          .forEach(
+              (host, count) -> outbound.lostCounts.add(faultyHosts.contains(host) ? 0 : count));
+      boolean busy = worker.isCarryingTraffic();
+      double share = outbound.getLostShare(busy ? BUSY_OMITTED_PEER_COUNT : 1);
+      for (String host : busy ? Set.<String>of() : loss.localHosts()) {
+        share = Math.max(share, Objects.requireNonNull(inboundByHost.get(host)).getLostShare(1));
       }
-      shares.put(worker, worker.isExcused(nowMillis) ? 0 : share);
+      shares.put(worker, share);
     }
     return shares;
   }

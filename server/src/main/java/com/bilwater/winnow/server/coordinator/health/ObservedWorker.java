@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** What one leader has been told of one worker process, by that worker and by its peers. */
 final class ObservedWorker {
   /** A probe transfer between this worker and {@code peer}. */
-  record Sample(ObservedWorker peer, long timeMillis, long millis, boolean slow) {}
+  record Sample(
+      ObservedWorker peer, long timeMillis, long millis, boolean slow, boolean verySlow) {}
 
   /**
    * Why a worker should be excluded.
@@ -19,6 +20,9 @@ final class ObservedWorker {
    * @param failing whether it cannot work at all, and so is excluded before those that are slow
    */
   record Finding(String reason, boolean failing) {}
+
+  /** A link that carries this much is busy, and one that carries less while idle is slow. */
+  static final long HEALTHY_BYTES_PER_SECOND = 20_000_000;
 
   final WorkerInfo info;
 
@@ -28,7 +32,11 @@ final class ObservedWorker {
   List<ObservedWorker> plannedPeers = List.of();
   ProbePlan plan = ProbePlan.WITHOUT_PEERS;
   HealthReport report = HealthReport.EMPTY;
+  long reportMillis;
   long lastTransferMillis = -1;
+
+  /** Until when a stall that the worker has measured itself explains its slow transfers. */
+  long stalledUntilMillis = Long.MIN_VALUE;
 
   /** Until when failed and slow probes are explained by a stall of the process. */
   long excusedUntilMillis = Long.MIN_VALUE;
@@ -53,6 +61,14 @@ final class ObservedWorker {
     this.info = info;
 
     firstSeenMillis = nowMillis;
+  }
+
+  long getTrafficBytesPerSecond() {
+    return Math.max(report.load().sentBytesPerSecond(), report.load().receivedBytesPerSecond());
+  }
+
+  boolean isCarryingTraffic() {
+    return getTrafficBytesPerSecond() >= HEALTHY_BYTES_PER_SECOND;
   }
 
   boolean isExcused(long nowMillis) {

@@ -103,7 +103,8 @@ final class FailureDetector {
       lastJoinMillis = liveness.heartbeatMillis;
     }
     liveness.heartbeat = heartbeat;
-    health.recordReport(worker.getInfo(), heartbeat.health(), liveness.heartbeatMillis);
+    health.recordReport(
+        worker.getInfo(), heartbeat.health(), heartbeat.slow(), liveness.heartbeatMillis);
     liveness.unresponsive = false;
   }
 

@@ -41,6 +41,9 @@ final class WorkerPartListing {
   /** A worker that is up gets at least this long for each step. */
   private static final long MIN_WAIT_MILLIS = 1000;
 
+  /** The other holders of a skipped worker's parts load twice as much, which takes far longer. */
+  private static final int COMPARISON_WAIT_FACTOR = 3;
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
@@ -135,7 +138,9 @@ final class WorkerPartListing {
     if (stepTimeoutMillis == Long.MAX_VALUE
         && 2 * holders.size() <= workers.getRing().size()
         && 2 * pendingTasks.size() <= Math.max(stage.tasks.size(), 2 * holders.size())) {
-      stepTimeoutMillis = Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis);
+      stepTimeoutMillis =
+          Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis)
+              * (comparison == null ? 1 : COMPARISON_WAIT_FACTOR);
     }
     boolean overdue = elapsedMillis > stepTimeoutMillis;
     boolean skippable = true;

@@ -45,6 +45,7 @@ final class SpeculationPolicy {
   private long nextSpeculationMillis;
   private long nextInputCheckMillis;
   private int checkedDegradationCount;
+  private boolean rerunStarted;
 
   SpeculationPolicy(
       DriverContext context,
@@ -66,21 +67,27 @@ final class SpeculationPolicy {
     nextSpeculationMillis = context.getTimeMillis() + SPECULATION_BACKOFF_MILLIS;
   }
 
+  /** Records that an output is being replaced, which running attempts may be waiting for. */
+  void recordRerun() {
+    rerunStarted = true;
+  }
+
   /**
-   * Recomputes the inputs that attempts of {@code tasks} read from degraded workers, and then has
-   * those attempts duplicated.
+   * Recomputes the inputs that attempts of {@code tasks} read from degraded or silent workers, and
+   * then has those attempts duplicated.
    */
   void checkInputs(Collection<Task> tasks) {
     boolean newlyDegraded = checkedDegradationCount != workers.getDegradationCount();
-    if (!newlyDegraded
-        && (checkedDegradationCount == 0 || context.getTimeMillis() < nextInputCheckMillis)) {
+    if (!newlyDegraded && context.getTimeMillis() < nextInputCheckMillis) {
       return;
     }
+    boolean checksAll = newlyDegraded || rerunStarted;
+    rerunStarted = false;
     checkedDegradationCount = workers.getDegradationCount();
     nextInputCheckMillis = context.getTimeMillis() + INPUT_CHECK_MILLIS;
     for (Task task : List.copyOf(tasks)) {
       TaskAttempt attempt = task.attempts.isEmpty() ? null : task.attempts.getLast();
-      if (attempt == null || !(newlyDegraded || attempt.readsFromDegradedWorker)) {
+      if (attempt == null || !(checksAll || attempt.readsFromDegradedWorker)) {
         continue;
       }
       boolean reliable = task.hasReliableInputs();

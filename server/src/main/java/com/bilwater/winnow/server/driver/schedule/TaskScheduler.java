@@ -137,6 +137,7 @@ public final class TaskScheduler {
       startedTasks.add(task);
       Optional.ofNullable(workers.findByIndex(task.localityGroup))
           .ifPresent(context::recordRerunCause);
+      speculation.recordRerun();
       context.logEvent(task.getLabel() + " is rerun because its output is unavailable");
       context.requestAdvance();
     }

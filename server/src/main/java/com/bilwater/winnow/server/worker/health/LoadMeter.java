@@ -7,8 +7,9 @@ import java.util.Deque;
 
 /** Measures the recent load of the worker and of its machine. One thread uses it. */
 final class LoadMeter {
-  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+  private static final long SAMPLE_INTERVAL_MILLIS = 500;
   private static final int SAMPLES_PER_WINDOW = 3;
+  private static final long BUSY_AFTER_TASK_MILLIS = 3_000;
   private static final double BUSY_CPU_SHARE = 0.6;
 
   private record Sample(
@@ -24,7 +25,7 @@ final class LoadMeter {
       addSample(nowMillis);
     }
     return new HealthReport.Load(
-        load.cpuBusy() || nowMillis - taskMillis <= SAMPLES_PER_WINDOW * SAMPLE_INTERVAL_MILLIS,
+        load.cpuBusy() || nowMillis - taskMillis <= BUSY_AFTER_TASK_MILLIS,
         load.sentBytesPerSecond(),
         load.receivedBytesPerSecond());
   }

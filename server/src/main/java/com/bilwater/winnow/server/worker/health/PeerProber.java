@@ -121,7 +121,7 @@ public final class PeerProber {
       environment.fetchBytes(
           peer.address,
           0,
-          plan.getPingTimeoutMillis(),
+          plan.getFetchTimeoutMillis(),
           answered -> finishPing(peer, answered, onAnswer));
     }
   }
@@ -153,7 +153,7 @@ public final class PeerProber {
         environment.fetchBytes(
             peer.address,
             plan.getTransferBytes(),
-            plan.getTimeoutMillis(),
+            plan.getFetchTimeoutMillis(),
             complete -> finishTransfer(peer, startMillis, complete));
         return;
       }
