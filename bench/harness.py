@@ -120,10 +120,12 @@ def start_cluster(
     tls: bool = False,
     checkout: Path = REPOSITORY,
     memory_mib: int = MEMORY_MIB,
+    input_roots: str | None = None,
 ) -> Iterator[Cluster]:
     """Yields a new cluster. Afterwards, exits if a node is down or its VmHWM exceeded `memory_mib`."""
     cluster = Cluster(directory, checkout)
     options = ["--workers", worker_count, "--memory", f"{memory_mib}m", *(["--tls"] if tls else [])]
+    options += ["--worker-option", f"input-roots={input_roots}"] if input_roots else []
     try:
         cluster.run_winnow("cluster", "up", directory, *options)
         node_count = len(cluster.list_nodes())
