@@ -100,6 +100,21 @@ class ClientTest(unittest.TestCase):
         Client(url, self.directory).submit_job("msf", input_file)
         self.assertIn(b"target", self.request_bodies)
 
+    def test_uploads_other_chunks_after_one_fails(self) -> None:
+        input_file = self.directory / "input.csv"
+        input_file.write_bytes(RESULT)
+        chunks = [
+            {"location": str(input_file), "offset": 0, "length": 6, "url": self.start_server((503, b""))},
+            {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))},
+        ]
+        url = self.start_server(
+            (200, encode_job("LOADING", progress={"upload_required": True})),
+            (200, json.dumps({"chunks": chunks}).encode()),
+            (200, encode_job("ACCEPTED")),
+        )
+        Client(url, self.directory).submit_job("msf", input_file)
+        self.assertIn(b"target", self.request_bodies)
+
     def test_offers_files_only_once_they_have_a_marker(self) -> None:
         export = self.directory / "export"
         (export / "_temporary").mkdir(parents=True)

@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 
 from .download import download_table
 from .model import Job, WinnowError
-from .transport import RETRY_DELAY_SECONDS, RetrySchedule, TransientError, Transport
+from .transport import RetrySchedule, TransientError, Transport
 from .upload import LocalInput, Upload, resolve_location
 
 POLL_SECONDS = 1.0
@@ -24,6 +24,7 @@ MANIFEST_KEYS_BY_MEMBER = {
     "timeout_seconds": "timeout",
     "wait_for_input_seconds": "wait_for_input",
 }
+UPLOAD_POLL_SECONDS = 0.02
 
 
 class Client:
@@ -150,14 +151,14 @@ class Client:
         while job.state == "LOADING":
             if upload and (job.document["progress"] or {}).get("upload_required"):
                 chunks = self._transport.request_json("GET", f"{_get_job_path(job.id)}/uploads")["chunks"]
-                try:
-                    for chunk in chunks:
-                        upload.send_chunk(self._transport, chunk, schedule.timeout)
-                        schedule = RetrySchedule(self._transport.retry_timeout)
-                except TransientError as error:
-                    schedule.await_retry(error)
                 if not chunks:
-                    time.sleep(RETRY_DELAY_SECONDS)
+                    time.sleep(UPLOAD_POLL_SECONDS)
+                else:
+                    try:
+                        upload.send_chunks(self._transport, chunks, schedule.timeout)
+                        schedule = RetrySchedule(self._transport.retry_timeout)
+                    except TransientError as error:
+                        schedule.await_retry(error)
             job = self._poll_job(job.id, "accepted", POLL_SECONDS)
         return job
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import string
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,8 @@ from .transport import TransientError, Transport, read_body
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
 MAX_OFFERED_FILES = 50_000
+# Each holds a chunk of up to 8 MiB in memory.
+MAX_CONCURRENT_CHUNKS = 4
 
 
 class Upload:
@@ -26,7 +29,22 @@ class Upload:
             "forced": False,
         }
 
-    def send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
+    def send_chunks(self, transport: Transport, chunks: list[dict[str, Any]], timeout: float) -> None:
+        """Raises TransientError only if every chunk fails; the driver lists the failed ones again."""
+        failures: list[TransientError] = []
+        executor = ThreadPoolExecutor(MAX_CONCURRENT_CHUNKS)
+        try:
+            for future in [executor.submit(self._send_chunk, transport, chunk, timeout) for chunk in chunks]:
+                try:
+                    future.result()
+                except TransientError as error:
+                    failures.append(error)
+        finally:
+            executor.shutdown(cancel_futures=True)
+        if len(failures) == len(chunks):
+            raise failures[-1]
+
+    def _send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
         location = chunk["location"]
         if location not in self._files:
             raise WinnowError("INPUT_CHANGED", f"The cluster requested {location}, which is not an input file")

@@ -10,6 +10,8 @@ import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ResultPartList;
+import com.bilwater.winnow.protocol.api.UploadChunk;
+import com.bilwater.winnow.protocol.api.UploadList;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.protocol.transport.Addresses;
 import com.sun.net.httpserver.HttpExchange;
@@ -34,6 +36,7 @@ public final class StartupTraining {
       """
       {"id": "1", "name": "job", "type": "msf", "state": "STATE", "planned_rounds": 1,
        "input": {"columns": []}, "rounds": [{"name": "round"}],
+       "progress": {"phase": "loading", "upload_required": true},
        "result": {"record_count": 0, "digest": "", "total_weight": 0.5, "tables": [{"name": "result",
          "digest": "6578246179d18656878fbe2cf57ac1c59fd2e6238c2340717282ee121d511270"}]}}
       """;
@@ -45,7 +48,7 @@ public final class StartupTraining {
     Path directory = Path.of(arguments[0]);
     ClusterCredentials serverCredentials =
         ClusterCredentials.generateWithCertificates(directory, List.of());
-    Path input = Files.writeString(directory.resolve("input.csv"), "");
+    Path input = Files.writeString(directory.resolve("input.csv"), "\n");
     Path manifest =
         Files.writeString(
             directory.resolve("night.json"),
@@ -56,7 +59,7 @@ public final class StartupTraining {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             "/",
-            StartupTraining::sendResponse);
+            exchange -> sendResponse(exchange, input));
     server.setHttpsConfigurator(new HttpsConfigurator(serverCredentials.getSslContext()));
     server.start();
     try {
@@ -104,15 +107,19 @@ public final class StartupTraining {
     return stream.toByteArray();
   }
 
-  private static void sendResponse(HttpExchange exchange) throws IOException {
+  private static void sendResponse(HttpExchange exchange, Path input) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
+      String url = "https://" + exchange.getRequestHeaders().getFirst("Host");
       byte[] body;
       if (path.endsWith("/result")) {
         exchange.getResponseHeaders().set("Content-Type", PageStream.CONTENT_TYPE);
         body = encodeResult();
+      } else if (path.endsWith("/uploads")) {
+        UploadChunk chunk =
+            new UploadChunk(input.toAbsolutePath().toString(), 0, 1, url + "/chunk");
+        body = ApiJson.GSON.toJson(new UploadList(List.of(chunk))).getBytes(UTF_8);
       } else if (path.endsWith("/parts")) {
-        String url = "https://" + exchange.getRequestHeaders().getFirst("Host");
         ResultPartList.Part part = new ResultPartList.Part(0, 1, List.of(url));
         body = ApiJson.GSON.toJson(new ResultPartList(List.of(part))).getBytes(UTF_8);
       } else {

@@ -269,6 +269,7 @@ public final class InputReader {
    */
   private <T> T accessFile(InputFile file, Function<OpenFile, T> action) {
     try (ByteSource source = opener.openFile(file)) {
+      ParquetReader.announceMetadata(file, source);
       T result;
       try {
         result =

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats;
 
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.page.PageEncoder;
@@ -12,7 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Extrapolates the size of a file's records from the start of the file. */
+/** Extrapolates the size of a file's records from its start, or from a Parquet footer. */
 public final class InputSampler {
   /** Large enough that the bytes in the readers' buffers change the estimate by a few percent. */
   private static final long SAMPLE_BYTES = 4 << 20;
@@ -28,6 +29,10 @@ public final class InputSampler {
   /** Returns the estimated size of the selected columns of {@code file} without compression. */
   public static long estimateRecordBytes(
       ByteSourceOpener opener, @Nullable TaskMemory memory, InputLayout layout, InputFile file) {
+    List<ColumnType> types = layout.schema().getTypes();
+    if (layout.text() == null && !types.contains(ColumnType.STRING)) {
+      return countRows(new InputReader(opener), layout, file) * types.size() * Long.BYTES;
+    }
     InputSampler sample = new InputSampler();
     InputReader reader =
         new InputReader(opened -> sample.new CountingSource(opener.openFile(opened)), memory);
@@ -35,16 +40,19 @@ public final class InputSampler {
       reader.readSplit(layout, file, 0, file.sizeBytes(), sample::addBatch);
       return sample.recordBytes;
     } catch (ReadStoppedException _) {
-      // Without skipping, the footer alone gives the row count of a Parquet file.
+
       double sampledShare =
           layout.text() == null
-              ? (double) sample.recordCount
-                  / (double)
-                      reader.countRecords(
-                          layout.withSkipping(false), file, 0, file.sizeBytes(), Long.MAX_VALUE)
+              ? (double) sample.recordCount / (double) countRows(reader, layout, file)
               : (double) sample.sourceBytes / (double) file.sizeBytes();
       return (long) ((double) sample.recordBytes / Math.min(1, sampledShare));
     }
+  }
+
+  /** Without skipping, the footer alone gives the row count of a Parquet file. */
+  private static long countRows(InputReader reader, InputLayout layout, InputFile file) {
+    return reader.countRecords(
+        layout.withSkipping(false), file, 0, file.sizeBytes(), Long.MAX_VALUE);
   }
 
   private void addBatch(RecordBatch batch) {

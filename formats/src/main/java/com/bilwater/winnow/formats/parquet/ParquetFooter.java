@@ -38,7 +38,7 @@ final class ParquetFooter {
   private static final int KEY_VALUES_FIELD_ID = 5;
 
   /** The first request, which covers most footers. */
-  private static final int TAIL_BYTES = 64 * 1024;
+  static final int TAIL_BYTES = 64 * 1024;
 
   /** A footer of up to this size is fetched once for all passes. */
   private static final int MAX_BUFFERED_BYTES = 1 << 20;

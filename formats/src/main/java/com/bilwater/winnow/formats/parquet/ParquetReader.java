@@ -2,13 +2,17 @@ package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.SourceField;
+import com.bilwater.winnow.formats.source.ByteRange;
+import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.formats.source.SourceInputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +39,19 @@ public final class ParquetReader {
 
   public ParquetReader(OpenFile file) {
     this.file = file;
+  }
+
+  /**
+   * Requests the signature and the footer together, if the name of {@code file} suggests Parquet.
+   */
+  public static void announceMetadata(InputFile file, ByteSource source) {
+    if (file.location().endsWith(".parquet")) {
+      source.announceRanges(
+          List.of(
+              new ByteRange(0, SourceInputStream.LOOKAHEAD_BYTES),
+              new ByteRange(
+                  Math.max(0, file.sizeBytes() - ParquetFooter.TAIL_BYTES), file.sizeBytes())));
+    }
   }
 
   /** Returns no inspection for a file without columns, which an empty data frame produces. */

@@ -31,8 +31,8 @@ final class S3ByteSource implements ByteSource {
   private static final int MIN_RANGE_BYTES = 16 * 1024;
   private static final int MAX_RANGE_BYTES = 32 << 20;
   private static final int RANGE_GROWTH_FACTOR = 8;
-  private static final int MAX_OPEN_RANGE_COUNT = 32;
-  private static final int MAX_AHEAD_RANGE_COUNT = 16;
+  private static final int MAX_OPEN_RANGE_COUNT = 64;
+  private static final int MAX_AHEAD_RANGE_COUNT = 48;
 
   private final InputFile file;
   private final S3Client client;

@@ -15,7 +15,8 @@ import java.nio.ByteBuffer;
  * {@link IOException} that a decoder throws for corrupt data.
  */
 public final class SourceInputStream extends InputStream {
-  private static final int LOOKAHEAD_BYTES = 1024;
+  /** The least that one read requests from the source. */
+  public static final int LOOKAHEAD_BYTES = 1024;
 
   private final InputFile file;
   private final ByteSource source;
