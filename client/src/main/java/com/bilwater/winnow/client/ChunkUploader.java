@@ -25,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends byte ranges of the offered input files to the workers that the driver chose. */
 final class ChunkUploader {
@@ -61,7 +62,7 @@ final class ChunkUploader {
                 "The cluster requested " + chunk.location() + ", which is not a file of the input");
           }
           running.add(new Upload(chunk, file, timeoutMillis));
-          Thread.startVirtualThread(running.getLast().task);
+          Thread.ofPlatform().daemon().start(running.getLast().task);
         }
         try {
           running.removeFirst().awaitCompletion();
@@ -70,7 +71,7 @@ final class ChunkUploader {
         }
       }
     } finally {
-      running.forEach(upload -> upload.task.cancel(true));
+      running.forEach(Upload::cancelRequest);
     }
     if (failures.size() == chunks.size()) {
       throw failures.getLast();
@@ -78,14 +79,16 @@ final class ChunkUploader {
   }
 
   /**
-   * One PUT request. Socket writes have no timeout, so it runs on a virtual thread, whose
-   * interruption closes the socket.
+   * One PUT request. Socket writes have no timeout, so it runs on a thread of its own. That is a
+   * platform thread, because the socket pollers of virtual threads delay the exit of the JVM by 0.3
+   * s.
    */
   private final class Upload {
     private final UploadChunk chunk;
     private final InputFile file;
     private final int timeoutMillis;
     private final FutureTask<byte[]> task = new FutureTask<>(this::sendChunk);
+    private volatile @Nullable HttpURLConnection openConnection;
     private volatile long lastProgressNanos = System.nanoTime();
 
     Upload(UploadChunk chunk, InputFile file, int timeoutMillis) {
@@ -118,7 +121,18 @@ final class ChunkUploader {
         }
         throw new IOException("PUT " + chunk.url() + ": " + e.getMessage(), e);
       } finally {
-        task.cancel(true);
+        cancelRequest();
+      }
+    }
+
+    /**
+     * Closes the socket of an unfinished request. With TLS that may block, so it takes a thread.
+     */
+    void cancelRequest() {
+      boolean unfinished = task.cancel(true);
+      HttpURLConnection connection = openConnection;
+      if (unfinished && connection != null) {
+        Thread.ofPlatform().daemon().start(connection::disconnect);
       }
     }
 
@@ -126,6 +140,7 @@ final class ChunkUploader {
       requireUnchangedFile();
       HttpURLConnection connection =
           transport.createRequest("PUT", URI.create(chunk.url()), timeoutMillis);
+      openConnection = connection;
       connection.setDoOutput(true);
       connection.setRequestProperty("Content-Type", "application/octet-stream");
       connection.setFixedLengthStreamingMode(chunk.length());
@@ -133,7 +148,9 @@ final class ChunkUploader {
           OutputStream output = connection.getOutputStream()) {
         input.skipNBytes(chunk.offset());
         byte[] buffer = new byte[BUFFER_BYTES];
-        for (long remaining = chunk.length(); remaining > 0; remaining -= buffer.length) {
+        for (long remaining = chunk.length();
+            remaining > 0 && !task.isCancelled();
+            remaining -= buffer.length) {
           int length = input.readNBytes(buffer, 0, (int) Math.min(remaining, buffer.length));
           if (remaining <= buffer.length) {
             // Checked before the last write, so that a modified chunk never arrives complete.

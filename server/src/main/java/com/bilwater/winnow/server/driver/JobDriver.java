@@ -63,6 +63,7 @@ public final class JobDriver {
   private final CommitQueue commits;
   private final CapacityReclaimer reclaimer;
   private @Nullable Phase phase;
+  private boolean uploadReported;
 
   /** Empty once the load phase owns it. */
   private UploadOffer offer;
@@ -105,6 +106,11 @@ public final class JobDriver {
     }
     context.scheduleAction(DriverContext.TICK_MILLIS, this::runTick);
     context.requestAdvance();
+    reportProgress();
+  }
+
+  private void reportProgress() {
+    uploadReported = isUploadRequired();
     Stage stage =
         phase == null ? new Stage("starting", Stage.Output.NONE) : phase.getCurrentStage();
     context.environment.reportProgress(
@@ -116,7 +122,7 @@ public final class JobDriver {
             context.getWaitSubject() == null && scheduler.isWaitingForCore()
                 ? "a free core"
                 : context.getWaitSubject(),
-            !getUploads().stream().allMatch(Upload::isComplete),
+            uploadReported,
             storage.replicator.countUnderReplicatedBlocks(),
             context.getCounters()));
   }
@@ -139,6 +145,10 @@ public final class JobDriver {
       phase = next;
       next = phase.advancePhase();
     } while (!next.equals(phase));
+    if (isUploadRequired() != uploadReported) {
+      // The client waits for this change.
+      reportProgress();
+    }
     boolean replicaTargetsKnown = next.hasReplicaTargets();
     context.runAction(() -> sendRequests(replicaTargetsKnown));
   }
@@ -225,6 +235,10 @@ public final class JobDriver {
     return output == null
         ? loadPhase.get()
         : new OutputCheckPhase(context, scheduler, output, loadPhase);
+  }
+
+  private boolean isUploadRequired() {
+    return !getUploads().stream().allMatch(Upload::isComplete);
   }
 
   private List<Upload> getUploads() {

@@ -247,7 +247,7 @@ final class DriverHost implements AutoCloseable {
 
     @Override
     public void reportProgress(DriverProgress newProgress) {
-      boolean clientMustAct = newProgress.uploading() && !progress.uploading();
+      boolean clientMustAct = newProgress.uploading() != progress.uploading();
       progress = newProgress;
       if (clientMustAct) {
         membership.requestHeartbeat();
