@@ -169,6 +169,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(output_file.read_bytes(), b"PAR1")
         self.assertIn("format=parquet", self.request_paths[-1])
 
+    def test_checks_table_that_was_hashed_in_segments(self) -> None:
+        segments = [RESULT[:3], RESULT[3:14], RESULT[14:]]
+        lines = "".join(hashlib.sha256(segment).hexdigest() + "\n" for segment in segments)
+        table = dict(TABLE, digest=hashlib.sha256(lines.encode()).hexdigest(), segment_byte_counts=[3, 11, 4])
+        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [table]})))
+        client = Client(self.start_server((200, RESULT + b"3,4\n"), (200, RESULT)), self.directory)
+        client.download_result(job, self.directory / "result.csv")
+        self.assertEqual((self.directory / "result.csv").read_bytes(), RESULT)
+
     def test_downloads_ranges_from_the_workers_that_finish_them(self) -> None:
         test_ended = threading.Event()
         self.addCleanup(test_ended.set)

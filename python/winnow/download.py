@@ -41,10 +41,10 @@ def download_table(transport: Transport, job_path: str, table_name: str, table: 
         if is_parquet or table.byte_count <= MIN_RANGE_DOWNLOAD_BYTES:
             path = f"{job_path}/result{query}" + ("&format=parquet&trailer=true" if is_parquet else "")
             return transport.call_coordinator(
-                "GET", path, None, lambda body: _copy_chunks(_read_chunks(body), file, table.digest, is_parquet)
+                "GET", path, None, lambda body: _copy_chunks(_read_chunks(body), file, table, is_parquet)
             )
         with closing(RangeDownload(transport, job_path, query).read_ranges()) as ranges:
-            return _copy_chunks(ranges, file, table.digest, is_parquet)
+            return _copy_chunks(ranges, file, table, is_parquet)
 
     temporary_file = target.with_name(f".winnow-{uuid.uuid4().hex}.tmp")
     try:
@@ -67,14 +67,39 @@ def _read_chunks(response: http.client.HTTPResponse) -> Iterator[bytes]:
         yield data
 
 
-def _copy_chunks(chunks: Iterable[bytes], file: BinaryIO, csv_digest: str, is_parquet: bool) -> bool:
-    """Replaces the contents of file, and returns whether they match csv_digest.
+class _TableHash:
+    """Computes a table's digest from its CSV text, which may have been hashed in segments."""
+
+    def __init__(self, segment_byte_counts: tuple[int, ...]) -> None:
+        # The last segment takes all remaining bytes, so that a longer text has another digest.
+        self._missing_byte_counts = list(segment_byte_counts[:-1])
+        self._segments = [hashlib.sha256()]
+
+    def update(self, data: bytes) -> None:
+        remainder = memoryview(data)
+        while self._missing_byte_counts and len(remainder) >= self._missing_byte_counts[0]:
+            byte_count = self._missing_byte_counts.pop(0)
+            self._segments[-1].update(remainder[:byte_count])
+            self._segments.append(hashlib.sha256())
+            remainder = remainder[byte_count:]
+        self._segments[-1].update(remainder)
+        if self._missing_byte_counts:
+            self._missing_byte_counts[0] -= len(remainder)
+
+    def hexdigest(self) -> str:
+        if len(self._segments) == 1:
+            return self._segments[0].hexdigest()
+        return hashlib.sha256("".join(segment.hexdigest() + "\n" for segment in self._segments).encode()).hexdigest()
+
+
+def _copy_chunks(chunks: Iterable[bytes], file: BinaryIO, table: Table, is_parquet: bool) -> bool:
+    """Replaces the contents of file, and returns whether they match the digest of table.
 
     Parquet is followed by a trailer: the SHA-256 of the file and then of the digest of its rows as CSV.
     """
     file.seek(0)
     file.truncate()
-    file_digest = hashlib.sha256()
+    file_digest = _TableHash(() if is_parquet else table.segment_byte_counts)
     trailer = b""
     for data in chunks:
         if is_parquet:
@@ -83,6 +108,6 @@ def _copy_chunks(chunks: Iterable[bytes], file: BinaryIO, csv_digest: str, is_pa
         file_digest.update(data)
         file.write(data)
     if not is_parquet:
-        return file_digest.hexdigest() == csv_digest
-    file_digest.update(csv_digest.encode())
+        return file_digest.hexdigest() == table.digest
+    file_digest.update(table.digest.encode())
     return file_digest.hexdigest().encode() == trailer

@@ -29,12 +29,14 @@ class Table:
     """A result table; digest and byte_count are the SHA-256 and the size of its CSV form.
 
     location is the object that the workers have written, if the job has an output.
+    If the table has segment_byte_counts, digest is the SHA-256 of its segments' digests as lines.
     """
 
     record_count: int
     digest: str
     byte_count: int = 0
     location: str | None = None
+    segment_byte_counts: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -59,7 +61,11 @@ class Job:
             reason=Reason(reason["code"], reason["message"]) if reason else None,
             tables={
                 table["name"]: Table(
-                    table["record_count"], table["digest"], table.get("byte_count", 0), table.get("location")
+                    table["record_count"],
+                    table["digest"],
+                    table.get("byte_count", 0),
+                    table.get("location"),
+                    tuple(table.get("segment_byte_counts", ())),
                 )
                 for table in tables
             },

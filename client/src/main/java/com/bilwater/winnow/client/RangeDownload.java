@@ -2,8 +2,8 @@ package com.bilwater.winnow.client;
 
 import com.bilwater.winnow.client.CoordinatorConnection.Request;
 import com.bilwater.winnow.core.page.PageFormat;
-import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
+import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import com.bilwater.winnow.protocol.api.ResultPartList.Part;
@@ -60,6 +60,7 @@ final class RangeDownload implements PartFetch.Source {
   private final String jobPath;
   private final String tableQuery;
   private final long tableBytes;
+  private final List<Long> segmentByteCounts;
   private final boolean usesPageStreams;
   private final Queue<PartBuffer> textBuffers = new ConcurrentLinkedQueue<>();
   private final Queue<PartBuffer> responseBuffers = new ConcurrentLinkedQueue<>();
@@ -82,16 +83,17 @@ final class RangeDownload implements PartFetch.Source {
     jobPath = ApiPaths.getJobPath(jobId);
     tableQuery = "?table=" + ApiPaths.encodeComponent(table.name());
     tableBytes = table.byteCount();
+    segmentByteCounts = table.segmentByteCounts();
     this.usesPageStreams = usesPageStreams;
   }
 
-  /** Passes each range to {@code consumer}, and returns the SHA-256 of the table as CSV. */
+  /** Passes each range to {@code consumer}, and returns the digest of the table as CSV. */
   String readTable(RowsConsumer consumer) throws IOException, InterruptedException {
     Deque<Part> pendingParts = new ArrayDeque<>(listParts());
     // Rows differ in length, so a buffer has a margin.
     partBytes = Math.toIntExact(tableBytes / pendingParts.size() * 9 / 8);
     int partKib = Math.min(partBytes / 1024, TEXT_BUDGET_KIB);
-    DigestSink digest = new DigestSink();
+    TableDigestSink digest = new TableDigestSink(segmentByteCounts);
     Deque<PartFetch> fetches = new ArrayDeque<>();
     try {
       while (!pendingParts.isEmpty() || !fetches.isEmpty()) {

@@ -66,6 +66,7 @@ class TableDownloaderTest {
   private final CountDownLatch testEnded = new CountDownLatch(1);
   private int rowCount = 40 * PART_ROW_COUNT + 7;
   private boolean sendsPages;
+  private List<Long> segmentByteCounts = List.of();
 
   @BeforeEach
   void createCredentials() throws IOException {
@@ -165,6 +166,24 @@ class TableDownloaderTest {
   }
 
   @Test
+  void checksATableThatWasHashedInSegments() throws Exception {
+    startWorker(TableDownloaderTest::sendWholeBody);
+    List<byte[]> segments =
+        List.of(
+            formatCsv(0, 1),
+            formatCsv(1, PART_ROW_COUNT - 1),
+            formatCsv(PART_ROW_COUNT, 3),
+            formatCsv(PART_ROW_COUNT + 3, rowCount - PART_ROW_COUNT - 3));
+    segmentByteCounts = segments.stream().map(segment -> (long) segment.length).toList();
+    String lines =
+        segments.stream()
+            .map(segment -> computeDigest(segment) + "\n")
+            .collect(Collectors.joining());
+    assertThat(downloadFile("result.csv", computeDigest(lines.getBytes(UTF_8))))
+        .hasBinaryContent(formatCsv(0, rowCount));
+  }
+
+  @Test
   void corruptPageStreamCausesOnlyRetryableFailures() throws IOException {
     byte[] pageStream = encodePages(0, 3);
     int rejectedCount = 0;
@@ -203,7 +222,8 @@ class TableDownloaderTest {
         new CoordinatorConnection(
             List.of(URI.create(workerUrls.getFirst())), transport, Duration.ofMinutes(1));
     JobStatus.Table table =
-        new JobStatus.Table("result", rowCount, formatCsv(0, rowCount).length, digest, null);
+        new JobStatus.Table(
+            "result", rowCount, formatCsv(0, rowCount).length, digest, segmentByteCounts, null);
     new TableDownloader(coordinators, transport, true)
         .downloadTable("7", table, directory.resolve(fileName));
     return directory.resolve(fileName);

@@ -266,7 +266,8 @@ final class SimulatedFleet implements AutoCloseable {
                             .mapToObj(holder -> "worker-" + holder)
                             .toList()))
             .toList();
-    var table = new ResultManifest.Table("result", List.of(), List.of(), 0, "0".repeat(64), 0);
+    var table =
+        new ResultManifest.Table("result", List.of(), List.of(), 0, "0".repeat(64), 0, List.of());
     return new ResultManifest(
         List.of(table), blocks, new ResultMetrics(Map.of(), Map.of(), Map.of()), 0);
   }

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.ResultTable;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,7 @@ public record JobStatus(
                           table.recordCount(),
                           table.byteCount(),
                           table.digest(),
+                          table.segmentByteCounts(),
                           ResultTable.formatLocation(output, table.name())))
               .toList(),
           metrics);
@@ -99,9 +101,20 @@ public record JobStatus(
   /**
    * A downloadable table.
    *
-   * @param digest the SHA-256 of its CSV form
+   * @param digest the SHA-256 of its CSV form, or of the digests of that text's segments
+   * @param segmentByteCounts the size of each segment; empty except for a very large extra table
    * @param location the object that the workers have written, or null
    */
   public record Table(
-      String name, long recordCount, long byteCount, String digest, @Nullable String location) {}
+      String name,
+      long recordCount,
+      long byteCount,
+      String digest,
+      List<Long> segmentByteCounts,
+      @Nullable String location) {
+    public Table {
+      // JSON may omit the member.
+      segmentByteCounts = Objects.requireNonNullElse(segmentByteCounts, List.of());
+    }
+  }
 }

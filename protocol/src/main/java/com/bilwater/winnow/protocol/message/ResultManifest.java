@@ -30,7 +30,8 @@ public record ResultManifest(
   /**
    * The concatenation of {@code slices}, whose addresses are empty.
    *
-   * @param digest the SHA-256 of the CSV form, in hexadecimal
+   * @param digest what a {@code TableDigestSink} computes from the CSV form
+   * @param segmentByteCounts empty unless the table was hashed in segments
    */
   public record Table(
       String name,
@@ -38,7 +39,8 @@ public record ResultManifest(
       List<BlockSlice> slices,
       long recordCount,
       String digest,
-      long csvBytes) {}
+      long csvBytes,
+      List<Long> segmentByteCounts) {}
 
   /** The workers that have fsynced a block. */
   public record Replicas(BlockInfo block, List<String> workerIds) {}

@@ -126,13 +126,15 @@ public sealed interface TaskWork {
       implements TaskWork {}
 
   /**
-   * Formats a table as CSV without storing it. The summary is a {@link TableDigest}.
+   * Formats a table or one segment of it as CSV without storing it. The summary is a {@link
+   * TableDigest}.
    *
    * @param checkpointId unless 0, the worker keeps the hash state under this id, which is unique
    *     within the job. A later task with this id has the same first runs, and skips them if its
    *     worker still has that state.
    */
-  record DigestTable(List<Column> columns, List<LocatedRun> runs, long checkpointId)
+  record DigestTable(
+      List<Column> columns, List<LocatedRun> runs, boolean hasHeader, long checkpointId)
       implements TaskWork {}
 
   /** Applies {@code operation} to the object at {@code location}. */

@@ -125,7 +125,13 @@ public final class CoordinatorFixtures {
       JobLease lease, String... holderIds) {
     var table =
         new ResultManifest.Table(
-            "result", List.of(new Column("x", ColumnType.INT64)), List.of(), 5, "abc", 10);
+            "result",
+            List.of(new Column("x", ColumnType.INT64)),
+            List.of(),
+            5,
+            "abc",
+            10,
+            List.of());
     var replicas = new ResultManifest.Replicas(new BlockInfo(9, 5, 10, true), List.of(holderIds));
     var metrics =
         new ResultMetrics(

@@ -21,10 +21,15 @@ import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
-/** A job type whose one task copies an edge list to the result. */
+/**
+ * A job type whose one task copies an edge list to the result. The parameter {@code repetitions}
+ * adds a table with that many copies.
+ */
 final class CopyAlgorithm implements Algorithm {
   private static final List<Column> COLUMNS =
       List.of(new Column("source", ColumnType.INT64), new Column("target", ColumnType.INT64));
@@ -75,9 +80,17 @@ final class CopyAlgorithm implements Algorithm {
 
       @Override
       public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
-        return new Step.Finish(
-            List.of(new ResultTable(ResultTable.PRIMARY_NAME, COLUMNS, mapOutput.runs())),
-            new ResultMetrics(Map.of(), Map.of(), Map.of()));
+        List<ResultTable> tables =
+            new ArrayList<>(
+                List.of(new ResultTable(ResultTable.PRIMARY_NAME, COLUMNS, mapOutput.runs())));
+        if (spec.parameters().containsKey("repetitions")) {
+          List<List<Run>> copies =
+              Collections.nCopies(
+                  Integer.parseInt(spec.parameters().get("repetitions")), mapOutput.runs());
+          tables.add(
+              new ResultTable("repeated", COLUMNS, copies.stream().flatMap(List::stream).toList()));
+        }
+        return new Step.Finish(tables, new ResultMetrics(Map.of(), Map.of(), Map.of()));
       }
     };
   }

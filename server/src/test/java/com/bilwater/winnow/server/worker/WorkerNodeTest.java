@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.UploadChunk;
@@ -98,6 +99,31 @@ class WorkerNodeTest {
   @AfterEach
   void stopCluster() {
     resources.close();
+  }
+
+  @Test
+  void hashesALargeExtraTableInEvenSegments() throws Exception {
+    Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
+    ResultManifest.Table table =
+        cluster
+            .submitJob(createSpec(input).toBuilder().parameter("repetitions", 168).build(), null)
+            .get()
+            .getTable("repeated");
+
+    int headerLength = CSV.indexOf('\n') + 1;
+    byte[] text = CSV.getBytes(UTF_8);
+    DigestSink lines = new DigestSink();
+    List<Long> expectedByteCounts = new ArrayList<>();
+    for (int segmentIndex = 0; segmentIndex < 2; segmentIndex++) {
+      DigestSink segment = new DigestSink();
+      segment.write(text, 0, segmentIndex == 0 ? headerLength : 0);
+      IntStream.range(0, 84)
+          .forEach(_ -> segment.write(text, headerLength, text.length - headerLength));
+      expectedByteCounts.add(segment.getByteCount());
+      lines.write((segment.finishDigest() + "\n").getBytes(UTF_8));
+    }
+    assertThat(table.segmentByteCounts()).isEqualTo(expectedByteCounts);
+    assertThat(table.digest()).isEqualTo(lines.finishDigest());
   }
 
   @Test

@@ -34,7 +34,12 @@ public record StoredResult(
             .map(
                 table ->
                     new JobStatus.Table(
-                        table.name(), table.recordCount(), table.csvBytes(), table.digest(), null))
+                        table.name(),
+                        table.recordCount(),
+                        table.csvBytes(),
+                        table.digest(),
+                        table.segmentByteCounts(),
+                        null))
             .toList();
     return new StoredResult(
         new JobStatus.Result(

@@ -151,7 +151,7 @@ final class DriverSupervisor {
   private @Nullable String findAssignmentCause(JobEntry job) {
     WorkerProcess host = job.driver().host();
     if (host == null) {
-      return "first driver";
+      return job.export() == null ? "first driver" : "export driver";
     }
     WorkerEntry worker = catalog.getWorkers().findLiveWorker(host);
     if (worker == null) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
@@ -14,7 +15,6 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +33,7 @@ final class PublishPhase implements Phase {
   private final Step.Finish finish;
   private final ResultPreparation preparation;
   private final List<Run> resultRuns = new ArrayList<>();
-  private Stage currentStage = new Stage("publishing", Stage.Output.NONE);
+  private Stage currentStage = ResultPreparation.createStage();
   private boolean otherOutputsRetired;
 
   PublishPhase(
@@ -86,19 +86,20 @@ final class PublishPhase implements Phase {
   private boolean advanceDigests() {
     boolean finished = true;
     for (ResultTable table : finish.tables()) {
-      Task task = preparation.ensureDigestTask(table);
-      if (task == null || !task.stage.checkFinished()) {
+      Stage stage = preparation.ensureDigestStage(table);
+      if (stage == null || !stage.checkFinished()) {
         finished = false;
-        currentStage = task == null ? currentStage : task.stage;
+        currentStage = Objects.requireNonNullElse(stage, currentStage);
       }
     }
     return finished;
   }
 
   private ResultManifest.Table createTable(ResultTable table) {
-    TaskWork.TableDigest digest =
-        Objects.requireNonNull(preparation.ensureDigestTask(table))
-            .decodeSummary(TaskWork.TableDigest.class);
+    List<TaskWork.TableDigest> segments =
+        Objects.requireNonNull(preparation.ensureDigestStage(table)).tasks.stream()
+            .map(task -> task.decodeSummary(TaskWork.TableDigest.class))
+            .toList();
     List<BlockSlice> slices =
         table.runs().stream()
             .flatMap(run -> lineage.getRanges(run).stream())
@@ -109,8 +110,12 @@ final class PublishPhase implements Phase {
         table.columns(),
         slices,
         Runs.countRecords(table.runs()),
-        digest.digest(),
-        digest.csvBytes());
+        TableDigestSink.combineDigests(
+            segments.stream().map(TaskWork.TableDigest::digest).toList()),
+        segments.stream().mapToLong(TaskWork.TableDigest::csvBytes).sum(),
+        segments.size() == 1
+            ? List.of()
+            : segments.stream().map(TaskWork.TableDigest::csvBytes).toList());
   }
 
   /** Ends the job with the entry that lists the result and its confirmed replicas. */

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.driver.phase;
 
-import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -10,9 +9,11 @@ import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.DigestTask;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class ResultPreparation {
   /** A shorter prefix is hashed in less time than a further task costs. */
   private static final long MIN_PREFIX_ROW_COUNT = 1 << 18;
+
+  /**
+   * A longer extra table is hashed in segments, by one task each. This limit and the even division
+   * are part of the definition of its digest.
+   */
+  private static final long MAX_SEGMENT_ROW_COUNT = 1 << 24;
 
   private record Prefix(ResultTable table, long checkpointId, DigestTask task) {
     boolean isPrefixOf(ResultTable other) {
@@ -38,7 +45,7 @@ final class ResultPreparation {
   private final TaskScheduler scheduler;
   private final Lineage lineage;
   private final Map<String, Prefix> prefixesByTable = new HashMap<>();
-  private final Map<String, DigestTask> digestTasksByTable = new HashMap<>();
+  private final Map<String, Stage> digestStagesByTable = new HashMap<>();
 
   ResultPreparation(
       DriverContext context,
@@ -65,7 +72,8 @@ final class ResultPreparation {
     }
     long checkpointId = context.createId();
     DigestTask task =
-        new DigestTask(lineage, table, storage.placement.getCap(), checkpointId, null);
+        new DigestTask(
+            createStage(), lineage, table, storage.placement.getCap(), checkpointId, null);
     prefixesByTable.put(table.name(), new Prefix(table, checkpointId, task));
     scheduler.submitBackgroundTask(task);
     if (hasSpareCapacity) {
@@ -78,28 +86,51 @@ final class ResultPreparation {
         block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
   }
 
+  static Stage createStage() {
+    return new Stage("publishing", Stage.Output.NONE);
+  }
+
   /**
-   * Returns the task that hashes the complete {@code table}, and starts it on the first call. While
-   * the table's prefix is still being hashed, it returns null.
+   * Returns the stage that hashes the complete {@code table}, and starts it on the first call.
+   * While the table's prefix is still being hashed, it returns null.
    */
-  @Nullable DigestTask ensureDigestTask(ResultTable table) {
-    DigestTask task = digestTasksByTable.get(table.name());
+  @Nullable Stage ensureDigestStage(ResultTable table) {
+    Stage stage = digestStagesByTable.get(table.name());
     Prefix prefix = prefixesByTable.get(table.name());
-    if (task != null || (prefix != null && scheduler.promoteOrWithdrawTask(prefix.task()))) {
-      return task;
+    if (stage != null || (prefix != null && scheduler.promoteOrWithdrawTask(prefix.task()))) {
+      return stage;
     }
-    RecordCap cap = storage.placement.getCap();
-    task =
-        prefix != null && prefix.task().isFinished() && prefix.isPrefixOf(table)
-            ? new DigestTask(
-                lineage,
-                table,
-                cap,
-                prefix.checkpointId(),
-                workers.findByIndex(prefix.task().getLocalityGroup()))
-            : new DigestTask(lineage, table, cap, 0, null);
-    digestTasksByTable.put(table.name(), task);
-    scheduler.submitStage(task.stage);
-    return task;
+    stage = createStage();
+    for (ResultTable segment : divideTable(table)) {
+      boolean resumed =
+          stage.tasks.isEmpty()
+              && prefix != null
+              && prefix.task().isFinished()
+              && prefix.isPrefixOf(segment);
+      Prefix checkpoint = resumed ? prefix : null;
+      var _ =
+          new DigestTask(
+              stage,
+              lineage,
+              segment,
+              storage.placement.getCap(),
+              checkpoint == null ? 0 : checkpoint.checkpointId(),
+              checkpoint == null
+                  ? null
+                  : workers.findByIndex(checkpoint.task().getLocalityGroup()));
+    }
+    digestStagesByTable.put(table.name(), stage);
+    scheduler.submitStage(stage);
+    return stage;
+  }
+
+  private static List<ResultTable> divideTable(ResultTable table) {
+    int segmentCount =
+        Math.toIntExact(Math.ceilDiv(Runs.countRecords(table.runs()), MAX_SEGMENT_ROW_COUNT));
+    return table.name().equals(ResultTable.PRIMARY_NAME) || segmentCount <= 1
+        ? List.of(table)
+        : Runs.splitInOrder(table.runs(), segmentCount).stream()
+            .map(runs -> new ResultTable(table.name(), table.columns(), runs))
+            .toList();
   }
 }

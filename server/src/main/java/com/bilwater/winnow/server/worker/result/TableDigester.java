@@ -106,7 +106,7 @@ public final class TableDigester {
     Checkpoint start = checkpoints.findCheckpoint(key);
     if (start == null) {
       start = new Checkpoint(0, new DigestSink());
-      start.digest().write(CsvWriter.encodeHeader(work.columns()));
+      start.digest().write(work.hasHeader() ? CsvWriter.encodeHeader(work.columns()) : new byte[0]);
     }
     DigestSink digest = hashRows(work.columns(), rows, start, bufferedRecords, session, memory);
     if (work.checkpointId() != 0) {

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.result.CsvWriter;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.core.result.ResultWriter;
+import com.bilwater.winnow.core.result.TableDigestSink;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.http.HttpCall;
@@ -105,7 +106,7 @@ final class TableResponse {
     RecordReader reader = session.openRows(0, table.recordCount(), 0, 2);
     OutputStream body = startResponse(reader, ResultFormat.PARQUET.getContentType(), -1);
     DigestSink fileDigest = new DigestSink();
-    DigestSink csvDigest = new DigestSink();
+    TableDigestSink csvDigest = new TableDigestSink(table.segmentByteCounts());
     csvDigest.write(CsvWriter.encodeHeader(table.columns()));
     ResultWriter writer =
         ResultFormat.PARQUET.openWriter(

@@ -34,8 +34,11 @@ class CatalogFormatTest {
 
     assertThat(List.copyOf(restored.getJobs()))
         .usingRecursiveComparison()
-        .ignoringFieldsMatchingRegexes(".*events.*")
+        .ignoringFieldsMatchingRegexes(".*events.*", ".*compressedManifest")
         .isEqualTo(List.copyOf(replayed.getJobs()));
+    // Replaying encodes the manifest again, with the components that have been appended since.
+    assertThat(restored.getResult(1).decodeManifest())
+        .isEqualTo(replayed.getResult(1).decodeManifest());
     for (Catalog catalog : List.of(replayed, restored)) {
       double storedFraction = catalog.getMaxInputFraction();
       var time = new LogTime(1_000_000, 0);

@@ -91,7 +91,7 @@ class ResultRepairTest {
     ResultManifest manifest = template.manifest();
     var table =
         new ResultManifest.Table(
-            "lost", List.of(), List.of(new BlockSlice(9, 0, 5, List.of())), 5, "", 0);
+            "lost", List.of(), List.of(new BlockSlice(9, 0, 5, List.of())), 5, "", 0, List.of());
     cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
     cluster.sendAcknowledged(
         new CatalogMessage.PublishResult(
