@@ -27,8 +27,8 @@ final class ComponentChecker {
     this.table = table;
     EdgeList rows = table.getEdges();
     vertices = new VertexIndex(rows, SLOTS_PER_ROW);
-    rowSlots = vertices.listSlots(rows.sources, rows.size);
-    int[] rowLabelSlots = vertices.listSlots(rows.targets, rows.size);
+    rowSlots = vertices.listSlots(rows.sources, new int[rows.size]);
+    int[] rowLabelSlots = vertices.listSlots(rows.targets, new int[rows.size]);
     labelSlots = new int[vertices.getSlotCount()];
     Arrays.fill(labelSlots, UNLISTED);
     for (int row = 0; row < rows.size; row++) {

@@ -1,9 +1,7 @@
 package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Edges in primitive arrays, with their endpoints in the order in which they were given. */
 final class EdgeList {
@@ -12,37 +10,18 @@ final class EdgeList {
   double[] weights = new double[0];
   int size;
 
-  /** Empties {@code parts} one column at a time, so that only one column exists twice. */
-  static EdgeList concatenateLists(List<EdgeList> parts) {
-    int[] offsets = new int[parts.size() + 1];
-    for (int index = 0; index < parts.size(); index++) {
-      offsets[index + 1] = Math.addExact(offsets[index], parts.get(index).size);
-    }
+  /** Returns {@code size} edges whose values are 0. */
+  static EdgeList allocateEdges(int size) {
     EdgeList edges = new EdgeList();
-    edges.size = offsets[parts.size()];
-    edges.sources = new long[edges.size];
-    moveColumn(parts, offsets, part -> part.sources, edges.sources);
-    parts.forEach(part -> part.sources = new long[0]);
-    edges.targets = new long[edges.size];
-    moveColumn(parts, offsets, part -> part.targets, edges.targets);
-    parts.forEach(part -> part.targets = new long[0]);
-    edges.weights = new double[edges.size];
-    moveColumn(parts, offsets, part -> part.weights, edges.weights);
-    return edges;
-  }
-
-  private static <T> void moveColumn(
-      List<EdgeList> parts, int[] offsets, Function<EdgeList, T> column, T target) {
-    IntStream.range(0, parts.size())
+    edges.size = size;
+    // The kernel takes long to supply the pages of each array.
+    Stream.<Runnable>of(
+            () -> edges.sources = new long[edges.size],
+            () -> edges.targets = new long[edges.size],
+            () -> edges.weights = new double[edges.size])
         .parallel()
-        .forEach(
-            index ->
-                System.arraycopy(
-                    column.apply(parts.get(index)),
-                    0,
-                    target,
-                    offsets[index],
-                    parts.get(index).size));
+        .forEach(Runnable::run);
+    return edges;
   }
 
   void addEdge(long source, long target, double weight) {
@@ -79,7 +58,16 @@ final class EdgeList {
             Math.max(sources[index], targets[index]), Math.max(otherSource, otherTarget));
   }
 
+  /** Adds the rounding errors of the additions to their sum. */
   double sumWeights() {
-    return Arrays.stream(weights, 0, size).sum();
+    double sum = 0;
+    double compensation = 0;
+    for (int index = 0; index < size; index++) {
+      double nextSum = sum + weights[index];
+      double addedPart = nextSum - sum;
+      compensation += (sum - (nextSum - addedPart)) + (weights[index] - addedPart);
+      sum = nextSum;
+    }
+    return Double.isFinite(sum) ? sum + compensation : sum;
   }
 }

@@ -51,11 +51,12 @@ public final class ForestChecker implements Checker {
     this.forest = forest;
     this.range = range;
     EdgeList edges = forest.getEdges();
-    for (int index = 0; forest.hasOrderedIds() && index < edges.size; index++) {
-      if (edges.sources[index] > edges.targets[index]) {
-        throw new InvalidResultException(
-            "Result edge " + forest.describeEdge(index) + " has a source greater than its target");
-      }
+    int reversedIndex = ParallelScan.findFirstIndex(edges.size, this::findReversedEdge);
+    if (forest.hasOrderedIds() && reversedIndex < edges.size) {
+      throw new InvalidResultException(
+          "Result edge "
+              + forest.describeEdge(reversedIndex)
+              + " has a source greater than its target");
     }
     forest.requireSortedRows();
     vertices = new VertexIndex(edges, SLOTS_PER_EDGE);
@@ -73,6 +74,15 @@ public final class ForestChecker implements Checker {
       bucketEdges.addEdge(edges.sources[last], edges.targets[last], edges.weights[last]);
     }
     bucketEdges.addEdge(0, 0, Double.POSITIVE_INFINITY);
+  }
+
+  private int findReversedEdge(int start, int end) {
+    EdgeList edges = forest.getEdges();
+    int index = start;
+    while (index < end && edges.sources[index] <= edges.targets[index]) {
+      index++;
+    }
+    return index;
   }
 
   @Override
@@ -99,6 +109,7 @@ public final class ForestChecker implements Checker {
     private final boolean[] foundInInput;
 
     private final EdgeList pathMaxima = new EdgeList();
+
     private int[] linkIndexes = new int[0];
     private int[] undecidedIndexes = new int[0];
 
@@ -127,32 +138,45 @@ public final class ForestChecker implements Checker {
       }
       int undecidedCount = edges.size;
       for (RangeMaximum table : boundTables) {
-        undecidedCount = keepUndecidedEdges(table, undecidedCount);
+        findUpperBounds(table, undecidedCount);
+        undecidedCount = keepUndecidedEdges(undecidedCount);
       }
       findPathMaxima(undecidedCount);
+      undecidedCount = keepUndecidedEdges(undecidedCount);
+      loadPathMaxima(undecidedCount);
       for (int undecided = 0; undecided < undecidedCount; undecided++) {
         checkEdge(undecidedIndexes[undecided], undecided);
       }
     }
 
     /** Most edges are greater than an upper bound of their path, which takes two table reads. */
-    private int keepUndecidedEdges(RangeMaximum table, int count) {
+    private void findUpperBounds(RangeMaximum table, int count) {
       for (int undecided = 0; undecided < count; undecided++) {
         int index = undecidedIndexes[undecided];
         linkIndexes[undecided] = table.getUpperBound(sourceStates[index], targetStates[index]);
       }
+    }
+
+    /** Drops the edges that are greater than the bucket of their {@link #linkIndexes}. */
+    private int keepUndecidedEdges(int count) {
       int undecidedCount = 0;
       for (int undecided = 0; undecided < count; undecided++) {
         int index = undecidedIndexes[undecided];
         int bucket = Math.min(linkIndexes[undecided] >> bucketShift, bucketEdges.size - 1);
-        boolean greater = edges.weights[index] > bucketEdges.weights[bucket];
-        if (edges.weights[index] == bucketEdges.weights[bucket] && forest.hasOrderedIds()) {
-          greater = edges.compareEdges(index, bucketEdges, bucket) > 0;
+        long difference = subtractToBits(bucketEdges.weights[bucket], edges.weights[index]);
+        if (difference == 0 && forest.hasOrderedIds()) {
+          difference = bucketEdges.compareEdges(bucket, edges, index);
         }
         undecidedIndexes[undecidedCount] = index;
-        undecidedCount += greater ? 0 : 1;
+        linkIndexes[undecidedCount] = linkIndexes[undecided];
+        undecidedCount += (int) (~difference >>> 63);
       }
       return undecidedCount;
+    }
+
+    /** Returns a number with the sign of the difference, which needs no branch. */
+    private static long subtractToBits(double first, double second) {
+      return Double.doubleToRawLongBits(first - second);
     }
 
     private void findPathMaxima(int undecidedCount) {
@@ -170,6 +194,9 @@ public final class ForestChecker implements Checker {
             Math.max(
                 linkIndexes[undecided], links.getMaximum(sourceStates[index], targetStates[index]));
       }
+    }
+
+    private void loadPathMaxima(int undecidedCount) {
       EdgeList forestEdges = forest.getEdges();
       for (int undecided = 0; undecided < undecidedCount; undecided++) {
         int linkIndex = linkIndexes[undecided];

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.concurrent.ForkJoinTask;
 
 /**
  * The vertices of a sorted forest in a line, in which the greatest edge on the path between two
@@ -21,49 +21,68 @@ record ForestLayout(int[] positions, int[] links, int treeCount) {
 
   private static final int PREFETCH_EDGE_COUNT = 128;
 
-  /** All cores find the current roots of this many edges, before one thread joins them. */
-  private static final int WINDOW_EDGE_COUNT = 1 << 17;
+  /** While one thread joins this many edges, the others move the next ones toward their roots. */
+  private static final int WINDOW_EDGE_COUNT = 1 << 16;
 
   /** Throws {@link InvalidResultException} if the edges have a cycle. */
   static ForestLayout create(GraphResult forest, VertexIndex vertices) {
     EdgeList edges = forest.getEdges();
+    int[][] arrays =
+        ParallelScan.allocateArrays(edges.size, edges.size, edges.size, vertices.getSlotCount());
     // These become the roots of the two trees that each edge joins; the first comes first in the
     // line.
-    int[] firsts = vertices.listSlots(edges.sources, edges.size);
-    int[] seconds = vertices.listSlots(edges.targets, edges.size);
-    int[] offsets = new int[edges.size];
+    int[] firsts = vertices.listSlots(edges.sources, arrays[0]);
+    int[] seconds = vertices.listSlots(edges.targets, arrays[1]);
+    int[] offsets = arrays[2];
     // A union-find, in which a root has its tree's negated size.
-    int[] parents = new int[vertices.getSlotCount()];
-    Arrays.fill(parents, -1);
-    for (int start = 0; start < edges.size; start += PREFETCH_EDGE_COUNT) {
-      int end = Math.min(edges.size, start + PREFETCH_EDGE_COUNT);
-      if (start % WINDOW_EDGE_COUNT == 0) {
-        int windowStart = start;
-        int windowSize = Math.min(WINDOW_EDGE_COUNT, edges.size - start);
-        IntStream.range(0, windowSize / PREFETCH_EDGE_COUNT)
-            .parallel()
-            .map(group -> windowStart + group * PREFETCH_EDGE_COUNT)
-            .forEach(
-                first ->
-                    advanceToAncestors(
-                        parents, firsts, seconds, first, first + PREFETCH_EDGE_COUNT, 3));
-      }
-      advanceToAncestors(parents, firsts, seconds, start, end, 1);
-      for (int index = start; index < end; index++) {
-        int first = findRoot(parents, firsts[index]);
-        int second = findRoot(parents, seconds[index]);
-        if (first == second) {
+    int[] parents = arrays[3];
+    ParallelScan.forEachRange(parents.length, (start, end) -> Arrays.fill(parents, start, end, -1));
+    for (int start = 0; start < edges.size; start += WINDOW_EDGE_COUNT) {
+      int windowEnd = (int) Math.min(edges.size, (long) start + WINDOW_EDGE_COUNT);
+      // A racing read of parents is harmless, because every value that it ever had leads to the
+      // same root.
+      ForkJoinTask<?> nextWindow =
+          ForkJoinTask.adapt(
+                  () ->
+                      ParallelScan.forEachRange(
+                          Math.min(WINDOW_EDGE_COUNT, edges.size - windowEnd),
+                          (from, to) ->
+                              advanceToAncestors(
+                                  parents, firsts, seconds, windowEnd + from, windowEnd + to, 3)))
+              .fork();
+      for (int from = start; from < windowEnd; from += PREFETCH_EDGE_COUNT) {
+        int to = Math.min(windowEnd, from + PREFETCH_EDGE_COUNT);
+        advanceToAncestors(parents, firsts, seconds, from, to, 1);
+        int index = joinTrees(parents, firsts, seconds, offsets, from, to);
+        if (index < to) {
           throw new InvalidResultException(
               "Result edge " + forest.describeEdge(index) + " closes a cycle");
         }
-        firsts[index] = parents[first] <= parents[second] ? first : second;
-        seconds[index] = first ^ second ^ firsts[index];
-        offsets[index] = -parents[firsts[index]];
-        parents[firsts[index]] += parents[seconds[index]];
-        parents[seconds[index]] = firsts[index];
       }
+      nextWindow.join();
     }
     return assignPositions(parents, firsts, seconds, offsets);
+  }
+
+  /** Returns the first of the edges that closes a cycle, or else {@code end}. */
+  private static int joinTrees(
+      int[] parents, int[] firsts, int[] seconds, int[] offsets, int start, int end) {
+    for (int index = start; index < end; index++) {
+      int first = findRoot(parents, firsts[index]);
+      int second = findRoot(parents, seconds[index]);
+      if (first == second) {
+        return index;
+      }
+      int swapMask = (first ^ second) & ((parents[second] - parents[first]) >> 31);
+      first ^= swapMask;
+      second ^= swapMask;
+      firsts[index] = first;
+      seconds[index] = second;
+      offsets[index] = -parents[first];
+      parents[first] += parents[second];
+      parents[second] = first;
+    }
+    return end;
   }
 
   /** Moves endpoints up their trees in loops without branches, so that the cache misses overlap. */
@@ -103,13 +122,28 @@ record ForestLayout(int[] positions, int[] links, int treeCount) {
       positionCount += size > 1 ? size : 0;
       treeCount += size > 1 ? 1 : 0;
     }
-    int[] links = new int[positionCount];
-    Arrays.fill(links, NO_LINK);
-    for (int index = offsets.length - 1; index >= 0; index--) {
-      int position = positions[firsts[index]] + offsets[index];
-      positions[seconds[index]] = position;
-      links[position - 1] = index;
+    // From here on, an offset is the position after its edge's link.
+    for (int end = offsets.length; end > 0; end -= PREFETCH_EDGE_COUNT) {
+      undoJoins(positions, firsts, seconds, offsets, Math.max(0, end - PREFETCH_EDGE_COUNT), end);
     }
+    int[] links = new int[positionCount];
+    ParallelScan.forEachRange(
+        links.length, (start, end) -> Arrays.fill(links, start, end, NO_LINK));
+    ParallelScan.forEachRange(
+        offsets.length,
+        (start, end) -> {
+          for (int index = start; index < end; index++) {
+            links[offsets[index] - 1] = index;
+          }
+        });
     return new ForestLayout(positions, links, treeCount);
+  }
+
+  private static void undoJoins(
+      int[] positions, int[] firsts, int[] seconds, int[] offsets, int start, int end) {
+    for (int index = end - 1; index >= start; index--) {
+      offsets[index] += positions[firsts[index]];
+      positions[seconds[index]] = offsets[index];
+    }
   }
 }

@@ -1,13 +1,10 @@
 package com.bilwater.winnow.reference;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,39 +13,46 @@ import org.jspecify.annotations.Nullable;
  * the same ids. A string id becomes its number among the result's names.
  */
 final class GraphResult {
-  /** Checkers need not distinguish the names that are not in the result. */
-  private static final long UNKNOWN_SOURCE = -1;
-
+  /**
+   * Checkers need not distinguish the names that are not in the result. Such a source, and the
+   * target of its self-loop, is {@link NameIndex#ABSENT}.
+   */
   private static final long UNKNOWN_TARGET = -2;
 
   private final @Nullable NameIndex names;
   private final EdgeList edges;
 
-  /** Reads {@code table}, whose ids have the type of the input's. */
+  /**
+   * Reads {@code table}, whose ids have the type of the input's. A first pass counts the rows and
+   * collects the names, which takes less time and memory than joining the splits' lists.
+   */
   GraphResult(BatchInput table) {
     names = table.getSchema().getTypes().getFirst() == ColumnType.STRING ? new NameIndex() : null;
     IntStream splitIndexes = IntStream.range(0, table.getSplitCount());
-    edges =
-        EdgeList.concatenateLists(
-            (names == null ? splitIndexes.parallel() : splitIndexes)
-                .mapToObj(splitIndex -> readSplit(table, splitIndex))
-                .toList());
-  }
-
-  private EdgeList readSplit(BatchInput table, int splitIndex) {
-    EdgeList part = new EdgeList();
-    table.readSplit(
-        splitIndex,
-        batch -> {
-          for (int index = 0; names != null && index < 2 * batch.getRowCount(); index++) {
-            StringColumn column = batch.getStrings(index % 2);
-            names.addName(
-                column.getBytes(), column.getOffset(index / 2), column.getOffset(index / 2 + 1));
-          }
-          appendRows(batch, part);
-        });
-    part.setCapacity(part.size);
-    return part;
+    int[] offsets = new int[table.getSplitCount() + 1];
+    (names == null ? splitIndexes.parallel() : splitIndexes)
+        .forEach(
+            splitIndex ->
+                table.readSplit(
+                    splitIndex,
+                    batch -> {
+                      offsets[splitIndex + 1] += batch.getRowCount();
+                      for (int column = 0; names != null && column < 2; column++) {
+                        names.addNames(batch.getStrings(column), batch.getRowCount());
+                      }
+                    }));
+    Arrays.parallelPrefix(offsets, Math::addExact);
+    edges = EdgeList.allocateEdges(offsets[table.getSplitCount()]);
+    IntStream.range(0, table.getSplitCount())
+        .parallel()
+        .forEach(
+            splitIndex ->
+                table.readSplit(
+                    splitIndex,
+                    batch -> {
+                      copyRows(batch, edges, offsets[splitIndex]);
+                      offsets[splitIndex] += batch.getRowCount();
+                    }));
   }
 
   EdgeList getEdges() {
@@ -73,51 +77,47 @@ final class GraphResult {
     if (target.size + rowCount > target.sources.length) {
       target.setCapacity(2 * target.size + rowCount);
     }
-    if (names == null) {
-      System.arraycopy(batch.getLongs(0), 0, target.sources, target.size, rowCount);
-      System.arraycopy(batch.getLongs(1), 0, target.targets, target.size, rowCount);
-    } else {
-      appendNames(names, batch, target);
-    }
-    if (batch.getTypes().size() > 2) {
-      System.arraycopy(batch.getDoubles(2), 0, target.weights, target.size, rowCount);
-    } else {
-      Arrays.fill(target.weights, target.size, target.size + rowCount, 1);
-    }
+    copyRows(batch, target, target.size);
     target.size += rowCount;
   }
 
-  private static void appendNames(NameIndex names, RecordBatch batch, EdgeList target) {
+  private void copyRows(RecordBatch batch, EdgeList target, int offset) {
+    int rowCount = batch.getRowCount();
+    if (names == null) {
+      System.arraycopy(batch.getLongs(0), 0, target.sources, offset, rowCount);
+      System.arraycopy(batch.getLongs(1), 0, target.targets, offset, rowCount);
+    } else {
+      names.findNames(batch.getStrings(0), rowCount, target.sources, offset);
+      names.findNames(batch.getStrings(1), rowCount, target.targets, offset);
+      for (int row = 0; row < rowCount; row++) {
+        if (target.targets[offset + row] == NameIndex.ABSENT && !isSelfLoop(batch, row)) {
+          target.targets[offset + row] = UNKNOWN_TARGET;
+        }
+      }
+    }
+    if (batch.getTypes().size() > 2) {
+      System.arraycopy(batch.getDoubles(2), 0, target.weights, offset, rowCount);
+    } else {
+      Arrays.fill(target.weights, offset, offset + rowCount, 1);
+    }
+  }
+
+  private static boolean isSelfLoop(RecordBatch batch, int row) {
     StringColumn sources = batch.getStrings(0);
     StringColumn targets = batch.getStrings(1);
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      int sourceStart = sources.getOffset(row);
-      int sourceEnd = sources.getOffset(row + 1);
-      int targetStart = targets.getOffset(row);
-      int targetEnd = targets.getOffset(row + 1);
-      long sourceId = names.findName(sources.getBytes(), sourceStart, sourceEnd);
-      long targetId = names.findName(targets.getBytes(), targetStart, targetEnd);
-      if (targetId == NameIndex.ABSENT) {
-        boolean selfLoop =
-            Arrays.equals(
-                sources.getBytes(),
-                sourceStart,
-                sourceEnd,
-                targets.getBytes(),
-                targetStart,
-                targetEnd);
-        targetId = selfLoop ? UNKNOWN_SOURCE : UNKNOWN_TARGET;
-      }
-      target.sources[target.size + row] = sourceId == NameIndex.ABSENT ? UNKNOWN_SOURCE : sourceId;
-      target.targets[target.size + row] = targetId;
-    }
+    return Arrays.equals(
+        sources.getBytes(),
+        sources.getOffset(row),
+        sources.getOffset(row + 1),
+        targets.getBytes(),
+        targets.getOffset(row),
+        targets.getOffset(row + 1));
   }
 
   /** Returns the id of a vertex in another result table. Call it before reading the input. */
   long registerVertex(String text) {
     if (names != null) {
-      byte[] bytes = text.getBytes(UTF_8);
-      return names.addName(bytes, 0, bytes.length);
+      return names.addName(text);
     }
     try {
       return Long.parseLong(text);
@@ -144,16 +144,20 @@ final class GraphResult {
 
   /** Throws unless the rows ascend in the order of {@link #compareWithResult}. */
   void requireSortedRows() {
-    OptionalInt index =
-        IntStream.range(1, edges.size)
-            .parallel()
-            .filter(row -> compareWithResult(edges, row - 1, row) > 0)
-            .findFirst();
-    if (index.isPresent()) {
+    int index = ParallelScan.findFirstIndex(edges.size - 1, this::findDescent);
+    if (index < edges.size - 1) {
       throw new InvalidResultException(
           "The rows are not in (weight, lower id, higher id) order: %s precedes %s"
-              .formatted(describeEdge(index.getAsInt() - 1), describeEdge(index.getAsInt())));
+              .formatted(describeEdge(index), describeEdge(index + 1)));
     }
+  }
+
+  private int findDescent(int start, int end) {
+    int index = start;
+    while (index < end && compareWithResult(edges, index, index + 1) <= 0) {
+      index++;
+    }
+    return index;
   }
 
   /** Throws for the first edge whose flag in {@code evidence} is not set. */

@@ -48,8 +48,8 @@ public final class MatchingChecker implements Checker {
     vertices = new VertexIndex(pairs, SLOTS_PER_PAIR);
     pairIndexes = new int[vertices.getSlotCount()];
     Arrays.fill(pairIndexes, UNMATCHED);
-    assignPairs(vertices.listSlots(pairs.sources, pairs.size));
-    assignPairs(vertices.listSlots(pairs.targets, pairs.size));
+    assignPairs(vertices.listSlots(pairs.sources, new int[pairs.size]));
+    assignPairs(vertices.listSlots(pairs.targets, new int[pairs.size]));
     int step = pairs.size / MAX_BUCKET_COUNT + 1;
     bucketWeights =
         IntStream.range(0, pairs.size / step)

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.reference;
 
-import java.util.Arrays;
-
 /**
  * Range-maximum queries in constant time. A sparse table holds the maxima of runs of whole blocks,
  * and the ends of a range are scanned.
@@ -20,10 +18,15 @@ final class RangeMaximum {
     int blockCount = (values.length >> blockShift) + 1;
     blockMaxima = new int[Integer.SIZE - Integer.numberOfLeadingZeros(blockCount)][];
     blockMaxima[0] = new int[blockCount];
-    Arrays.parallelSetAll(
-        blockMaxima[0],
-        block ->
-            scanRange(block << blockShift, Math.min(values.length, (block + 1) << blockShift)));
+    int[] firstLevel = blockMaxima[0];
+    ParallelScan.forEachRange(
+        blockCount,
+        (start, end) -> {
+          for (int block = start; block < end; block++) {
+            firstLevel[block] =
+                scanRange(block << blockShift, Math.min(values.length, (block + 1) << blockShift));
+          }
+        });
     for (int level = 1; level < blockMaxima.length; level++) {
       int[] halves = blockMaxima[level - 1];
       int halfLength = 1 << (level - 1);

@@ -22,9 +22,9 @@ final class UnmatchedListChecker {
       edges.addEdge(id, id, 0);
     }
     VertexIndex vertices = new VertexIndex(edges, MatchingChecker.SLOTS_PER_PAIR);
-    int[] sourceSlots = vertices.listSlots(edges.sources, edges.size);
+    int[] sourceSlots = vertices.listSlots(edges.sources, new int[edges.size]);
     boolean[] inResult = new boolean[vertices.getSlotCount()];
-    Arrays.stream(vertices.listSlots(pairs.targets, pairs.size))
+    Arrays.stream(vertices.listSlots(pairs.targets, new int[pairs.size]))
         .forEach(slot -> inResult[slot] = true);
     for (int index = 0; index < edges.size; index++) {
       if (inResult[sourceSlots[index]]) {

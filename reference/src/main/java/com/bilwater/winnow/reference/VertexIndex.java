@@ -2,9 +2,7 @@ package com.bilwater.winnow.reference;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
-import java.util.LongSummaryStatistics;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +29,16 @@ final class VertexIndex {
    * @param slotsPerEdge the size of a hash table, above 2
    */
   VertexIndex(EdgeList edges, double slotsPerEdge) {
-    LongSummaryStatistics ids =
-        Arrays.stream(edges.sources, 0, edges.size).parallel().summaryStatistics();
-    ids.combine(Arrays.stream(edges.targets, 0, edges.size).parallel().summaryStatistics());
-    minId = ids.getMin();
-    long maxOffset = ids.getMax() - minId;
+    LongAccumulator least = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    LongAccumulator greatest = new LongAccumulator(Math::max, Long.MIN_VALUE);
+    ParallelScan.forEachRange(
+        edges.size,
+        (start, end) -> {
+          accumulateRange(edges.sources, start, end, least, greatest);
+          accumulateRange(edges.targets, start, end, least, greatest);
+        });
+    minId = least.get();
+    long maxOffset = greatest.get() - minId;
     long maxDirectSlots = Math.min((long) MAX_DIRECT_SLOTS_PER_EDGE * edges.size, MAX_SLOT_COUNT);
     if (Long.compareUnsigned(maxOffset, maxDirectSlots) < 0) {
       lastSlot = (int) maxOffset + 1;
@@ -45,13 +48,26 @@ final class VertexIndex {
     lastSlot = Math.toIntExact((long) (slotsPerEdge * edges.size) + 1);
     long[] table = new long[lastSlot + 1];
     keys = table;
-    IntStream.range(0, edges.size)
-        .parallel()
-        .forEach(
-            index -> {
-              insertId(table, edges.sources[index]);
-              insertId(table, edges.targets[index]);
-            });
+    ParallelScan.forEachRange(
+        edges.size,
+        (start, end) -> {
+          for (int index = start; index < end; index++) {
+            insertId(table, edges.sources[index]);
+            insertId(table, edges.targets[index]);
+          }
+        });
+  }
+
+  private static void accumulateRange(
+      long[] ids, int start, int end, LongAccumulator least, LongAccumulator greatest) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int index = start; index < end; index++) {
+      min = Math.min(min, ids[index]);
+      max = Math.max(max, ids[index]);
+    }
+    least.accumulate(min);
+    greatest.accumulate(max);
   }
 
   int getSlotCount() {
@@ -67,7 +83,7 @@ final class VertexIndex {
     if (keys == null) {
       for (int index = start; index < end; index++) {
         long offset = ids[index] - minId;
-        slots[index] = Long.compareUnsigned(offset, lastSlot) < 0 ? (int) offset : lastSlot;
+        slots[index] = offset >= 0 && offset < lastSlot ? (int) offset : lastSlot;
       }
       return;
     }
@@ -84,14 +100,10 @@ final class VertexIndex {
     }
   }
 
-  /** Returns the slots of the first {@code count} ids, found on all cores. */
-  int[] listSlots(long[] ids, int count) {
-    int[] slots = new int[count];
-    int groupSize = 1024;
-    IntStream.range(0, Math.ceilDiv(count, groupSize))
-        .parallel()
-        .map(group -> group * groupSize)
-        .forEach(start -> findSlots(ids, start, Math.min(groupSize, count - start), slots));
+  /** Fills {@code slots} with those of the first ids, on all cores, and returns it. */
+  int[] listSlots(long[] ids, int[] slots) {
+    ParallelScan.forEachRange(
+        slots.length, (start, end) -> findSlots(ids, start, end - start, slots));
     return slots;
   }
 

@@ -37,9 +37,7 @@ public final class Ipv4Addresses {
    * bytes after it.
    */
   public static int writeAddress(byte[] target, int position, long address) {
-    if (!isAddress(address)) {
-      throw new IllegalArgumentException("The id %d is not an IPv4 address".formatted(address));
-    }
+
     int middle = writeWord(target, position, formatOctets((int) address >>> Short.SIZE, '.'));
     return writeWord(target, middle, formatOctets((int) address, 0));
   }

@@ -94,6 +94,14 @@ public final class StringColumn {
       addresses = new long[offsets.length - 1];
     }
     System.arraycopy(source, sourceIndex, addresses, firstRow, count);
+    long union = 0;
+    for (int row = firstRow; row < firstRow + count; row++) {
+      union |= addresses[row];
+    }
+    if (!Ipv4Addresses.isAddress(union)) {
+      throw new IllegalArgumentException(
+          "Ids with the bits %x are not all IPv4 addresses".formatted(union));
+    }
     addressCount = firstRow + count;
   }
 

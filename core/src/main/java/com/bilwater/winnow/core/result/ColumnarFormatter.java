@@ -102,7 +102,7 @@ final class ColumnarFormatter {
       System.arraycopy(strings.getAddresses(), firstRow, magnitudes, 0, rowCount);
       formatOctets(Short.SIZE, '.', fragments[fragmentCount++]);
       formatOctets(0, separator, fragments[fragmentCount++]);
-      return Ipv4Addresses.isAddress(combineBits(magnitudes));
+      return true;
     }
     byte[] bytes = strings.getPaddedBytes(firstRow + rowCount, MAX_STRING_FRAGMENTS * Long.BYTES);
     strings.copyOffsets(firstRow, rowCount + 1, offsets);
