@@ -62,7 +62,7 @@ export function createFigures(valuesByLabel) {
 
 /** Creates a horizontal bar. Each segment is [CSS class, length]. */
 export function createBar(totalLength, ...segments) {
-  return createElement("div", { className: "bar" }, ...segments.map(([className, length]) => {
+  return createElement("div", { className: "bar" }, ...segments.filter(([, length]) => length > 0).map(([className, length]) => {
     const segment = createElement("span", { className });
     segment.style.width = `${totalLength > 0 ? (100 * length) / totalLength : 0}%`;
     return segment;

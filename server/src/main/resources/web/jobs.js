@@ -18,14 +18,14 @@ function createJobTable(jobs, startMillis, endMillis) {
   return createTable([
     ["Id", (job) => job.id, "number"],
     ["Name", (job) => createElement("a", { href: `#jobs/${job.id}`, title: job.name }, job.name || `job ${job.id}`), "name"],
-    ["Type", (job) => job.type, "name"],
     ["State", (job) => createElement("span", {}, createStateLabel(job.state), " ", createLateLabel(job))],
+    ["Type", (job) => job.type, "name"],
     ["Records", (job) => (job.input ? formatCount(job.input.record_count) : ""), "number"],
     ["Rounds", (job) => (job.input ? `${job.committed_rounds} of ${job.planned_rounds}` : ""), "number"],
     ["Time", (job) => formatSeconds(job.load_seconds + job.compute_seconds), "number"],
-    ["Timeline (hatched: waiting, gray: loading, blue: computing)", (job) => createBar((endMillis - startMillis) / 1000,
+    ["Timeline (gray: loading, blue: computing)", (job) => createBar((endMillis - startMillis) / 1000,
       ["", (job.submitted_at_millis - startMillis) / 1000], ["waiting", job.input_wait_seconds],
-      ["loading", job.load_seconds - job.input_wait_seconds], ["value", job.compute_seconds]), "wide"],
+      ["loading", job.load_seconds - job.input_wait_seconds], ["value", job.compute_seconds])],
     ["Status", (job) => job.reason?.code ?? (job.progress ? describeProgress(job.progress) : ""), "text"],
   ], jobs);
 }

@@ -128,7 +128,7 @@ class WebPageIT {
   @Order(Integer.MAX_VALUE - 2)
   void marksALateJobAndNamesTheMarkerThatItWaitsFor() throws Exception {
     browser.driver().findElement(By.id("filter")).sendKeys("late");
-    browser.waitForText("main", "backups matching LOADING LATE");
+    browser.waitForText("main", "backups LOADING LATE");
     assertThat(browser.getText("main"))
         .containsPattern("Batch old.*? Active 1 Without a result 0 Late 1 ")
         .contains("Waiting for " + directory.resolve("export/_SUCCESS"));

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor what the job waits for, if it cannot proceed
  * @param uploading whether the client must upload chunks
  * @param underReplicatedBlockCount blocks with too few replicas on workers that are up
+ * @param inputBytes the size of the input once this driver has listed it, and otherwise 0
  */
 public record DriverProgress(
     JobLease lease,
@@ -18,4 +19,5 @@ public record DriverProgress(
     @Nullable String waitingFor,
     boolean uploading,
     int underReplicatedBlockCount,
-    JobCounters counters) {}
+    JobCounters counters,
+    long inputBytes) {}

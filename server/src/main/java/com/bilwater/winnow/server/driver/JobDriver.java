@@ -124,7 +124,8 @@ public final class JobDriver {
                 : context.getWaitSubject(),
             uploadReported,
             storage.replicator.countUnderReplicatedBlocks(),
-            context.getCounters()));
+            context.getCounters(),
+            context.getInputBytes()));
   }
 
   private void advanceJob() {

@@ -86,7 +86,7 @@ public final class CoordinatorFixtures {
         leases.stream()
             .map(
                 lease ->
-                    new DriverProgress(lease, "working", 1, 2, null, false, 0, JobCounters.ZERO))
+                    new DriverProgress(lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0))
             .toList();
     return new MembershipMessage.Heartbeat(
         worker.id(),

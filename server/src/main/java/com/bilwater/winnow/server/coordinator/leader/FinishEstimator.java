@@ -15,18 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates when a job will finish. The reference is its previous run: the last job with the same
- * name and type that had succeeded when it was submitted. Without one, its own progress is
- * extrapolated. See journal/finish-estimate.md.
+ * name and type that had succeeded when it was submitted. Without one, a {@link BatchExtrapolator}
+ * gives the estimate. See journal/finish-estimate.md.
  */
 final class FinishEstimator {
   private static final double LATE_FACTOR = 1.5;
   private static final long LATE_MARGIN_MILLIS = 5000;
-
-  /** Below this share, the elapsed time may be mostly a wait behind other jobs. */
-  private static final double MIN_LOADED_SHARE = 0.25;
-
-  /** The time of a job's rounds relative to its loading, in a typical night. */
-  private static final double COMPUTE_RATIO = 0.6;
 
   /**
    * A job's times since its submission, or since the end of its wait for input.
@@ -110,40 +104,24 @@ final class FinishEstimator {
   }
 
   /**
-   * Returns the estimated time from the start to the publication, or null if there is no basis.
+   * Returns the estimated time from the start to the publication.
    *
    * @param loadedShare the finished share of the load tasks, while the job is not accepted
    */
-  static @Nullable Long estimateTotalMillis(
-      Timeline current, @Nullable Timeline previous, double loadedShare, int plannedRounds) {
+  static long estimateTotalMillis(Timeline current, Timeline previous, double loadedShare) {
     int index = current.milestones().size() - 1;
     double elapsedMillis = (double) current.elapsedMillis();
-    double lastMillis = (double) current.milestones().getLast();
-    if (previous != null) {
-      double scale =
-          index == 0
-              ? 1
-              : (double) (current.inputBytes() + 1) / (double) (previous.inputBytes() + 1);
-      double nextMillis =
-          lastMillis
-              + scale
-                  * (double) (previous.getMillisAfter(index) - previous.getMillisAfter(index + 1));
-      if (index == 0 && loadedShare > 0) {
-        // The load's own rate replaces the previous run's as it advances.
-        nextMillis = elapsedMillis + (1 - loadedShare) * nextMillis;
-      }
-      return Math.round(
-          Math.max(nextMillis, elapsedMillis)
-              + scale * (double) previous.getMillisAfter(index + 1));
+    double scale =
+        index == 0 ? 1 : (double) (current.inputBytes() + 1) / (double) (previous.inputBytes() + 1);
+    double nextMillis =
+        (double) current.milestones().getLast()
+            + scale
+                * (double) (previous.getMillisAfter(index) - previous.getMillisAfter(index + 1));
+    if (index == 0 && loadedShare > 0) {
+      // The load's own rate replaces the previous run's as it advances.
+      nextMillis = elapsedMillis + (1 - loadedShare) * nextMillis;
     }
-    if (index == 0) {
-      return loadedShare >= MIN_LOADED_SHARE
-          ? Math.round((1 + COMPUTE_RATIO) * elapsedMillis / loadedShare)
-          : null;
-    }
-    double loadMillis = (double) current.milestones().get(1);
-    double remainingShare = Math.max(0.5, plannedRounds - (index - 1)) / plannedRounds;
     return Math.round(
-        Math.max(elapsedMillis, lastMillis + remainingShare * COMPUTE_RATIO * loadMillis));
+        Math.max(nextMillis, elapsedMillis) + scale * (double) previous.getMillisAfter(index + 1));
   }
 }

@@ -16,12 +16,14 @@ final class JobReporter {
   private final DriverSupervisor supervisor;
   private final InputMonitor inputs;
   private final FinishEstimator estimator;
+  private final BatchExtrapolator extrapolator;
 
   JobReporter(Catalog catalog, DriverSupervisor supervisor, InputMonitor inputs) {
     this.inputs = inputs;
     this.catalog = catalog;
     this.supervisor = supervisor;
     estimator = new FinishEstimator(catalog);
+    extrapolator = new BatchExtrapolator(catalog, supervisor);
   }
 
   /** Returns the status of {@code job} at the wall-clock time {@code nowMillis}. */
@@ -39,22 +41,6 @@ final class JobReporter {
     FinishEstimator.Timeline timeline = FinishEstimator.Timeline.create(job, nowMillis);
     FinishEstimator.Timeline previousRun = estimator.findPreviousRun(job);
     int plannedRounds = acceptance == null ? 0 : acceptance.plannedRounds();
-    Long totalMillis =
-        job.isFinished() || job.isWaitingForInput()
-            ? null
-            : FinishEstimator.estimateTotalMillis(
-                timeline, previousRun, getLoadedShare(progress), plannedRounds);
-    Long finishMillis =
-        totalMillis == null
-            ? null
-            : submission.time().wallMillis() + timeline.waitMillis() + totalMillis;
-    if (job.isWaitingForInput() && previousRun != null) {
-      // The export is expected as late as last time, or else at any moment.
-      finishMillis =
-          submission.time().wallMillis()
-              + Math.max(timeline.waitMillis(), previousRun.waitMillis())
-              + previousRun.elapsedMillis();
-    }
     return new JobStatus(
         Long.toString(job.id()),
         submission.spec().name(),
@@ -80,7 +66,7 @@ final class JobReporter {
         submission.time().wallMillis(),
         submission.requestId(),
         submission.findBatchId(),
-        finishMillis,
+        job.isFinished() ? null : estimateFinishMillis(job, timeline, previousRun, nowMillis),
         FinishEstimator.isLate(timeline, previousRun),
         timeline.waitMillis() / 1e3);
   }
@@ -96,14 +82,21 @@ final class JobReporter {
         : result.summary().withLocations(output);
   }
 
-  /** Rounds may start before the acceptance, and then the whole input is loaded. */
-  private static double getLoadedShare(@Nullable DriverProgress progress) {
-    if (progress == null) {
-      return 0;
+  private @Nullable Long estimateFinishMillis(
+      JobEntry job,
+      FinishEstimator.Timeline timeline,
+      FinishEstimator.@Nullable Timeline previousRun,
+      long nowMillis) {
+    if (previousRun == null) {
+      return job.isWaitingForInput() ? null : extrapolator.estimateFinishMillis(job, nowMillis);
     }
-    return progress.phase().equals("loading")
-        ? (double) progress.finishedTaskCount() / Math.max(1, progress.stageTaskCount())
-        : progress.phase().startsWith("round") || progress.phase().equals("publishing") ? 1 : 0;
+    // A missing export is expected as late as last time, or else at any moment.
+    long waitMillis =
+        Math.max(timeline.waitMillis(), job.isWaitingForInput() ? previousRun.waitMillis() : 0);
+    double loadedShare = BatchExtrapolator.getLoadedShare(supervisor.findProgress(job));
+    return job.submission().time().wallMillis()
+        + waitMillis
+        + FinishEstimator.estimateTotalMillis(timeline, previousRun, loadedShare);
   }
 
   private JobStatus.Progress createProgress(JobEntry job, @Nullable DriverProgress progress) {

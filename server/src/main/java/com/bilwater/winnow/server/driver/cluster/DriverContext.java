@@ -51,6 +51,7 @@ public final class DriverContext {
   private final long originMillis;
   private final Set<String> rerunWorkerIds = new LinkedHashSet<>();
   private long peakHeldRecords;
+  private long inputBytes;
   private long lastSequence;
   private boolean advanceScheduled;
   private boolean ending;
@@ -121,6 +122,14 @@ public final class DriverContext {
         runMillis,
         worker.getInfo().id(),
         waitMillis);
+  }
+
+  public long getInputBytes() {
+    return inputBytes;
+  }
+
+  public void setInputBytes(long byteCount) {
+    inputBytes = byteCount;
   }
 
   public void countTasks(int count) {

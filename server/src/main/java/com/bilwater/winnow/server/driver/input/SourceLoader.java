@@ -189,6 +189,9 @@ public final class SourceLoader {
 
   private void startInspection(SourceSet found) {
     sources = found;
+    if (mainLoader == null) {
+      context.setInputBytes(found.countBytes());
+    }
     if (!locator.getSkippedWorkers().isEmpty()) {
       new UnlistedWorkerMonitor(context, scheduler, lineage, locator.getSkippedWorkers())
           .scheduleCheck();

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.server.coordinator.leader.BatchExtrapolator.Work;
 import com.bilwater.winnow.server.coordinator.leader.FinishEstimator.Timeline;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,10 +29,17 @@ class FinishEstimatorTest {
   }
 
   @Test
-  void extrapolatesAFirstRunOnceItsLoadAdvances() {
-    Timeline loading = new Timeline(List.of(0L), 5000, 0, 0);
-    assertThat(FinishEstimator.estimateTotalMillis(loading, null, 0, 0)).isNull();
-    assertThat(FinishEstimator.estimateTotalMillis(loading, null, 0.5, 0)).isEqualTo(16_000);
+  void extrapolatesAFirstRunFromTheWorkOfItsBatch() {
+    Work queued = new Work(1000, 10_000, 200, 0);
+    assertThat(BatchExtrapolator.extrapolateWork(List.of(queued))).isNull();
+    assertThat(BatchExtrapolator.extrapolateWork(List.of(queued, new Work(0, 9000, 800, 1))))
+        .isEqualTo(12_500);
+  }
+
+  @Test
+  void ignoresTheWorkBeforeAnIdleTime() {
+    List<Work> jobs = List.of(new Work(0, 9000, 800, 1), new Work(60_000, 61_000, 200, 0.25));
+    assertThat(BatchExtrapolator.extrapolateWork(jobs)).isEqualTo(64_000);
   }
 
   @Test
@@ -42,6 +50,6 @@ class FinishEstimatorTest {
   }
 
   private static Long estimateMillis(Timeline current, double loadedShare) {
-    return FinishEstimator.estimateTotalMillis(current, PREVIOUS, loadedShare, 2);
+    return FinishEstimator.estimateTotalMillis(current, PREVIOUS, loadedShare);
   }
 }
