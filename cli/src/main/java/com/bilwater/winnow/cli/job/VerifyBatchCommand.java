@@ -2,7 +2,6 @@ package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.OutputOptions;
-import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -10,6 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +20,9 @@ import picocli.CommandLine.Parameters;
 /** {@code winnow verify-batch}. */
 @Command(name = "verify-batch", description = "Check every result of a batch, without a cluster.")
 public final class VerifyBatchCommand implements Callable<Integer> {
+  /** One check uses the cores that the serial phases of the other leave idle. */
+  private static final int CONCURRENT_JOB_COUNT = 2;
+
   private record Report(boolean valid, List<JsonObject> jobs) {}
 
   @Parameters(paramLabel = "MANIFEST", description = "The manifest of the batch.")
@@ -42,9 +47,22 @@ public final class VerifyBatchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     BatchDirectory directory = new BatchDirectory(resultDirectory, outputFormat);
     List<Verification> verifications = new ArrayList<>();
-    for (JobSpec job : BatchManifest.readJobs(manifestFile)) {
-      verifications.add(Verification.verifyJob(job, directory.getResultFile(job)));
-      System.err.println(verifications.getLast().formatText());
+    ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_JOB_COUNT);
+    try {
+      List<CompletableFuture<Verification>> futures =
+          BatchManifest.readJobs(manifestFile).stream()
+              .map(
+                  job ->
+                      CompletableFuture.supplyAsync(
+                          () -> Verification.verifyJob(job, directory.getResultFile(job)),
+                          executor))
+              .toList();
+      for (CompletableFuture<Verification> future : futures) {
+        verifications.add(future.join());
+        System.err.println(verifications.getLast().formatText());
+      }
+    } finally {
+      executor.shutdownNow();
     }
     long validCount = verifications.stream().filter(Verification::isValid).count();
     boolean valid = validCount == verifications.size();

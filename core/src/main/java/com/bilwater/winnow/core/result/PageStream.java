@@ -120,12 +120,7 @@ public final class PageStream {
       checkRange("page size", byteCount, PageFormat.HEADER_BYTES, bytes.length);
       input.readFully(bytes, PageFormat.HEADER_BYTES, byteCount - PageFormat.HEADER_BYTES);
       decodePage(decoder, page.asSlice(0, byteCount), batch);
-      try {
-        writer.writeBatch(batch);
-      } catch (IllegalArgumentException e) {
-        // An id that is not an address is noticed only when it is formatted.
-        throw new IOException("A page of the page stream is malformed: " + e, e);
-      }
+      writer.writeBatch(batch);
     }
     return writer;
   }
