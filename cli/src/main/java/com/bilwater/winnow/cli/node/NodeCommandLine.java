@@ -94,6 +94,7 @@ public final class NodeCommandLine {
         "-XX:+UseSerialGC",
         "-XX:ActiveProcessorCount=2",
         "-XX:+UseCompactObjectHeaders",
+        "-XX:+UseTransparentHugePages",
         "-XX:ReservedCodeCacheSize=32m",
         "-XX:TrimNativeHeapInterval=1000",
         "-XX:-UsePerfData",

@@ -37,7 +37,10 @@ import org.slf4j.LoggerFactory;
  */
 final class WorkerWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
-  private static final int PASS_COUNT = 2;
+
+  /** Together the passes call per-batch methods about as often as a night does. */
+  private static final int PASS_COUNT = 4;
+
   private static final int CONCURRENT_JOB_COUNT = 2;
   private static final Duration TIME_LIMIT = Duration.ofSeconds(80);
 
@@ -92,6 +95,7 @@ final class WorkerWarmUp {
     addGraph("msf", 100_000, 20_000, Weights.LATENCY, Ids.HOSTS);
     addGraph("matching", 300_000, 5_000, Weights.LATENCY, Ids.SPARSE);
     addPoints(300_000, 2, false, 200);
+    addPoints(100_000, 2, false, 2_000);
     // This little memory selects the prefix contraction of large forests.
     addJob("msf", createGraph(400_000, 10_000, Weights.LATENCY, Ids.SPARSE), Map.of(), 950L << 10);
     addJob("msf", createGraph(400_000, 20_000, Weights.LATENCY, Ids.DENSE), Map.of(), 790L << 10);
@@ -105,7 +109,8 @@ final class WorkerWarmUp {
         Map.of("maximize_pairs", "true"),
         null);
     addPoints(200_000, 2, true, 200);
-    addPoints(20_000, 32, false, 30);
+    addPoints(20_000, 32, false, 200);
+    addPoints(100_000, 8, false, 40);
     long jobId = 0;
     for (int pass = 0; pass < PASS_COUNT; pass++) {
       for (int start = 0; start < jobs.size(); start += CONCURRENT_JOB_COUNT) {

@@ -45,6 +45,10 @@ final class CompilerOptions {
           "org.apache.parquet.*",
           "shaded.parquet.*");
 
+  /** A reduce task calls a method with long loops only a few times, which C1 must still compile. */
+  private static final List<String> C1_THRESHOLDS =
+      List.of("-XX:Tier3MinInvocationThreshold=2", "-XX:Tier3BackEdgeThreshold=10000");
+
   /**
    * A kernel is called once per batch, so by default C2 compiles it twice: for on-stack
    * replacement, then for calls. These put the second compilation first, and leave short loops and
@@ -55,8 +59,8 @@ final class CompilerOptions {
           // Each notification matches the method against every CompileCommand.
           "-XX:Tier3InvokeNotifyFreqLog=13",
           "-XX:Tier4MinInvocationThreshold=2",
-          "-XX:Tier4InvocationThreshold=100000",
-          "-XX:Tier4CompileThreshold=100000",
+          "-XX:Tier4InvocationThreshold=20000",
+          "-XX:Tier4CompileThreshold=20000",
           "-XX:Tier4BackEdgeThreshold=4000000");
 
   /**
@@ -91,7 +95,7 @@ final class CompilerOptions {
   private static final List<String> C1_ONLY_METHODS =
       List.of(
           "CenterGrid::findNearest",
-          "CenterRuns::readBroadcast",
+          "CenterRuns::readRuns",
           "CellTotals::writeShuffle",
           "CentralCube::create",
           "DenseSearch::findNearest",
@@ -110,7 +114,8 @@ final class CompilerOptions {
 
   /** Returns the options; of those that match a method, the last one applies. */
   static List<String> listTierOptions() {
-    List<String> options = new ArrayList<>(C2_THRESHOLDS);
+    List<String> options = new ArrayList<>(C1_THRESHOLDS);
+    options.addAll(C2_THRESHOLDS);
     addLimits(options, PER_MESSAGE_CLASSES, PER_MESSAGE_THRESHOLD_SCALE);
     addLimits(options, PER_REQUEST_CLASSES, 1);
     for (String method : C1_ONLY_METHODS) {

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * @param taskMemoryBytes the off-heap memory that tasks share, and so the largest reservation
  * @param shortLaneBytes off-heap memory that only short tasks may use
  * @param hugePagesEnabled whether the heap and the code cache use huge pages. They speed up message
- *     handlers, and take 4 MiB that the reserve of a budget under 512 MiB lacks; see
- *     journal/worker-overhead.md
+ *     handlers, and take 4 MiB that the reserve of a budget under 512 MiB lacks with TLS; see
+ *     journal/first-night.md
  */
 public record MemoryBudget(
     int coreCount,
@@ -58,7 +58,7 @@ public record MemoryBudget(
         heap * MEBIBYTE,
         taskMemory * MEBIBYTE,
         shortLane * MEBIBYTE,
-        surplus >= BASE_MEBIBYTES);
+        !tlsEnabled || surplus >= BASE_MEBIBYTES);
   }
 
   /** Returns how many of {@code availableCoreCount} cores {@code memoryBytes} can keep busy. */
@@ -98,6 +98,8 @@ public record MemoryBudget(
         "-XX:" + (hugePagesEnabled ? "+" : "-") + "UseTransparentHugePages",
         // The JVM unloads cold code according to this size, so it bounds the resident code.
         "-XX:ReservedCodeCacheSize=" + Math.min(48, heapBytes / MEBIBYTE * 5 / 9) + "m",
+        // By default, code that did not run for 3 s is unloaded, such as that of another job type.
+        "-XX:NmethodSweepActivity=1",
         // C2 often fails to vectorize a loop after inlining it, and compiles it once per caller.
         "-XX:CompileCommand=quiet",
         "-XX:CompileCommand=dontinline,com.bilwater.winnow.core.page.*::*",
