@@ -132,9 +132,18 @@ final class DecimalEncoding {
     }
   }
 
+  /**
+   * Corrects a product by its remainder, which is faster than dividing. Before it is rounded, the
+   * result is within 2^-50 ulp of the quotient, and a quotient by 10^18 or less is at least 2^-43
+   * ulp from the middle between two doubles. So the two round alike.
+   */
   private static void divideInts(long[] significands, int count, double scale, double[] values) {
+    double reciprocal = 1 / scale;
+    double negatedScale = -scale;
     for (int row = 0; row < count; row++) {
-      values[row] = (int) significands[row] / scale;
+      double significand = (int) significands[row];
+      double estimate = significand * reciprocal;
+      values[row] = Math.fma(Math.fma(estimate, negatedScale, significand), reciprocal, estimate);
     }
   }
 
