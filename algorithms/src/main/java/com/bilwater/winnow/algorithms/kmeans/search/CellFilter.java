@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class CellFilter {
   private static final int CHUNK_LENGTH = 2048;
 
+  private static final int SAMPLE_LENGTH = 256;
+
   /** Covers the rounding of coordinates, which is below 1e-6 units within the grid. */
   private static final double TOLERANCE = 1e-5;
 
@@ -30,6 +32,7 @@ final class CellFilter {
   private final double[][] columns = new double[CenterGrid.MAX_DIMENSION_COUNT][CHUNK_LENGTH];
   private final double[] values = new double[CHUNK_LENGTH];
   private int chunkStart = -1;
+  private int chunkStride;
   private int chunkLength;
   private double nearestDistance;
   private double nearestX;
@@ -57,15 +60,13 @@ final class CellFilter {
       radius = Math.toRadians(halfSide / frame.cellsPerUnit());
       patch.setSquare(getAngle(cellMiddle, 0), getAngle(cellMiddle, 1), radius, middle);
     }
-    nearestDistance = Double.POSITIVE_INFINITY;
-    for (int position = start; position < end; position += chunkLength) {
-      loadChunk(position, end);
-      updateNearest();
-    }
+    // Any center can dominate others, and in a long list the nearest of a sample is near enough.
+    loadMembers(start, end, end - start > CHUNK_LENGTH ? (end - start) / SAMPLE_LENGTH : 1);
+    findNearest();
     int targetEnd = target;
     for (int position = start; position < end; position += chunkLength) {
-      loadChunk(position, end);
       if (end - start > CHUNK_LENGTH) {
+        loadMembers(position, end, 1);
         computeDistances(columns[0], columns[1], columns[2], chunkLength);
       }
       targetEnd = appendSurvivors(radius, targetEnd);
@@ -77,12 +78,14 @@ final class CellFilter {
     return Math.toRadians(frame.origin()[dimension] + cellMiddle[dimension] / frame.cellsPerUnit());
   }
 
-  private void loadChunk(int start, int end) {
-    if (start != chunkStart) {
+  /** Loads up to a chunk of every {@code stride}-th member of the pool's range [start, end). */
+  private void loadMembers(int start, int end, int stride) {
+    if (start != chunkStart || stride != chunkStride) {
       chunkStart = start;
-      chunkLength = Math.min(CHUNK_LENGTH, end - start);
+      chunkStride = stride;
+      chunkLength = Math.min(CHUNK_LENGTH, (end - start) / stride);
       for (int index = 0; index < chunkLength; index++) {
-        members[index] = pool.get((long) start + index);
+        members[index] = pool.get(start + (long) index * stride);
       }
       for (int dimension = 0; dimension < origin.length; dimension++) {
         loadColumn(dimension);
@@ -112,20 +115,18 @@ final class CellFilter {
     }
   }
 
-  private void updateNearest() {
+  private void findNearest() {
     computeDistances(columns[0], columns[1], columns[2], chunkLength);
     long smallest = Long.MAX_VALUE;
     for (int index = 0; index < chunkLength; index++) {
       smallest =
           Math.min(smallest, (Double.doubleToRawLongBits(values[index]) & -CHUNK_LENGTH) | index);
     }
-    if (Double.longBitsToDouble(smallest) < nearestDistance) {
-      int index = (int) smallest & (CHUNK_LENGTH - 1);
-      nearestDistance = Double.longBitsToDouble(smallest);
-      nearestX = columns[0][index];
-      nearestY = columns[1][index];
-      nearestZ = columns[2][index];
-    }
+    int index = (int) smallest & (CHUNK_LENGTH - 1);
+    nearestDistance = Double.longBitsToDouble(smallest);
+    nearestX = columns[0][index];
+    nearestY = columns[1][index];
+    nearestZ = columns[2][index];
   }
 
   /** Writes the chunk's survivors at {@code target}, and returns the position after them. */

@@ -22,7 +22,11 @@ final class GridCells {
   static final int MAX_SCAN_LENGTH = 128;
   static final int INTS_PER_SLOT = 2;
 
-  private static final int QUERIES_PER_CHILD = 6;
+  private static final int QUERIES_PER_CHILD = 3;
+
+  /** The cell of a longer list is split at its first query, because more will follow. */
+  private static final int MAX_DELAYED_LENGTH = 16;
+
   private static final int MAX_TABLE_BITS = 18;
 
   final GridFrame frame;
@@ -108,7 +112,7 @@ final class GridCells {
         memberCount <= PackedCenters.LENGTH
             ? NEVER_SPLIT
             : QUERIES_PER_CHILD << (frame.origin().length + delayBits);
-    pool.set(list, memberCount > MAX_SCAN_LENGTH ? 0 : queryCount);
+    pool.set(list, memberCount > (delayBits == 0 ? MAX_DELAYED_LENGTH : MAX_SCAN_LENGTH) ? 0 : queryCount);
     pool.set(list + 1L, memberCount);
     pool.set(list + 2L, depth);
     return list;
