@@ -16,6 +16,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.function.Supplier;
 
 /**
  * The map task of a seeding round. A row's priority is weight x squared distance to the nearest
@@ -37,14 +38,14 @@ record SampleTask(PointSpace space, InputScan scan, long hashKey, SampleSpec spe
         new DistinctSample(
             context.getMemory(), space.dimensionCount(), limit, spec.minPriority(), spec.coarse());
     CenterIndex index = scan.createIndex(context, space, candidates);
-    scan.runSplits(context, split -> sampleRows(split, candidates, index, sample));
+    Supplier<DistanceBounds> bounds = DistanceBounds.createSupplier(space, candidates, sample);
+    scan.runSplits(context, split -> sampleRows(split, candidates, index, bounds.get(), sample));
     return writeSample(context, sample);
   }
 
   private DistinctSample sampleRows(
-      TaskContext split, PointSet candidates, CenterIndex index, DistinctSample sample) {
+      TaskContext split, PointSet candidates, CenterIndex index, DistanceBounds bounds, DistinctSample sample) {
     double[] point = new double[space.dimensionCount()];
-    DistanceBounds bounds = DistanceBounds.create(space, candidates, sample);
     SampleFilter filter = new SampleFilter(sample, bounds, space.weighted(), hashKey);
     CenterIndex.Search search = candidates.getCount() == 0 ? null : index.createSearch(split);
     try (PointReader reader = PointReader.openInputs(split, space, scan.buffers(), filter)) {
@@ -52,7 +53,7 @@ record SampleTask(PointSpace space, InputScan scan, long hashKey, SampleSpec spe
       while (reader.readBatch()) {
         if (search != null) {
           search.findNearest(batch);
-          bounds.recordDistances(batch);
+          bounds.recordNearestCandidates(batch);
           sample.computePriorities(batch);
         }
         sample.offerBatch(batch, point);

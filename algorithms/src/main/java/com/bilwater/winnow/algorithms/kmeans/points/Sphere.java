@@ -59,7 +59,7 @@ public final class Sphere {
   }
 
   /** Returns the rounded latitude and longitude of the direction of {@code vector}. */
-  static double[] convertToDegrees(double[] vector) {
+  public static double[] convertToDegrees(double[] vector) {
     double latitude =
         roundDegrees(StrictMath.atan2(vector[2], StrictMath.hypot(vector[0], vector[1])));
     double longitude =

@@ -1,123 +1,163 @@
 package com.bilwater.winnow.algorithms.kmeans.seeding;
 
-import com.bilwater.winnow.algorithms.kmeans.points.CentralCube;
 import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
-import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
-import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
 import com.bilwater.winnow.algorithms.kmeans.points.Rounding;
 import java.util.Arrays;
 
 /**
- * A direct-mapped cache of distance bounds for the cells of a uniform grid in up to three
- * dimensions. A cell's bound is the distance of a searched row in it, plus its diagonal.
- *
- * <p>An entry is the cell's coordinates, followed by the upper 16 bits of the squared bound.
+ * Bounds a row's distance by that to one candidate, in up to three dimensions. A table has a nearby
+ * candidate for each cell of a uniform grid. Any candidate gives a valid bound, so cells may share
+ * a slot.
  */
 final class CellBounds implements DistanceBounds {
-  private static final int TABLE_BITS = 16;
-  private static final int KEY_BITS = 46;
-  private static final long INVALID_KEY = 1L << KEY_BITS;
-  private static final int BOUND_BITS = 16;
-  private static final int BOUND_SHIFT = Long.SIZE - BOUND_BITS;
+  private static final int CELLS_PER_CANDIDATE = 8;
 
-  /** Exceeds every squared distance, and is finite so that a weight of 0 gives no NaN. */
-  private static final long UNKNOWN_BOUND = Double.doubleToRawLongBits(0x1p1000) >>> BOUND_SHIFT;
+  /** The least ratio of the distance at which a row is certain to be sampled to a cell's side. */
+  private static final double MIN_CELLS_PER_RADIUS = 4;
 
-  /** The ratio of the distance at which a row is certain to be sampled to the side of a cell. */
-  private static final double CELLS_PER_RADIUS = 8;
+  /** A change of the cell size refills the table, so it waits for this growth of the side. */
+  private static final double MAX_SIDE_GROWTH = 1.5;
 
-  /** A change of the cell size clears the table, so it waits for this growth of the threshold. */
-  private static final double MAX_THRESHOLD_GROWTH = 4;
+  private static final double MIN_SIDE = 0x1p-450;
 
-  private static final double MIN_THRESHOLD = 0x1p-900;
+  /** Converts squared degrees to a squared chord, with a margin for rounding. */
+  private static final double CHORD_FACTOR = 1.01 * Math.toRadians(1) * Math.toRadians(1);
 
-  /** Exceeds the rounding error of the distance between two unit vectors. */
-  private static final double CHORD_TOLERANCE = 1e-14;
+  /** Covers the rounding error of a candidate's position, which is below 1e-13 radians. */
+  private static final double CHORD_TOLERANCE = 1e-24;
 
+  private final CandidatePositions candidates;
   private final DistinctSample sample;
-  private final boolean geographic;
-  private final double[] origin;
-  private final long[] table = new long[1 << TABLE_BITS];
+  private final int dimensionCount;
+  private final char[] table;
 
-  /**
-   * The coordinates of each row's cell, as one integer; above {@link #INVALID_KEY} if they do not
-   * fit.
-   */
-  private final double[] keys = new double[PointBatch.getMaxRowCount(1)];
+  /** The distance between the slots of adjacent cells in consecutive dimensions. */
+  private final int radix;
 
-  private double maxThreshold = -1;
+  private final double preferredSide;
+  private final double[] values = new double[PointBatch.getMaxRowCount(1)];
+  private final int[] indexes = new int[values.length];
   private double side;
 
-  CellBounds(PointSpace space, PointSet candidates, DistinctSample sample) {
+  CellBounds(CandidatePositions candidates, DistinctSample sample) {
+    this.candidates = candidates;
     this.sample = sample;
-    geographic = space.geographic();
-    origin = CentralCube.create(candidates, geographic).middle();
+    dimensionCount = candidates.columns().length;
+    int cellCount = CELLS_PER_CANDIDATE * candidates.getCount();
+    table = new char[Math.min(2 * Integer.highestOneBit(cellCount), 1 << 18)];
+    radix = (int) Math.pow(table.length, 1.0 / dimensionCount) | 1;
+    // The candidates span half of the cube's side.
+    preferredSide = candidates.cube().side() / 2 / Math.pow(cellCount, 1.0 / dimensionCount);
   }
 
   @Override
   public void computeBounds(PointBatch batch) {
-    if (sample.getThreshold() > maxThreshold) {
-      double threshold = Math.max(MIN_THRESHOLD, sample.getThreshold());
-      maxThreshold = MAX_THRESHOLD_GROWTH * threshold;
-      side = Math.sqrt(threshold) / CELLS_PER_RADIUS;
-      Arrays.fill(table, UNKNOWN_BOUND);
+    double radius = Math.sqrt(sample.getThreshold());
+    double maxSide =
+        (candidates.geographic() ? Math.toDegrees(radius) : radius) / MIN_CELLS_PER_RADIUS;
+    double nextSide = Math.max(MIN_SIDE, Math.min(preferredSide, maxSide));
+    if (nextSide > MAX_SIDE_GROWTH * side) {
+      side = nextSide;
+      fillTable();
     }
-    computeKeys(batch);
-    readTable(batch.squaredDistances, batch.rowCount);
+    computeCellNumbers(batch.positions, 0, batch.rowCount);
+    readTable(batch.rowCount);
+    Arrays.fill(batch.squaredDistances, 0);
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      computeOffsets(batch.positions[dimension], candidates.columns()[dimension], batch.rowCount);
+      if (candidates.geographic() && dimension == 1) {
+        wrapLongitudes(batch.rowCount);
+      }
+      addSquares(batch.squaredDistances, batch.rowCount);
+    }
+    if (candidates.geographic()) {
+      convertToChords(batch.squaredDistances, batch.rowCount);
+    }
   }
 
   @Override
-  public void recordDistances(PointBatch batch) {
-    computeKeys(batch);
-    double diagonal = side * Math.sqrt(origin.length) + (geographic ? CHORD_TOLERANCE : 0);
+  public void recordNearestCandidates(PointBatch batch) {
+    computeCellNumbers(batch.positions, 0, batch.rowCount);
     for (int row = 0; row < batch.rowCount; row++) {
-      double bound = 1.02 * (Math.sqrt(batch.squaredDistances[row]) + diagonal);
-      long roundedBound = (Double.doubleToRawLongBits(bound * bound) >>> BOUND_SHIFT) + 1;
-      long key = getKey(row);
-      table[getSlot(key)] =
-          (key << BOUND_BITS) | (key == INVALID_KEY ? UNKNOWN_BOUND : roundedBound);
+      table[getSlot(row, 0)] = (char) (batch.nearestCenters[row] / candidates.stride());
     }
   }
 
-  private void computeKeys(PointBatch batch) {
-    Arrays.fill(keys, 0);
-    for (int dimension = 0; dimension < origin.length; dimension++) {
-      addKeyBits(batch.positions[dimension], batch.rowCount, dimension);
+  /** Enters each candidate in the cells around it, and last in its own. */
+  private void fillTable() {
+    for (int reach = 1; reach >= 0; reach--) {
+      for (int first = 0; first < candidates.getCount(); first += values.length) {
+        int count = Math.min(values.length, candidates.getCount() - first);
+        computeCellNumbers(candidates.columns(), first, count);
+        int lineReach = dimensionCount > 1 ? reach : 0;
+        for (int line = -lineReach; line <= lineReach; line++) {
+          for (int offset = -reach; offset <= reach; offset++) {
+            writeTable(first, count, line * radix + offset);
+          }
+        }
+      }
     }
   }
 
-  private void addKeyBits(double[] column, int rowCount, int dimension) {
-    int bitCount = KEY_BITS / origin.length;
-    double scale = (geographic ? Math.PI / 180 : 1) / side;
-    double start = origin[dimension];
-    double cellCount = Math.scalb(1.0, bitCount);
-    double maxCell = cellCount / 2 - 1;
-    // Only floating-point operations, so that the compiler vectorizes the loop.
+  private void writeTable(int firstCandidate, int count, int slotOffset) {
+    for (int row = 0; row < count; row++) {
+      table[getSlot(row, slotOffset)] = (char) (firstCandidate + row);
+    }
+  }
+
+  /** Sets {@link #values} to the row-major cell numbers of {@code count} rows from {@code first}. */
+  private void computeCellNumbers(double[][] columns, int first, int count) {
+    Arrays.fill(values, 0);
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      double[] column =
+          first == 0
+              ? columns[dimension]
+              : Arrays.copyOfRange(columns[dimension], first, first + count);
+      addCellCoordinates(column, count, candidates.cube().middle()[dimension]);
+    }
+  }
+
+  private void addCellCoordinates(double[] column, int count, double middle) {
+    double scale = 1 / side;
+    double factor = radix;
+    for (int row = 0; row < count; row++) {
+      values[row] = values[row] * factor + Math.rint((column[row] - middle) * scale);
+    }
+  }
+
+  private int getSlot(int row, int offset) {
+    return ((int) Rounding.roundToLong(values[row]) + offset) & (table.length - 1);
+  }
+
+  private void readTable(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      double cell = Math.rint((column[row] - start) * scale);
-      double excess = Math.abs(cell) - maxCell;
-      keys[row] =
-          keys[row] * cellCount + (cell + maxCell) + (excess + Math.abs(excess)) * INVALID_KEY;
+      indexes[row] = table[getSlot(row, 0)];
     }
   }
 
-  private long getKey(int row) {
-    return Math.min(Rounding.roundToLong(keys[row]), INVALID_KEY);
-  }
-
-  /**
-   * The multiplier is not the golden ratio, with which cells of a plane collide at short offsets.
-   */
-  private static int getSlot(long key) {
-    return (int) ((key * 0xbf58476d1ce4e5b9L) >>> (Long.SIZE - TABLE_BITS));
-  }
-
-  private void readTable(double[] bounds, int rowCount) {
+  private void computeOffsets(double[] column, double[] candidateColumn, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      // The entry of another cell leaves bits above those of the bound.
-      long key = getKey(row);
-      long bound = (table[getSlot(key)] ^ (key << BOUND_BITS)) & Long.MAX_VALUE;
-      bounds[row] = Double.longBitsToDouble(Math.min(bound, UNKNOWN_BOUND) << BOUND_SHIFT);
+      values[row] = column[row] - candidateColumn[indexes[row]];
+    }
+  }
+
+  private void wrapLongitudes(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      values[row] -= 360 * Math.rint(values[row] * (1.0 / 360));
+    }
+  }
+
+  /** Rounds like the search, so that a Euclidean bound needs no margin. */
+  private void addSquares(double[] sums, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      sums[row] = Math.fma(values[row], values[row], sums[row]);
+    }
+  }
+
+  /** No path on the sphere is longer than it is in the plane of latitudes and longitudes. */
+  private static void convertToChords(double[] sums, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      sums[row] = sums[row] * CHORD_FACTOR + CHORD_TOLERANCE;
     }
   }
 }

@@ -63,8 +63,8 @@ class DistanceBoundsTest {
       DistinctSample sample =
           new DistinctSample(context.getMemory(), points.length, 1, threshold, false);
       DistanceBounds bounds =
-          DistanceBounds.create(
-              new PointSpace(points.length, geographic, false, 0, 0, null), candidates, sample);
+          DistanceBounds.createSupplier(
+              new PointSpace(points.length, geographic, false, 0, 0, null), candidates, sample).get();
       CenterIndex.Search index =
           new CenterIndex(context, candidates, geographic, 1 << 19).createSearch(context);
       for (int start = 0; start < ROW_COUNT; start += BATCH_ROWS) {
@@ -83,7 +83,7 @@ class DistanceBoundsTest {
               () -> points.length + " dimensions, threshold " + threshold);
           lowCount += actual[row] < threshold / 10 ? 1 : 0;
         }
-        bounds.recordDistances(batch);
+        bounds.recordNearestCandidates(batch);
       }
     }
     return lowCount;
