@@ -24,10 +24,6 @@ import java.util.stream.Stream;
  * order of its inputs, and the driver arranges slices of those runs by row number.
  */
 final class AssignmentTable {
-
-  private static final Column CENTER = new Column("center", ColumnType.INT64);
-  private static final Column DISTANCE = new Column("distance", ColumnType.FLOAT64);
-
   private final PointSpace space;
   private final RowWriter writer;
 
@@ -37,12 +33,17 @@ final class AssignmentTable {
         new RowWriter(
             context.startRun(OutputKind.ROUND_RECORDS, 0),
             RowWriter.createBatch(
-                List.of(
-                    Objects.requireNonNullElse(space.idType(), ColumnType.INT64),
-                    CENTER.type(),
-                    DISTANCE.type()),
+                Column.getTypes(
+                    listColumns(
+                        new Column(
+                            "id", Objects.requireNonNullElse(space.idType(), ColumnType.INT64)))),
                 pageRows),
             pageRows);
+  }
+
+  private static List<Column> listColumns(Column firstColumn) {
+    return Stream.concat(Stream.of(firstColumn), KMeansParameters.ASSIGNMENT_VALUES.stream())
+        .toList();
   }
 
   /** Appends the searched batch of {@code reader}, whose rows are consecutive. */
@@ -85,7 +86,7 @@ final class AssignmentTable {
     }
     return new ResultTable(
         KMeansParameters.ASSIGNMENT_TABLE,
-        List.of(getFirstColumn(schema), CENTER, DISTANCE),
+        listColumns(getFirstColumn(schema)),
         List.copyOf(slicesByFirstRow.values()));
   }
 
@@ -95,7 +96,9 @@ final class AssignmentTable {
       return new Column("row", ColumnType.INT64);
     }
     boolean repeatsName =
-        Stream.of(CENTER, DISTANCE).map(Column::name).anyMatch(id.name()::equalsIgnoreCase);
+        KMeansParameters.ASSIGNMENT_VALUES.stream()
+            .map(Column::name)
+            .anyMatch(id.name()::equalsIgnoreCase);
     return repeatsName ? new Column("id", id.type()) : id;
   }
 }

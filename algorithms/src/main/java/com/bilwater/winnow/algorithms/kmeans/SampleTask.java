@@ -44,7 +44,11 @@ record SampleTask(PointSpace space, InputScan scan, long hashKey, SampleSpec spe
   }
 
   private DistinctSample sampleRows(
-      TaskContext split, PointSet candidates, CenterIndex index, DistanceBounds bounds, DistinctSample sample) {
+      TaskContext split,
+      PointSet candidates,
+      CenterIndex index,
+      DistanceBounds bounds,
+      DistinctSample sample) {
     double[] point = new double[space.dimensionCount()];
     SampleFilter filter = new SampleFilter(sample, bounds, space.weighted(), hashKey);
     CenterIndex.Search search = candidates.getCount() == 0 ? null : index.createSearch(split);

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.algorithms.kmeans.planning;
 
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -9,6 +11,10 @@ import java.util.List;
 /** The validated parameters of a k-means job. */
 public record KMeansParameters(int centerCount, boolean reportDistances, boolean listAssignments) {
   public static final String ASSIGNMENT_TABLE = "assignments";
+
+  /** The columns of that table after the first, which identifies a row. */
+  public static final List<Column> ASSIGNMENT_VALUES =
+      List.of(new Column("center", ColumnType.INT64), new Column("distance", ColumnType.FLOAT64));
 
   static final int MAX_CENTER_COUNT = 10_000_000;
 

@@ -37,8 +37,6 @@ public final class KMeansPlanner {
   /** Bounds the slices of the assignment table, which the result's manifest lists. */
   private static final int MAX_LISTING_TASK_COUNT = 4096;
 
-  private static final int ASSIGNMENT_COLUMN_COUNT = 3;
-
   private final Schedule schedule;
   private final ClusterLimits limits;
   private final CostModel model;
@@ -127,7 +125,7 @@ public final class KMeansPlanner {
     long listedRecords = schedule.parameters().listAssignments() ? 3 * schedule.rowCount() : 0;
     long valueCount =
         inputRecords * inputColumnCount
-            + listedRecords * ASSIGNMENT_COLUMN_COUNT
+            + listedRecords * (1 + KMeansParameters.ASSIGNMENT_VALUES.size())
             + stateRecords * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
     // The input has two copies of each id, and the table has three.
     return new JobPlan(

@@ -112,7 +112,9 @@ final class GridCells {
         memberCount <= PackedCenters.LENGTH
             ? NEVER_SPLIT
             : QUERIES_PER_CHILD << (frame.origin().length + delayBits);
-    pool.set(list, memberCount > (delayBits == 0 ? MAX_DELAYED_LENGTH : MAX_SCAN_LENGTH) ? 0 : queryCount);
+    pool.set(
+        list,
+        memberCount > (delayBits == 0 ? MAX_DELAYED_LENGTH : MAX_SCAN_LENGTH) ? 0 : queryCount);
     pool.set(list + 1L, memberCount);
     pool.set(list + 2L, depth);
     return list;

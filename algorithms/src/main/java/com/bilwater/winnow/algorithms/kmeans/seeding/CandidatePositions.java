@@ -6,8 +6,9 @@ import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
 import com.bilwater.winnow.algorithms.kmeans.points.Sphere;
 
 /**
- * The {@linkplain PointBatch#positions positions} of every {@code stride}-th candidate, on the heap.
- * Candidates are in the order of a k-d tree, so each omitted one is near the one that precedes it.
+ * The {@linkplain PointBatch#positions positions} of every {@code stride}-th candidate, on the
+ * heap. Candidates are in the order of a k-d tree, so each omitted one is near the one that
+ * precedes it.
  *
  * @param columns indexed by dimension, then by candidate
  */

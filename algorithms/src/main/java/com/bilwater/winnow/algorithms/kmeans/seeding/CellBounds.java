@@ -105,7 +105,9 @@ final class CellBounds implements DistanceBounds {
     }
   }
 
-  /** Sets {@link #values} to the row-major cell numbers of {@code count} rows from {@code first}. */
+  /**
+   * Sets {@link #values} to the row-major cell numbers of {@code count} rows from {@code first}.
+   */
   private void computeCellNumbers(double[][] columns, int first, int count) {
     Arrays.fill(values, 0);
     for (int dimension = 0; dimension < dimensionCount; dimension++) {

@@ -64,7 +64,8 @@ class DistanceBoundsTest {
           new DistinctSample(context.getMemory(), points.length, 1, threshold, false);
       DistanceBounds bounds =
           DistanceBounds.createSupplier(
-              new PointSpace(points.length, geographic, false, 0, 0, null), candidates, sample).get();
+                  new PointSpace(points.length, geographic, false, 0, 0, null), candidates, sample)
+              .get();
       CenterIndex.Search index =
           new CenterIndex(context, candidates, geographic, 1 << 19).createSearch(context);
       for (int start = 0; start < ROW_COUNT; start += BATCH_ROWS) {
