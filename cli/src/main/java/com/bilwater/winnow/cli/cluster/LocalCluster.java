@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster on this machine, in which each node is a process and each worker a failure domain. */
 public final class LocalCluster {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(130);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(290);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final long MAX_COORDINATOR_MEMORY_BYTES = 1L << 30;
   private static final int POLL_MILLIS = 25;

@@ -42,6 +42,12 @@ final class WorkerWarmUp {
   private static final int PASS_COUNT = 4;
 
   private static final int CONCURRENT_JOB_COUNT = 2;
+
+  /**
+   * The first pass loads and links every job type's code, so it may take longer than the others.
+   */
+  private static final Duration FIRST_PASS_TIME_LIMIT = Duration.ofMinutes(4);
+
   private static final Duration TIME_LIMIT = Duration.ofSeconds(80);
 
   private final Path directory;
@@ -72,7 +78,7 @@ final class WorkerWarmUp {
         }
         warmUp.runJobs(cluster, configuration.tlsEnabled());
       } catch (TimeoutException e) {
-        LOG.info("The warm-up stopped at its limit of {} s", TIME_LIMIT.toSeconds());
+        LOG.info("The warm-up stopped at its time limit");
       } catch (IOException | ExecutionException | RuntimeException e) {
         LOG.warn("The warm-up failed", e);
       }
@@ -113,6 +119,7 @@ final class WorkerWarmUp {
     addPoints(100_000, 8, false, 40);
     long jobId = 0;
     for (int pass = 0; pass < PASS_COUNT; pass++) {
+      long deadlineNanos = startNanos + (pass == 0 ? FIRST_PASS_TIME_LIMIT : TIME_LIMIT).toNanos();
       for (int start = 0; start < jobs.size(); start += CONCURRENT_JOB_COUNT) {
         List<Future<?>> results = new ArrayList<>();
         for (JobSpec job :
@@ -120,7 +127,7 @@ final class WorkerWarmUp {
           results.add(cluster.submitJob(job, null));
         }
         for (Future<?> result : results) {
-          result.get(TIME_LIMIT.toNanos() - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
+          result.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
           // A node's certificate need not name the loopback address.
           if (!tlsEnabled) {
             cluster.downloadResult(jobId++);

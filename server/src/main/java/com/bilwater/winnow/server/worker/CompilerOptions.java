@@ -45,9 +45,18 @@ final class CompilerOptions {
           "org.apache.parquet.*",
           "shaded.parquet.*");
 
-  /** A reduce task calls a method with long loops only a few times, which C1 must still compile. */
-  private static final List<String> C1_THRESHOLDS =
-      List.of("-XX:Tier3MinInvocationThreshold=2", "-XX:Tier3BackEdgeThreshold=10000");
+  /**
+   * A reduce task calls a method with long loops only a few times, which C1 must still compile.
+   * Other rare methods stay interpreted, and C1 inlines little, so that all code fits the cache.
+   */
+  private static final List<String> C1_OPTIONS =
+      List.of(
+          "-XX:Tier3MinInvocationThreshold=2",
+          "-XX:Tier3BackEdgeThreshold=10000",
+          "-XX:Tier3InvocationThreshold=3000",
+          "-XX:Tier3CompileThreshold=4000",
+          "-XX:C1MaxInlineSize=12",
+          "-XX:C1InlineStackLimit=3");
 
   /**
    * A kernel is called once per batch, so by default C2 compiles it twice: for on-stack
@@ -114,7 +123,7 @@ final class CompilerOptions {
 
   /** Returns the options; of those that match a method, the last one applies. */
   static List<String> listTierOptions() {
-    List<String> options = new ArrayList<>(C1_THRESHOLDS);
+    List<String> options = new ArrayList<>(C1_OPTIONS);
     options.addAll(C2_THRESHOLDS);
     addLimits(options, PER_MESSAGE_CLASSES, PER_MESSAGE_THRESHOLD_SCALE);
     addLimits(options, PER_REQUEST_CLASSES, 1);
