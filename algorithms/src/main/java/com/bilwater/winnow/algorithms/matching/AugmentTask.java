@@ -11,18 +11,19 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The reduce task that enlarges a maximal matching. Its inputs are the sorted runs of an edge
- * sample, {@code pairRunCount} runs of pairs, and then any runs of unmatched ids.
+ * The reduce task that enlarges a maximal matching. Its inputs are {@code sampleRunCount} runs of
+ * sampled edges, {@code pairRunCount} runs of pairs, and then any runs of unmatched ids.
  *
  * <p>It reads the edges once to fill a {@link NeighborTable}, and again after the {@link
- * PathSearch} for the weights of the new pairs. It commits the remaining pairs and then the new
- * ones, and as state the ids that are still unmatched.
+ * PathSearch} for the weights of the pairs. Neither pass depends on the order of the edges, so the
+ * runs need no merge. It commits the pairs, and as state the ids that are still unmatched.
  *
  * @param unitWeight the weight whose {@link LinkCodec} cost is 1
  * @param unmatchedCount the vertices of the input's rows that are in none of the pairs
  */
 record AugmentTask(
-    WindowMerge merge,
+    MatchingGraph graph,
+    int sampleRunCount,
     int pairRunCount,
     double unitWeight,
     long unmatchedCount,
@@ -40,67 +41,46 @@ record AugmentTask(
   TaskPlan createPlan(List<Run> inputs) {
     return createPlan(
         inputs,
-        getStateBytes(merge.graph().domain())
-            + Math.max(scanBuffer.byteCount(), merge.getRequiredBytes()),
-        Math.max(scanBuffer.recordCount(), merge.getBufferedRecords()) + resultPageRows,
-        merge.threadCount());
+        getStateBytes(graph.domain()) + scanBuffer.byteCount(),
+        scanBuffer.recordCount() + 2L * resultPageRows,
+        1);
   }
 
   /** Returns the {@linkplain WeightSum#getExactSum exact sum} of all pairs' weights. */
   @Override
   public byte[] runTask(TaskContext context) {
-    MatchingGraph graph = merge.graph();
+
     int numberCount = Math.toIntExact(VertexNumbering.countNumbers(graph.domain()));
     VertexNumbering numbering = new VertexNumbering(context.getMemory(), graph);
     NeighborTable table =
         new NeighborTable(context.getMemory(), numberCount, new LinkCodec(numberCount, unitWeight));
     PairEditor editor = new PairEditor(numbering, table);
-    readPairs(context, editor::addPairs);
-    merge.mergeRuns(context, true, editor::addNeighbors);
+    int edgeRunCount = sampleRunCount + pairRunCount;
+    if (numbering.needsIds()) {
+      readEdges(context, 0, edgeRunCount, editor::addIds);
+    }
+    readEdges(context, sampleRunCount, edgeRunCount, editor::addPairs);
+    readEdges(context, 0, sampleRunCount, editor::addNeighbors);
     new PathSearch(context, table, numberCount)
         .augmentMatching(
-            Runs.countRecords(
-                context
-                    .getInputs()
-                    .subList(merge.getRunCount(), merge.getRunCount() + pairRunCount)),
+            Runs.countRecords(context.getInputs().subList(sampleRunCount, edgeRunCount)),
             unmatchedCount);
-    UnmatchedIds.copyAbsentIds(
-        context, scanBuffer, merge.getRunCount() + pairRunCount, editor::flagUnmatchedIds);
-
+    UnmatchedIds.copyAbsentIds(context, scanBuffer, edgeRunCount, editor::flagUnmatchedIds);
+    table.clearWeights();
+    readEdges(context, 0, edgeRunCount, editor::addWeights);
     PairWriter writer = new PairWriter(context, graph.weighted(), resultPageRows);
-    WindowSink output =
-        new WindowSink() {
-          @Override
-          public Consumer<EdgeBatch> createPruner() {
-            return new PairEditor(numbering, table)::keepPairs;
-          }
-
-          @Override
-          public void selectEdges(EdgeBatch edges) {
-            editor.takePairs(edges);
-          }
-
-          @Override
-          public void writeEdges(EdgeBatch edges) {
-            writer.writePairs(edges);
-          }
-        };
-    readPairs(
-        context,
-        pairs -> {
-          output.selectEdges(pairs);
-          output.writeEdges(pairs);
-        });
-    merge.mergeRuns(context, true, output);
+    editor.writePairs(numberCount, writer);
     return writer.finishRun().toByteArray();
   }
 
-  private void readPairs(TaskContext context, Consumer<EdgeBatch> consumer) {
-    EdgeReader edgeReader = new EdgeReader(merge.graph().weighted(), EdgeBatch.MAX_CAPACITY);
+  private void readEdges(
+      TaskContext context, int fromInput, int toInput, Consumer<EdgeBatch> consumer) {
+    EdgeReader edgeReader =
+        new EdgeReader(graph.weighted(), Math.min(PairEditor.BATCH_EDGES, resultPageRows));
     scanBuffer.readInputs(
         context,
-        merge.getRunCount(),
-        merge.getRunCount() + pairRunCount,
+        fromInput,
+        toInput,
         reader -> {
           while (edgeReader.readEdges(reader)) {
             consumer.accept(edgeReader.getEdges());

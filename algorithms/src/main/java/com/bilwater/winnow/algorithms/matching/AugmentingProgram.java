@@ -81,7 +81,8 @@ final class AugmentingProgram implements JobProgram {
             / Runs.countRecords(pairs);
     AugmentTask task =
         new AugmentTask(
-            sizes.createMerge(inputs),
+            sizes.graph(),
+            inputs.size(),
             pairs.size(),
             meanWeight > 0 && Double.isFinite(meanWeight) ? meanWeight : 1,
             countUnmatchedVertices(greedyResult),

@@ -5,24 +5,32 @@ import com.bilwater.winnow.algorithms.graph.WeightRange;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.round.TaskMemory;
 
-/** What every task of a matching job knows about the job. */
-record MatchingGraph(long seed, VertexDomain domain, boolean weighted, WeightRange weightRange) {
+/**
+ * What every task of a matching job knows about the job.
+ *
+ * @param sortsByIds see {@link RankOrder}
+ */
+record MatchingGraph(
+    long seed, VertexDomain domain, boolean weighted, WeightRange weightRange, boolean sortsByIds) {
   private static final VertexDomain ALL_VALUES =
       new VertexDomain(Long.MIN_VALUE, Long.MAX_VALUE, 1);
 
   /** Returns the order in which the greedy algorithm visits edges. */
   RankOrder getRankOrder() {
-    return new RankOrder(Hashing.deriveKey(seed, 0), weighted);
+    return new RankOrder(Hashing.deriveKey(seed, 0), weighted, sortsByIds);
   }
 
   /** Returns ranks for sampling, which are independent of {@link #getRankOrder}. */
   RankOrder getSampleOrder() {
-    return new RankOrder(Hashing.deriveKey(seed, 1), weighted);
+    return new RankOrder(Hashing.deriveKey(seed, 1), weighted, false);
   }
 
-  /** Returns this graph with ranks that are independent of the greedy matching. */
+  /**
+   * Returns this graph with ranks that are independent of the greedy matching, and runs that are
+   * sorted by id.
+   */
   MatchingGraph deriveAugmentingGraph() {
-    return new MatchingGraph(Hashing.deriveKey(seed, 3), domain, weighted, weightRange);
+    return new MatchingGraph(Hashing.deriveKey(seed, 3), domain, weighted, weightRange, true);
   }
 
   /** Returns the value range of an edge buffer's id columns; see {@link RankOrder#assignRanks}. */

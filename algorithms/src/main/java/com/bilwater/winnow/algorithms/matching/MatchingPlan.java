@@ -80,7 +80,8 @@ final class MatchingPlan {
             spec.seed(),
             VertexDomain.create(statistics),
             weighted,
-            options.weightRange().includeRoundedLimits(statistics.schema()));
+            options.weightRange().includeRoundedLimits(statistics.schema()),
+            false);
     vertexCount = graph.domain().maxVertexCount();
     orderVertexCount =
         statistics.unseededVertexCount() < MIN_UNSEEDED_COUNT_RATIO * vertexCount

@@ -2,10 +2,12 @@ package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 
-/** One thread's access to a {@link NeighborTable} through batches of edges. */
+/** Access to a {@link NeighborTable} through batches of edges. */
 final class PairEditor {
-  /** The records of this many edges stay in the TLB between their prefetch and their use. */
-  private static final int PREFETCH_EDGES = 256;
+  /**
+   * The records of a batch of this many edges stay in the TLB between their prefetch and their use.
+   */
+  static final int BATCH_EDGES = 512;
 
   private final VertexNumbering numbering;
   private final NeighborTable table;
@@ -15,12 +17,8 @@ final class PairEditor {
   private final int[] links = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] keptRows = new int[EdgeBatch.MAX_CAPACITY];
 
-  /** Both directions of each edge, in the order of the edges. */
-  private final int[] arcVertices = new int[2 * PREFETCH_EDGES];
-
-  private final int[] arcLinks = new int[2 * PREFETCH_EDGES];
-  private int previousLower;
-  private int previousHigher;
+  private final int[] lowerLinks = new int[BATCH_EDGES];
+  private final int[] higherLinks = new int[BATCH_EDGES];
 
   PairEditor(VertexNumbering numbering, NeighborTable table) {
     this.numbering = numbering;
@@ -28,9 +26,14 @@ final class PairEditor {
     codec = table.getCodec();
   }
 
+  void addIds(EdgeBatch edges) {
+    numbering.addIds(edges.getLowerIds(), edges.getSize(), lowerNumbers);
+    numbering.addIds(edges.getHigherIds(), edges.getSize(), higherNumbers);
+  }
+
   private void findEndpoints(EdgeBatch edges) {
-    numbering.findNumbers(
-        edges.getLowerIds(), edges.getHigherIds(), edges.getSize(), lowerNumbers, higherNumbers);
+    numbering.findNumbers(edges.getLowerIds(), edges.getSize(), lowerNumbers);
+    numbering.findNumbers(edges.getHigherIds(), edges.getSize(), higherNumbers);
   }
 
   void addPairs(EdgeBatch pairs) {
@@ -42,49 +45,34 @@ final class PairEditor {
     }
   }
 
-  /** Adds the next edges of a stream in which an edge's duplicates directly follow it. */
   void addNeighbors(EdgeBatch edges) {
     findEndpoints(edges);
-    for (int start = 0; start < edges.getSize(); start += PREFETCH_EDGES) {
-      int arcCount =
-          listArcs(edges.getKeys(), start, Math.min(edges.getSize(), start + PREFETCH_EDGES));
-      // Only fills the cache.
-      table.readMateLinks(arcVertices, 0, arcCount, links);
-      table.addNeighbors(arcVertices, arcLinks, arcCount);
+    long[] keys = edges.getKeys();
+    for (int row = 0; row < edges.getSize(); row++) {
+      int cost = codec.encodeCost(keys[row]);
+      lowerLinks[row] = cost + higherNumbers[row];
+      higherLinks[row] = cost + lowerNumbers[row];
     }
+    offerLinks(lowerNumbers, lowerLinks, edges.getSize());
+    offerLinks(higherNumbers, higherLinks, edges.getSize());
   }
 
-  private int listArcs(long[] keys, int start, int end) {
-    int arcCount = 0;
-    for (int row = start; row < end; row++) {
-      int lower = lowerNumbers[row];
-      int higher = higherNumbers[row];
-      int cost = codec.encodeCost(keys[row]);
-      arcVertices[arcCount] = lower;
-      arcLinks[arcCount] = cost + higher;
-      arcVertices[arcCount + 1] = higher;
-      arcLinks[arcCount + 1] = cost + lower;
-      arcCount += 2 * Integer.signum((lower ^ previousLower) | (higher ^ previousHigher));
-      previousLower = lower;
-      previousHigher = higher;
-    }
-    return arcCount;
+  private void offerLinks(int[] vertices, int[] offeredLinks, int count) {
+    // Only fills the cache.
+    table.readMateLinks(vertices, 0, count, links);
+    table.addNeighbors(vertices, offeredLinks, count);
   }
 
   void flagUnmatchedIds(long[] ids, int count, byte[] flags) {
-    numbering.findNumbers(ids, ids, count, lowerNumbers, higherNumbers);
+    numbering.findNumbers(ids, count, lowerNumbers);
     table.readMateLinks(lowerNumbers, 0, count, links);
     for (int row = 0; row < count; row++) {
       flags[row] = (byte) (links[row] == NeighborTable.NONE ? 1 : 0);
     }
   }
 
-  /** Keeps the edges that are pairs. */
-  void keepPairs(EdgeBatch edges) {
-    edges.keepEdges(keptRows, selectPairs(edges));
-  }
-
-  private int selectPairs(EdgeBatch edges) {
+  /** Records the weights of the edges that are pairs. */
+  void addWeights(EdgeBatch edges) {
     findEndpoints(edges);
     table.readMateLinks(lowerNumbers, 0, edges.getSize(), links);
     int pairCount = 0;
@@ -92,20 +80,28 @@ final class PairEditor {
       keptRows[pairCount] = row;
       pairCount += 1 - Integer.signum(codec.getNumber(links[row]) ^ higherNumbers[row]);
     }
-    return pairCount;
+    for (int index = 0; index < pairCount; index++) {
+      table.offerWeight(lowerNumbers[keptRows[index]], edges.getKeys()[keptRows[index]]);
+    }
   }
 
-  /** Keeps the first edge of each pair, and removes that pair from the table. */
-  void takePairs(EdgeBatch edges) {
-    int pairCount = selectPairs(edges);
-    int keptCount = 0;
-    for (int index = 0; index < pairCount; index++) {
-      int row = keptRows[index];
-      if (table.getMateLink(lowerNumbers[row]) != NeighborTable.NONE) {
-        table.setMateLink(lowerNumbers[row], NeighborTable.NONE);
-        keptRows[keptCount++] = row;
+  /** Writes the pairs whose weights were recorded, by the number of their lower id. */
+  void writePairs(int numberCount, PairWriter writer) {
+    EdgeBatch pairs = new EdgeBatch(EdgeBatch.MAX_CAPACITY);
+    for (int number = 1; number < numberCount; ) {
+      int pairCount = 0;
+      for (; number < numberCount && pairCount < pairs.getCapacity(); number++) {
+        lowerNumbers[pairCount] = number;
+        pairCount += EdgeBatch.countLess(table.getWeight(number), NeighborTable.NO_WEIGHT);
       }
+      for (int row = 0; row < pairCount; row++) {
+        int lower = lowerNumbers[row];
+        pairs.getKeys()[row] = table.getWeight(lower);
+        pairs.getLowerIds()[row] = numbering.getId(lower);
+        pairs.getHigherIds()[row] = numbering.getId(codec.getNumber(table.getMateLink(lower)));
+      }
+      pairs.setSize(pairCount);
+      writer.writePairs(pairs);
     }
-    edges.keepEdges(keptRows, keptCount);
   }
 }

@@ -10,14 +10,19 @@ import com.bilwater.winnow.core.hash.Hashing;
  * an edge, its duplicates are adjacent with the lightest first, and a weighted edge needs only
  * three words while it is sorted.
  *
+ * <p>With {@code sortsByIds}, ranks only select edges, and the sort order is (lower id, higher id,
+ * weight). A reader then visits the state of the lower ids sequentially.
+ *
  * <p>Each loop applies one hash, because the JIT compiler does not vectorize a loop with two.
  */
 final class RankOrder {
   private final long key;
   private final boolean weighted;
+  private final boolean sortsByIds;
   private final long[] lowerHashes = new long[EdgeBatch.MAX_CAPACITY];
 
-  RankOrder(long key, boolean weighted) {
+  RankOrder(long key, boolean weighted, boolean sortsByIds) {
+    this.sortsByIds = sortsByIds;
     this.key = key;
     this.weighted = weighted;
   }
@@ -34,6 +39,14 @@ final class RankOrder {
 
   /** Makes the rank each edge's key. The weight, if there is one, replaces the higher id. */
   void assignRanks(EdgeBatch edges) {
+    if (sortsByIds) {
+      if (!weighted) {
+        System.arraycopy(edges.getHigherIds(), 0, edges.getKeys(), 0, edges.getSize());
+      }
+      swapColumns(edges.getKeys(), edges.getLowerIds(), edges.getSize());
+      swapColumns(edges.getLowerIds(), edges.getHigherIds(), edges.getSize());
+      return;
+    }
     computeRanks(edges, weighted ? edges.getHigherIds() : edges.getKeys());
     if (weighted) {
       swapColumns(edges.getKeys(), edges.getHigherIds(), edges.getSize());
@@ -42,7 +55,10 @@ final class RankOrder {
 
   /** Restores the higher ids and weights that {@link #assignRanks} replaced. */
   void restoreEdges(EdgeBatch edges) {
-    if (weighted) {
+    if (sortsByIds) {
+      swapColumns(edges.getLowerIds(), edges.getHigherIds(), edges.getSize());
+      swapColumns(edges.getKeys(), edges.getLowerIds(), edges.getSize());
+    } else if (weighted) {
       hashLowerIds(edges.getLowerIds(), edges.getSize());
       invertRanks(edges.getKeys(), edges.getSize());
       swapColumns(edges.getKeys(), edges.getHigherIds(), edges.getSize());

@@ -9,7 +9,8 @@ import java.lang.foreign.MemorySegment;
 
 /**
  * Numbers vertices from 1: by their offset in the id range, or by their cell in a linear-probing
- * table of id hashes. The numbers depend only on the graph and on the order in which ids are seen.
+ * table of id hashes. A greater hash displaces a lesser one (Amble, Knuth 1974), so the numbers do
+ * not depend on the order in which ids are added.
  */
 final class VertexNumbering {
   /** The hash 0 marks an empty cell, so its id has this number instead of a cell. */
@@ -19,6 +20,7 @@ final class VertexNumbering {
   private final long hashKey;
   private final long numberCount;
   private final MemorySegment cells;
+  private long hashCount;
 
   /** Keeps the compiler from removing the loads that fill the cache. */
   private long prefetchedBits;
@@ -48,23 +50,36 @@ final class VertexNumbering {
     return usesOffsets(domain) ? 0 : TaskMemory.alignSize(countCells(domain) * Long.BYTES);
   }
 
-  /**
-   * Finds or assigns the numbers of both endpoints, row by row, so that batch boundaries do not
-   * matter. Threads may find known ids at once.
-   */
-  void findNumbers(
-      long[] firstIds, long[] secondIds, int count, int[] firstNumbers, int[] secondNumbers) {
-    computeHomes(firstIds, count, firstNumbers);
-    computeHomes(secondIds, count, secondNumbers);
-    for (int index = 0; index < count && cells.byteSize() > 0; index++) {
-      firstNumbers[index] = findCell(firstNumbers[index], firstIds[index]);
-      secondNumbers[index] = findCell(secondNumbers[index], secondIds[index]);
+  /** Returns whether ids must be added before any number is found. */
+  boolean needsIds() {
+    return cells.byteSize() > 0;
+  }
+
+  /** Adds {@code count} ids, and overwrites {@code scratch}. */
+  void addIds(long[] ids, int count, int[] scratch) {
+    computeHomes(ids, count, scratch);
+    for (int index = 0; index < count; index++) {
+      addHash(scratch[index], Hashing.hashLong(hashKey, ids[index]));
     }
+  }
+
+  /** Finds the numbers of {@code count} ids; 0 for one that was not added. */
+  void findNumbers(long[] ids, int count, int[] numbers) {
+    computeHomes(ids, count, numbers);
+    for (int index = 0; index < count && needsIds(); index++) {
+      numbers[index] = findCell(numbers[index], Hashing.hashLong(hashKey, ids[index]));
+    }
+  }
+
+  long getId(int number) {
+    return needsIds()
+        ? HashInverse.invertHash(hashKey, getCell(number))
+        : graph.domain().minId() + number - 1;
   }
 
   /** Computes each id's offset, or else the first cell to probe, which it loads into the cache. */
   private void computeHomes(long[] ids, int count, int[] numbers) {
-    if (cells.byteSize() == 0) {
+    if (!needsIds()) {
       long firstId = graph.domain().minId();
       for (int index = 0; index < count; index++) {
         numbers[index] = (int) (ids[index] - firstId) + 1;
@@ -87,23 +102,36 @@ final class VertexNumbering {
     return cells.get(JAVA_LONG_UNALIGNED, (long) number * Long.BYTES);
   }
 
-  private int findCell(int home, long id) {
-    long hash = Hashing.hashLong(hashKey, id);
+  private int getNextCell(int number) {
+    return number + 1 < numberCount ? number + 1 : ZERO_HASH_NUMBER + 1;
+  }
+
+  private void addHash(int home, long addedHash) {
+    long hash = addedHash;
+    for (int number = home; hash != 0 && getCell(number) != hash; number = getNextCell(number)) {
+      long cell = getCell(number);
+      if (cell == 0 && ++hashCount > graph.domain().maxVertexCount()) {
+        throw new IllegalStateException(
+            "The input has more than its bound of %d vertices"
+                .formatted(graph.domain().maxVertexCount()));
+      }
+      if (Long.compareUnsigned(cell, hash) < 0) {
+        cells.set(JAVA_LONG_UNALIGNED, (long) number * Long.BYTES, hash);
+        hash = cell;
+      }
+    }
+  }
+
+  private int findCell(int home, long hash) {
     if (hash == 0) {
       return ZERO_HASH_NUMBER;
     }
     int number = home;
     for (long cell = getCell(number); cell != hash; cell = getCell(number)) {
       if (cell == 0) {
-        cells.set(JAVA_LONG_UNALIGNED, (long) number * Long.BYTES, hash);
-        break;
+        return 0;
       }
-      number = number + 1 < numberCount ? number + 1 : ZERO_HASH_NUMBER + 1;
-      if (number == home) {
-        throw new IllegalStateException(
-            "The input has more than its bound of %d vertices"
-                .formatted(graph.domain().maxVertexCount()));
-      }
+      number = getNextCell(number);
     }
     return number;
   }
