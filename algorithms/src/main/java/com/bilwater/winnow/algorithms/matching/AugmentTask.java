@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -66,11 +67,21 @@ record AugmentTask(
             Runs.countRecords(context.getInputs().subList(sampleRunCount, edgeRunCount)),
             unmatchedCount);
     UnmatchedIds.copyAbsentIds(context, scanBuffer, edgeRunCount, editor::flagUnmatchedIds);
-    table.clearWeights();
+    forEachRange(numberCount, table::clearWeights);
     readEdges(context, 0, edgeRunCount, editor::addWeights);
     PairWriter writer = new PairWriter(context, graph.weighted(), resultPageRows);
-    editor.writePairs(numberCount, writer);
+    forEachRange(numberCount, (start, end) -> writer.writePairs(editor.listPairs(start, end)));
     return writer.finishRun().toByteArray();
+  }
+
+  /**
+   * The JIT compiles a loop over short ranges during the warm-up, and a single long one only in its
+   * job.
+   */
+  private static void forEachRange(int numberCount, BiConsumer<Integer, Integer> body) {
+    for (int start = 1; start < numberCount; start += PairEditor.BATCH_EDGES) {
+      body.accept(start, Math.min(numberCount, start + PairEditor.BATCH_EDGES));
+    }
   }
 
   private void readEdges(

@@ -48,6 +48,15 @@ final class NeighborTable {
     }
   }
 
+  /** Returns the first vertex from {@code start} on that has no mate, or else {@code end}. */
+  int findUnmatched(int start, int end) {
+    int vertex = start;
+    while (vertex < end && getMateLink(vertex) != NONE) {
+      vertex++;
+    }
+    return vertex;
+  }
+
   void setMateLink(int vertex, int link) {
     records.set(JAVA_INT_UNALIGNED, vertex * RECORD_BYTES, link);
   }
@@ -98,10 +107,10 @@ final class NeighborTable {
     return -((link ^ otherLink) & numberMask) >> 31;
   }
 
-  /** Replaces all neighbors with {@link #NO_WEIGHT}. */
-  void clearWeights() {
-    for (long offset = Long.BYTES; offset < records.byteSize(); offset += RECORD_BYTES) {
-      records.set(JAVA_LONG_UNALIGNED, offset, NO_WEIGHT);
+  /** Replaces the neighbors of a range of vertices with {@link #NO_WEIGHT}. */
+  void clearWeights(int start, int end) {
+    for (int vertex = start; vertex < end; vertex++) {
+      records.set(JAVA_LONG_UNALIGNED, vertex * RECORD_BYTES + Long.BYTES, NO_WEIGHT);
     }
   }
 

@@ -17,6 +17,7 @@ final class PairEditor {
   private final int[] links = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] keptRows = new int[EdgeBatch.MAX_CAPACITY];
 
+  private final EdgeBatch listedPairs = new EdgeBatch(BATCH_EDGES);
   private final int[] lowerLinks = new int[BATCH_EDGES];
   private final int[] higherLinks = new int[BATCH_EDGES];
 
@@ -85,23 +86,22 @@ final class PairEditor {
     }
   }
 
-  /** Writes the pairs whose weights were recorded, by the number of their lower id. */
-  void writePairs(int numberCount, PairWriter writer) {
-    EdgeBatch pairs = new EdgeBatch(EdgeBatch.MAX_CAPACITY);
-    for (int number = 1; number < numberCount; ) {
-      int pairCount = 0;
-      for (; number < numberCount && pairCount < pairs.getCapacity(); number++) {
-        lowerNumbers[pairCount] = number;
-        pairCount += EdgeBatch.countLess(table.getWeight(number), NeighborTable.NO_WEIGHT);
-      }
-      for (int row = 0; row < pairCount; row++) {
-        int lower = lowerNumbers[row];
-        pairs.getKeys()[row] = table.getWeight(lower);
-        pairs.getLowerIds()[row] = numbering.getId(lower);
-        pairs.getHigherIds()[row] = numbering.getId(codec.getNumber(table.getMateLink(lower)));
-      }
-      pairs.setSize(pairCount);
-      writer.writePairs(pairs);
+  /**
+   * Returns the pairs with a recorded weight whose lower id has a number in a range of one batch.
+   */
+  EdgeBatch listPairs(int start, int end) {
+    int pairCount = 0;
+    for (int number = start; number < end; number++) {
+      lowerNumbers[pairCount] = number;
+      pairCount += EdgeBatch.countLess(table.getWeight(number), NeighborTable.NO_WEIGHT);
     }
+    for (int row = 0; row < pairCount; row++) {
+      int lower = lowerNumbers[row];
+      listedPairs.getKeys()[row] = table.getWeight(lower);
+      listedPairs.getLowerIds()[row] = numbering.getId(lower);
+      listedPairs.getHigherIds()[row] = numbering.getId(codec.getNumber(table.getMateLink(lower)));
+    }
+    listedPairs.setSize(pairCount);
+    return listedPairs;
   }
 }

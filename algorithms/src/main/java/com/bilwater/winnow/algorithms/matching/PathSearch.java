@@ -87,10 +87,9 @@ final class PathSearch {
     double totalCost = (double) greedyPairCount;
     long visitCount = -BASE_VISIT_COUNT;
     for (Phase phase : PHASES) {
-      for (int root = 1; root < numberCount; root++) {
-        if (table.getMateLink(root) != NONE) {
-          continue;
-        }
+      for (int root = table.findUnmatched(1, numberCount);
+          root < numberCount;
+          root = table.findUnmatched(root + 1, numberCount)) {
         if (pairCount < targetPairCount
             ? visitCount > MAX_VISITS_PER_VERTEX * vertexCount
             : visitCount > PREFERRED_VISITS_PER_VERTEX * vertexCount
@@ -115,6 +114,8 @@ final class PathSearch {
     outerVertices[0] = root;
     nodeCount = 1;
     markVisited(root);
+    // Vertex 0 stands for a missing or too costly link.
+    markVisited(0);
     int lastNode = 0;
     for (int start = 0; start < nodeCount && nodeCount < phase.visitLimit() && lastNode == 0; ) {
       int end = nodeCount;
@@ -137,19 +138,23 @@ final class PathSearch {
    * has two nodes of one level.
    */
   private void addChildren(int start, int end, Phase phase) {
-    for (int node = start; node < end && nodeCount < phase.visitLimit(); node++) {
+    int count = nodeCount;
+    for (int node = start; node < end && count < phase.visitLimit(); node++) {
+      int outerVertex = outerVertices[node];
+      float pathCost = pathCosts[node];
       for (int slot = 0; slot < NEIGHBOR_COUNT; slot++) {
-        int link = table.getNeighborLink(outerVertices[node], slot);
-        float cost = pathCosts[node] + codec.getCost(link);
-        if (link != NONE && cost <= phase.costLimit()) {
-          innerLinks[nodeCount] = link;
-          innerVertices[nodeCount] = codec.getNumber(link);
-          parents[nodeCount] = node;
-          pathCosts[nodeCount] = cost;
-          nodeCount += markVisited(codec.getNumber(link));
-        }
+        int link = table.getNeighborLink(outerVertex, slot);
+        float cost = pathCost + codec.getCost(link);
+        int vertex =
+            codec.getNumber(link) & ~(Float.floatToRawIntBits(phase.costLimit() - cost) >> 31);
+        innerLinks[count] = link;
+        innerVertices[count] = vertex;
+        parents[count] = node;
+        pathCosts[count] = cost;
+        count += markVisited(vertex);
       }
     }
+    nodeCount = count;
   }
 
   /** Completes the nodes from {@code start} on; returns the cheapest without a mate, or else 0. */
@@ -187,6 +192,6 @@ final class PathSearch {
   }
 
   private static long getCellOffset(int vertex) {
-    return (long) (vertex / Long.SIZE) * Long.BYTES;
+    return Integer.toUnsignedLong(vertex) / Long.SIZE * Long.BYTES;
   }
 }

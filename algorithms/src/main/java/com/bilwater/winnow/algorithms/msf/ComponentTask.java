@@ -130,7 +130,16 @@ record ComponentTask(
     public void accept(EdgeBatch edges) {
       findAncestors(edges.getLowerIds(), edges.getSize(), lowerIndexes);
       findAncestors(edges.getHigherIds(), edges.getSize(), higherIndexes);
+      // Most edges are within one set, and these have the same ancestor.
+      int rowCount = 0;
       for (int row = 0; row < edges.getSize(); row++) {
+        scratch[rowCount] = row;
+        rowCount +=
+            -(lowerIndexes[row] ^ higherIndexes[row]) >>> 31
+                | (edges.getLowerIds()[row] == edges.getHigherIds()[row] ? 1 : 0);
+      }
+      for (int index = 0; index < rowCount; index++) {
+        int row = scratch[index];
         if (edges.getKeys()[row] != task.excludedKey && task.weightRange.includesEdge(edges, row)) {
           sets.joinSets(lowerIndexes[row], higherIndexes[row]);
         } else {
