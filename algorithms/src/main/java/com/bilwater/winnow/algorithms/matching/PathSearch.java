@@ -7,11 +7,16 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Enlarges the matching of a {@link NeighborTable} along augmenting paths, which it finds by a
  * breadth-first search from each unmatched vertex. A matched vertex stays matched.
+ *
+ * <p>A search waits for two cache misses per level. So the trees of several roots, from distant
+ * ranges of the vertex numbers, grow together as one forest, in which each vertex belongs to the
+ * first tree that reaches it.
  *
  * <p>Each phase lets a search visit more pairs and add more weight, so short and light paths come
  * first. The search does not contract blossoms, and stops after O(n) visits, so it may miss paths.
@@ -42,7 +47,12 @@ final class PathSearch {
   /** Small graphs get this many more visits, which take a few tens of milliseconds. */
   private static final long BASE_VISIT_COUNT = 1 << 20;
 
-  private static final int TREE_CAPACITY = MAX_VISIT_LIMIT + NEIGHBOR_COUNT;
+  private static final int MAX_TREE_COUNT = 64;
+
+  /** A forest covers so small a part of the vertices that its trees rarely block each other. */
+  private static final int MIN_VERTICES_PER_NODE = 128;
+
+  private static final int FOREST_CAPACITY = MAX_VISIT_LIMIT + MAX_TREE_COUNT * NEIGHBOR_COUNT;
 
   private final NeighborTable table;
   private final LinkCodec codec;
@@ -50,18 +60,30 @@ final class PathSearch {
   private final MemorySegment visitedBits;
   private final Runnable cancellationCheck;
 
-  // Tree node 0 has the root as its outer vertex. Every other node is a pair, whose inner vertex
+  // The first nodes are the trees' roots, which are outer vertices. Every other node is a pair,
+  // whose inner vertex
   // is a neighbor of its parent's outer vertex.
-  private final int[] innerVertices = new int[TREE_CAPACITY];
-  private final int[] outerVertices = new int[TREE_CAPACITY];
-  private final int[] parents = new int[TREE_CAPACITY];
-  private final int[] innerLinks = new int[TREE_CAPACITY];
-  private final int[] outerLinks = new int[TREE_CAPACITY];
+  private final int[] innerVertices = new int[FOREST_CAPACITY];
+  private final int[] outerVertices = new int[FOREST_CAPACITY];
+  private final int[] parents = new int[FOREST_CAPACITY];
+  private final int[] innerLinks = new int[FOREST_CAPACITY];
+  private final int[] outerLinks = new int[FOREST_CAPACITY];
 
   /** The cost that the path to a node's outer vertex adds, less the cost that it removes. */
-  private final float[] pathCosts = new float[TREE_CAPACITY];
+  private final float[] pathCosts = new float[FOREST_CAPACITY];
 
+  private final int[] nodeTrees = new int[FOREST_CAPACITY];
+
+  /** By tree, how many nodes it may still add. */
+  private final int[] remainingVisits = new int[MAX_TREE_COUNT];
+
+  /** By tree, the node at which an augmenting path ends, or else 0. */
+  private final int[] lastNodes = new int[MAX_TREE_COUNT];
+
+  private int treeCount;
   private int nodeCount;
+  private long pairCount;
+  private double totalCost;
 
   PathSearch(TaskContext context, NeighborTable table, int numberCount) {
     this.table = table;
@@ -83,13 +105,13 @@ final class PathSearch {
   void augmentMatching(long greedyPairCount, long unmatchedCount) {
     long vertexCount = 2 * greedyPairCount + unmatchedCount;
     long targetPairCount = (vertexCount - unmatchedCount / TARGET_REDUCTION) / 2;
-    long pairCount = greedyPairCount;
-    double totalCost = (double) greedyPairCount;
+    pairCount = greedyPairCount;
+    totalCost = (double) greedyPairCount;
     long visitCount = -BASE_VISIT_COUNT;
     for (Phase phase : PHASES) {
-      for (int root = table.findUnmatched(1, numberCount);
-          root < numberCount;
-          root = table.findUnmatched(root + 1, numberCount)) {
+      int[] nextRoots = new int[countRanges(phase, vertexCount)];
+      Arrays.setAll(nextRoots, range -> getRangeStart(range, nextRoots.length));
+      while (selectRoots(nextRoots, phase)) {
         if (pairCount < targetPairCount
             ? visitCount > MAX_VISITS_PER_VERTEX * vertexCount
             : visitCount > PREFERRED_VISITS_PER_VERTEX * vertexCount
@@ -97,40 +119,58 @@ final class PathSearch {
           return;
         }
         cancellationCheck.run();
-        int lastNode = searchPath(root, phase);
-        visitCount += nodeCount - 1;
-        if (lastNode != 0) {
-          pairCount++;
-          totalCost += pathCosts[lastNode];
-          flipPath(lastNode);
-        }
+        growForest(phase);
+        visitCount += nodeCount - treeCount;
+        flipPaths();
       }
     }
   }
 
-  /** Returns the tree node at which an augmenting path from {@code root} ends, or else 0. */
-  private int searchPath(int root, Phase phase) {
-    innerVertices[0] = root;
-    outerVertices[0] = root;
-    nodeCount = 1;
-    markVisited(root);
+  private static int countRanges(Phase phase, long vertexCount) {
+    long forestNodeCount = Math.min(MAX_VISIT_LIMIT, vertexCount / MIN_VERTICES_PER_NODE);
+    return Math.clamp(forestNodeCount / phase.visitLimit(), 1, MAX_TREE_COUNT);
+  }
+
+  private int getRangeStart(int range, int rangeCount) {
+    return 1 + (int) ((numberCount - 1L) * range / rangeCount);
+  }
+
+  /** Starts a tree at the next unmatched vertex of each range; returns false if there is none. */
+  private boolean selectRoots(int[] nextRoots, Phase phase) {
+    treeCount = 0;
+    for (int range = 0; range < nextRoots.length; range++) {
+      int end = getRangeStart(range + 1, nextRoots.length);
+      int root = table.findUnmatched(nextRoots[range], end);
+      nextRoots[range] = Math.min(end, root + 1);
+      if (root < end) {
+        innerVertices[treeCount] = root;
+        outerVertices[treeCount] = root;
+        pathCosts[treeCount] = 0;
+        nodeTrees[treeCount] = treeCount;
+        remainingVisits[treeCount] = phase.visitLimit() - 1;
+        lastNodes[treeCount++] = 0;
+      }
+    }
+    return treeCount > 0;
+  }
+
+  private void growForest(Phase phase) {
+    nodeCount = treeCount;
     // Vertex 0 stands for a missing or too costly link.
     markVisited(0);
-    int lastNode = 0;
-    for (int start = 0; start < nodeCount && nodeCount < phase.visitLimit() && lastNode == 0; ) {
+    for (int tree = 0; tree < treeCount; tree++) {
+      markVisited(outerVertices[tree]);
+    }
+    for (int start = 0; start < nodeCount; ) {
       int end = nodeCount;
       // Only fills the cache.
       table.readMateLinks(outerVertices, start, end, outerLinks);
       addChildren(start, end, phase);
       table.readMateLinks(innerVertices, end, nodeCount, outerLinks);
-      lastNode = followMates(end);
+      followMates(end);
       start = end;
     }
-    for (int node = 0; node < nodeCount; node++) {
-      clearVisited(innerVertices[node]);
-      clearVisited(outerVertices[node]);
-    }
-    return lastNode;
+    clearVisited();
   }
 
   /**
@@ -139,7 +179,12 @@ final class PathSearch {
    */
   private void addChildren(int start, int end, Phase phase) {
     int count = nodeCount;
-    for (int node = start; node < end && count < phase.visitLimit(); node++) {
+    for (int node = start; node < end; node++) {
+      int tree = nodeTrees[node];
+      if (remainingVisits[tree] <= 0) {
+        continue;
+      }
+      int firstChild = count;
       int outerVertex = outerVertices[node];
       float pathCost = pathCosts[node];
       for (int slot = 0; slot < NEIGHBOR_COUNT; slot++) {
@@ -151,28 +196,55 @@ final class PathSearch {
         innerVertices[count] = vertex;
         parents[count] = node;
         pathCosts[count] = cost;
+        nodeTrees[count] = tree;
         count += markVisited(vertex);
       }
+      remainingVisits[tree] -= count - firstChild;
     }
     nodeCount = count;
   }
 
-  /** Completes the nodes from {@code start} on; returns the cheapest without a mate, or else 0. */
-  private int followMates(int start) {
-    int lastNode = 0;
+  /** Completes the nodes from {@code start} on. A tree ends at its cheapest node without a mate. */
+  private void followMates(int start) {
     for (int node = start; node < nodeCount; node++) {
       outerVertices[node] = codec.getNumber(outerLinks[node]);
       pathCosts[node] -= codec.getCost(outerLinks[node]);
       markVisited(outerVertices[node]);
-      if (outerLinks[node] == NONE && (lastNode == 0 || pathCosts[node] < pathCosts[lastNode])) {
-        lastNode = node;
+      int tree = nodeTrees[node];
+      if (outerLinks[node] == NONE
+          && (lastNodes[tree] == 0 || pathCosts[node] < pathCosts[lastNodes[tree]])) {
+        lastNodes[tree] = node;
+        remainingVisits[tree] = 0;
       }
     }
-    return lastNode;
+  }
+
+  private void flipPaths() {
+    for (int tree = 0; tree < treeCount; tree++) {
+      int lastNode = lastNodes[tree];
+      if (lastNode != 0 && hasUnchangedPairs(lastNode)) {
+        pairCount++;
+        totalCost += pathCosts[lastNode];
+        flipPath(lastNode);
+      }
+    }
+  }
+
+  /**
+   * Returns false if the path of another tree has used one of this path's pairs in the other
+   * direction.
+   */
+  private boolean hasUnchangedPairs(int lastNode) {
+    int node = lastNode;
+    while (node >= treeCount
+        && codec.getNumber(table.getMateLink(innerVertices[node])) == outerVertices[node]) {
+      node = parents[node];
+    }
+    return node < treeCount;
   }
 
   private void flipPath(int lastNode) {
-    for (int node = lastNode; node != 0; node = parents[node]) {
+    for (int node = lastNode; node >= treeCount; node = parents[node]) {
       int outerVertex = outerVertices[parents[node]];
       table.replaceMate(outerVertex, innerLinks[node]);
       table.replaceMate(innerVertices[node], codec.replaceNumber(innerLinks[node], outerVertex));
@@ -186,9 +258,12 @@ final class PathSearch {
     return (int) (~cell >>> vertex) & 1;
   }
 
-  /** Also clears the other vertices of the cell. */
-  private void clearVisited(int vertex) {
-    visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(vertex), 0);
+  /** Clears every cell that has a vertex of the forest. */
+  private void clearVisited() {
+    for (int node = 0; node < nodeCount; node++) {
+      visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(innerVertices[node]), 0);
+      visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(outerVertices[node]), 0);
+    }
   }
 
   private static long getCellOffset(int vertex) {
