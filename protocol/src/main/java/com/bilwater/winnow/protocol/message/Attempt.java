@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param jobPriority the job's priority; a worker starts attempts with a higher one first
  * @param urgency orders attempts of equal job priority, highest first
  * @param memoryBytes the reservation of a compute task; the worker sizes other work itself
- * @param workBytes an estimate of the input size; attempts under about 1 MiB are short
+ * @param workBytes an estimate of the input size
+ * @param expectedShort whether it runs beside and before long attempts
  * @param bufferedRecords the most capped records that the attempt may hold at once
  * @param prefetchRecords further capped records that the attempt's readers share
  * @param quota the quota that all of its streams use before they request their own
@@ -22,6 +23,7 @@ public record Attempt(
     long urgency,
     long memoryBytes,
     long workBytes,
+    boolean expectedShort,
     long bufferedRecords,
     long prefetchRecords,
     int maxThreadCount,

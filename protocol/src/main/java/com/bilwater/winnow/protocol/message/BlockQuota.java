@@ -30,6 +30,9 @@ public record BlockQuota(
   /** The size at which a writer ends a block. */
   public static final long BLOCK_BYTES = 8 << 20;
 
+  /** Well below the time after which a driver takes over the copies of a quota. */
+  public static final long MAX_DEFERRAL_MILLIS = 40_000;
+
   /** One process of a worker. */
   public record Holder(String address, long incarnation) {}
 

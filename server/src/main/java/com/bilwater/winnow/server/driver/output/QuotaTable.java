@@ -41,6 +41,11 @@ public final class QuotaTable {
 
   private boolean inputDeferrable;
 
+  /** Input blocks without successors, whose copies the driver orders once the deferral ends. */
+  private final List<Block> deferredBlocks = new ArrayList<>();
+
+  private long deferralEndMillis;
+
   QuotaTable(DriverContext context, BlockTable blocks) {
     this.context = context;
     this.blocks = blocks;
@@ -86,6 +91,7 @@ public final class QuotaTable {
   /** Sets whether the copies of the input may wait for idle cores. */
   public void setInputDeferrable(boolean deferrable) {
     inputDeferrable = deferrable;
+    deferralEndMillis = context.getTimeMillis() + (deferrable ? BlockQuota.MAX_DEFERRAL_MILLIS : 0);
   }
 
   public boolean isDeferrable(AttemptOutput output) {
@@ -112,7 +118,15 @@ public final class QuotaTable {
     quota.target.worker.disk.recordWriteSuccess();
     if (!written.kind().isShuffle()) {
       quota.roundBlocks.add(block);
-      block.copiedByWriter = !quota.successors.isEmpty();
+      boolean deferred =
+          quota.successors.isEmpty()
+              && isDeferrable(output)
+              && context.getTimeMillis() < deferralEndMillis
+              && !Boolean.getBoolean("x.eager");
+      block.copiedByWriter = deferred || !quota.successors.isEmpty();
+      if (deferred) {
+        deferredBlocks.add(block);
+      }
       blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, output.durable);
     }
     if (written.kind() == OutputKind.ROUND_RECORDS) {
@@ -213,6 +227,10 @@ public final class QuotaTable {
 
   /** Takes over the copies of the writers that are lost. */
   public void checkWriters() {
+    if (context.getTimeMillis() >= deferralEndMillis) {
+      takeOverCopies(deferredBlocks);
+      deferredBlocks.clear();
+    }
     for (Quota quota : List.copyOf(copyingQuotasById.values())) {
       if (quota.output.writer.isLost()
           || !quota.target.isCurrent()
@@ -253,7 +271,11 @@ public final class QuotaTable {
       }
     }
     quota.successors.clear();
-    for (Block block : quota.roundBlocks) {
+    takeOverCopies(quota.roundBlocks);
+  }
+
+  private void takeOverCopies(List<Block> uncopiedBlocks) {
+    for (Block block : uncopiedBlocks) {
       block.copiedByWriter = false;
       blocks.getChangedBlocks().add(block);
     }

@@ -178,6 +178,9 @@ public final class ComputePhase implements Phase {
         round = null;
       }
     }
+    if (round == null || roundCount > 1 || !round.isMapping()) {
+      storage.quotas.setInputDeferrable(false);
+    }
     return this;
   }
 

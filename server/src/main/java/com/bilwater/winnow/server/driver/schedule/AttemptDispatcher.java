@@ -32,6 +32,9 @@ final class AttemptDispatcher {
   /** Puts a stage that cannot fill the cluster ahead of every stage that can. */
   private static final long NARROW_STAGE_URGENCY = 1L << 56;
 
+  private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
+  private static final long MAX_SHORT_LOAD_BYTES = Long.getLong("x.short", 4 << 20);
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final JobStorage storage;
@@ -188,6 +191,12 @@ final class AttemptDispatcher {
     return runCount;
   }
 
+  /** The many small parts of a larger input would together delay the night's longest load. */
+  private boolean isShort(Task task) {
+    return task.getWorkBytes() < MAX_SHORT_WORK_BYTES
+        && !(task.stage.durable && inputBytes > MAX_SHORT_LOAD_BYTES);
+  }
+
   private Attempt createAttempt(TaskAttempt attempt) {
     Task task = attempt.task;
     boolean narrow = workers.isNarrowStage(task.stage.tasks.size()) || task.output != null;
@@ -198,6 +207,7 @@ final class AttemptDispatcher {
         inputBytes + (narrow ? NARROW_STAGE_URGENCY : 0),
         attempt.resources.memoryBytes(),
         task.getWorkBytes(),
+        isShort(task),
         attempt.resources.bufferedRecords(),
         attempt.prefetchRecords,
         attempt.resources.maxThreadCount(),

@@ -15,9 +15,6 @@ import java.util.Map;
  * journal/loading.md.
  */
 final class CopyDeferral {
-  /** Well below the time after which a driver takes over the copies of a quota. */
-  private static final long MAX_DEFERRAL_MILLIS = 40_000;
-
   /** About 2 GiB. */
   static final int MAX_DEFERRED_BLOCKS = 256;
 
@@ -63,7 +60,7 @@ final class CopyDeferral {
   /** Returns those of {@code candidates} that may be sent the block of {@code ticket} now. */
   List<BlockQuota.Holder> selectSuccessors(Ticket ticket, List<BlockQuota.Holder> candidates) {
     boolean deferrable =
-        environment.getTimeMillis() - ticket.writtenMillis() < MAX_DEFERRAL_MILLIS
+        environment.getTimeMillis() - ticket.writtenMillis() < BlockQuota.MAX_DEFERRAL_MILLIS
             && blockCount - ticket.blockNumber() < MAX_DEFERRED_BLOCKS;
     if (deferrable && ownActivity == JobActivity.READING_INPUT) {
       return List.of();

@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TaskService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskService.class);
-  private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
   private static final long MAX_POPULATED_BYTES = 1 << 30;
 
   /** Room for the compiler memory that the warm-up has not yet returned to the kernel. */
@@ -191,12 +190,12 @@ public final class TaskService implements AutoCloseable {
       }
       Attempt attempt = newContext.getAttempt();
       try {
-        boolean expectedShort = attempt.workBytes() < MAX_SHORT_WORK_BYTES;
         long memoryBytes = executor.getMemoryBytes(attempt);
         threadCount = Math.clamp(attempt.maxThreadCount(), 1, coreCount);
         scheduler.enqueueTask(
             this,
-            new TaskDemand(attempt.jobPriority(), attempt.urgency(), memoryBytes, expectedShort));
+            new TaskDemand(
+                attempt.jobPriority(), attempt.urgency(), memoryBytes, attempt.expectedShort()));
         context = newContext;
         state = AttemptStatus.State.QUEUED;
       } catch (RuntimeException e) {

@@ -167,7 +167,7 @@ class TaskServiceTest {
   private AttemptStatus startAttempt(long attemptId, long memoryBytes) {
     TaskWork work = new TaskWork.ListInput("unused", 0, false);
     Attempt attempt =
-        new Attempt(attemptId, "test", 0, 0, memoryBytes, 1 << 30, 0, 0, 1, null, work);
+        new Attempt(attemptId, "test", 0, 0, memoryBytes, 1 << 30, false, 0, 0, 1, null, work);
     return sendUpdate(List.of(attempt), List.of(), List.of());
   }
 
