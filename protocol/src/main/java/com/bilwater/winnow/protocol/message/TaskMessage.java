@@ -41,8 +41,10 @@ public sealed interface TaskMessage extends Message {
   /** A writer's query before it sends copies that can wait. */
   record GetActivity(JobLease lease) implements TaskMessage {}
 
-  /** The reply to {@link GetActivity}. */
-  record Activity(JobActivity activity) implements TaskMessage {}
+  /**
+   * The reply to {@link GetActivity}, with the blocks of the job that the worker has yet to send.
+   */
+  record Activity(JobActivity activity, int backlogBlockCount) implements TaskMessage {}
 
   /** Fails with {@code INPUT_NOT_READY} unless the worker sees the input's {@code _SUCCESS}. */
   record CheckMarker(long jobId, String location) implements TaskMessage {}

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -186,6 +187,10 @@ public final class StorageService implements AutoCloseable {
   }
 
   /** Stops background work and deletes incomplete blocks. */
+  public TaskMessage.Activity describeActivity(JobLease lease) {
+    return replicator.describeActivity(lease);
+  }
+
   @Override
   public void close() {
     verifier.close();

@@ -270,8 +270,7 @@ public final class WorkerNode implements AutoCloseable {
               new TaskMessage.AttemptStatuses(
                   tasks.updateAttempts(update), storage.getFreeBytes()));
         }
-        case TaskMessage.GetActivity(JobLease lease) ->
-            Reply.of(new TaskMessage.Activity(getActivity(lease)));
+        case TaskMessage.GetActivity(JobLease lease) -> Reply.of(storage.describeActivity(lease));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.ReadPart read ->

@@ -121,7 +121,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
         storage.handleRequest(store, onReply);
       }
       case TaskMessage.GetActivity(JobLease lease) ->
-          onReply.accept(new TaskMessage.Activity(getActivity(lease)));
+          onReply.accept(replicator.describeActivity(lease));
       case TaskMessage.UpdateAttempts update -> onReply.accept(executor.updateAttempts(update));
       case DriverMessage.StartDriver start -> onReply.accept(startDriver(start));
       case DriverMessage.Request message -> {

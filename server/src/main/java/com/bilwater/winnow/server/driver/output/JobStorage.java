@@ -26,6 +26,6 @@ public final class JobStorage {
 
   /** Returns whether a block's replication waits for a reply or a report of {@code worker}. */
   public boolean isWaitingFor(WorkerState worker) {
-    return replicator.hasPendingRequest(worker) || quotas.isCopying(worker);
+    return replicator.hasPendingRequest(worker) || quotas.countCopyingQuotas(worker) > 0;
   }
 }

@@ -51,9 +51,9 @@ public final class QuotaTable {
     this.blocks = blocks;
   }
 
-  /** Returns whether {@code writer} has yet to report the copies of a quota. */
-  boolean isCopying(WorkerState writer) {
-    return copyingQuotaCounts.containsKey(writer);
+  /** Returns the number of quotas whose copies {@code writer} has yet to report. */
+  public int countCopyingQuotas(WorkerState writer) {
+    return copyingQuotaCounts.getOrDefault(writer, 0);
   }
 
   /** Reserves {@code size} on {@code target} and on each of {@code successors}. */
@@ -121,8 +121,7 @@ public final class QuotaTable {
       boolean deferred =
           quota.successors.isEmpty()
               && isDeferrable(output)
-              && context.getTimeMillis() < deferralEndMillis
-              && !Boolean.getBoolean("x.eager");
+              && context.getTimeMillis() < deferralEndMillis;
       block.copiedByWriter = deferred || !quota.successors.isEmpty();
       if (deferred) {
         deferredBlocks.add(block);

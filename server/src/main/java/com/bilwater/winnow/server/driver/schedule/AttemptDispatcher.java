@@ -33,7 +33,7 @@ final class AttemptDispatcher {
   private static final long NARROW_STAGE_URGENCY = 1L << 56;
 
   private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
-  private static final long MAX_SHORT_LOAD_BYTES = Long.getLong("x.short", 4 << 20);
+  private static final long MAX_SHORT_LOAD_BYTES = 4 << 20;
 
   private final DriverContext context;
   private final WorkerTable workers;

@@ -59,7 +59,7 @@ public final class TaskScheduler {
     this.workers = workers;
     blocks = storage.blocks;
     placement = storage.placement;
-    selector = new WorkerSelector(context, workers, placement, loads);
+    selector = new WorkerSelector(context, workers, storage, loads);
     allocator = new QuotaAllocator(storage.quotas, placement);
     attempts = new AttemptTable(context, workers, storage, allocator, loads, selector);
     shuffleReplication = new ShuffleReplication(context, storage);

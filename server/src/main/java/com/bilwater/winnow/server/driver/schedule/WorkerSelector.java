@@ -4,7 +4,9 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.output.Placement;
+import com.bilwater.winnow.server.driver.output.QuotaTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,6 +49,9 @@ final class WorkerSelector {
   /** A critical task prefers a fast worker to one that is sampled as idle or has connections. */
   private static final double CRITICAL_SLOWDOWN_WEIGHT = 2;
 
+  /** A large load gives each core 16 quotas, whose copies slow a merge by about a half. */
+  private static final double BACKLOG_COST_PER_QUOTA = 0.5 / 16;
+
   private static final long MIN_LONG_DIGEST_BYTES = 64 << 20;
   private static final double MIN_HELD_INPUT_SHARE = 0.75;
   private static final double IDLE_BONUS = 0.4;
@@ -68,6 +73,7 @@ final class WorkerSelector {
   private final DriverContext context;
   private final WorkerTable workers;
   private final Placement placement;
+  private final QuotaTable quotas;
   private final WorkerMap<WorkerLoad> loads;
 
   /** By task index, the last worker that read from many peers, and so has connections to them. */
@@ -92,14 +98,12 @@ final class WorkerSelector {
   private Map<WorkerState, Long> locatedBytes = Map.of();
 
   WorkerSelector(
-      DriverContext context,
-      WorkerTable workers,
-      Placement placement,
-      WorkerMap<WorkerLoad> loads) {
+      DriverContext context, WorkerTable workers, JobStorage storage, WorkerMap<WorkerLoad> loads) {
     this.loads = loads;
     this.context = context;
     this.workers = workers;
-    this.placement = placement;
+    placement = storage.placement;
+    quotas = storage.quotas;
   }
 
   /** Discards what was derived from the earlier state of workers and blocks. */
@@ -373,7 +377,7 @@ final class WorkerSelector {
       WorkerState worker = candidates.get((start + step) % candidates.size());
       double cost =
           getLoadCost(worker, wideStage)
-              + slowdownWeight * loads.getValue(worker).getSlowdown()
+              + slowdownWeight * (loads.getValue(worker).getSlowdown() + getBacklogCost(worker))
               - prefetchBonus * placement.getPrefetchShare(worker)
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST
@@ -392,6 +396,13 @@ final class WorkerSelector {
       fanInWorkers.put(task.index, best);
     }
     return best;
+  }
+
+  /** A worker sends its deferred copies before it computes. */
+  private double getBacklogCost(WorkerState worker) {
+    return BACKLOG_COST_PER_QUOTA
+        * quotas.countCopyingQuotas(worker)
+        / worker.getInfo().slotCount();
   }
 
   private double getLoadCost(WorkerState worker, boolean wideStage) {

@@ -94,6 +94,7 @@ final class CopyQueue {
   private final Map<Long, QuotaState> quotasById = new HashMap<>();
   private final Map<String, Peer> peersByAddress = new HashMap<>();
   private final List<PendingBlock> pendingBlocks = new ArrayList<>();
+  private volatile int backlogBlockCount;
 
   /** Creates a queue that calls {@code onIdle} once it has no quota or request left. */
   CopyQueue(
@@ -112,6 +113,11 @@ final class CopyQueue {
     pendingBlocks.add(
         new PendingBlock(owner, block, quota.deferrable() ? deferral.addBlock() : null));
     advanceBlocks();
+  }
+
+  /** May be called from any thread. */
+  int getBacklogBlockCount() {
+    return backlogBlockCount;
   }
 
   void closeQuota(BlockQuota quota) {
@@ -138,9 +144,10 @@ final class CopyQueue {
   }
 
   private void advanceBlocks() {
-    deferral.startPass();
+    deferral.startPass(pendingBlocks.size());
     peersByAddress.forEach(this::updatePeer);
     pendingBlocks.removeIf(pending -> !advanceBlock(pending));
+    backlogBlockCount = pendingBlocks.size();
   }
 
   private void updatePeer(String address, Peer peer) {

@@ -3,9 +3,10 @@ package com.bilwater.winnow.server.storage.output;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
-import java.util.HashMap;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -19,10 +20,17 @@ public final class OutputReplicator {
    * Each job has its own request windows, so that a small one never waits behind a large one's
    * backlog.
    */
-  private final Map<JobLease, CopyQueue> queues = new HashMap<>();
+  private final Map<JobLease, CopyQueue> queues = new ConcurrentHashMap<>();
 
   public OutputReplicator(ReplicationEnvironment environment) {
     this.environment = environment;
+  }
+
+  /** Returns the reply to a writer that has copies for this worker. */
+  public TaskMessage.Activity describeActivity(JobLease lease) {
+    CopyQueue queue = queues.get(lease);
+    return new TaskMessage.Activity(
+        environment.getActivity(lease), queue == null ? 0 : queue.getBacklogBlockCount());
   }
 
   void replicateBlock(

@@ -31,6 +31,7 @@ class CopyQueueTest implements ReplicationEnvironment {
 
   private final TreeMap<Long, Deque<Runnable>> actionsByTime = new TreeMap<>();
   private final Map<String, JobActivity> activities = new HashMap<>();
+  private final Map<String, Integer> backlogs = new HashMap<>();
   private final Set<String> silentAddresses = new HashSet<>();
   private final List<String> copyAddresses = new ArrayList<>();
   private final List<DriverMessage.ReplicatedBlock> reportedBlocks = new ArrayList<>();
@@ -76,6 +77,18 @@ class CopyQueueTest implements ReplicationEnvironment {
     writeBlocks(100, true, BLOCK_INTERVAL_MILLIS);
     assertReplicated(100);
     assertThat(copyAddresses).containsOnly("a", "b");
+  }
+
+  @Test
+  void successorThatIsFurtherBehindIsSparedOnlyByAFasterWriter() {
+    backlogs.put("a", 100);
+    setActivity(JobActivity.READING_INPUT, WRITER);
+    writeBlocks(200, true, 1);
+    setActivity(JobActivity.IDLE, WRITER);
+    advanceTime(1000);
+    assertReplicated(200);
+    assertThat(copyAddresses.subList(20, 80)).contains("a", "b", "c");
+    assertThat(copyAddresses.subList(140, 200)).containsOnly("b", "c");
   }
 
   @Test
@@ -169,7 +182,9 @@ class CopyQueueTest implements ReplicationEnvironment {
     Message reply =
         switch (request) {
           case TaskMessage.GetActivity _ ->
-              new TaskMessage.Activity(activities.getOrDefault(address, JobActivity.IDLE));
+              new TaskMessage.Activity(
+                  activities.getOrDefault(address, JobActivity.IDLE),
+                  backlogs.getOrDefault(address, 0));
           case DriverMessage.QuotaReplicated report -> {
             reportedBlocks.addAll(report.blocks());
             yield new Message.Ack();
