@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
@@ -49,6 +51,17 @@ class LargeLoadTest extends ScriptedScenario {
                 .anyMatch(sent -> sent.message() instanceof TaskMessage.GetActivity))
         .as("copies were deferrable")
         .isTrue();
+    List<Message> beforeReduce =
+        sentMessages.stream()
+            .map(SentMessage::message)
+            .takeWhile(message -> !startsReduce(message))
+            .toList();
+    assertThat(loads).anyMatch(load -> load.quota() == null);
+    assertThat(getMessages(BlockMessage.StoreBlock.class))
+        .anyMatch(BlockMessage.StoreBlock::durable);
+    assertThat(beforeReduce)
+        .as("the driver defers the copies of blocks without successors")
+        .noneMatch(message -> message instanceof BlockMessage.StoreBlock store && store.durable());
     assertJobSucceeds();
     TaskWork.Compute reduce =
         (TaskWork.Compute) getStartedAttempts(SyntheticTask::isReduceTask).getLast().work();
@@ -85,6 +98,32 @@ class LargeLoadTest extends ScriptedScenario {
     }
     waitForAcceptance();
     assertJobSucceeds();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, true", "2000000, false"})
+  void smallPartsAreShortTasksOnlyInASmallInput(long rowCount, boolean expectedShort) {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    job =
+        cluster.submitJob(
+            new JobShape(1, 1, 1, 1, false, 8),
+            new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, rowCount, 64, 8),
+            1,
+            0);
+    assertJobSucceeds();
+
+    assertThat(getStartedAttempts())
+        .filteredOn(attempt -> attempt.work() instanceof TaskWork.LoadInput)
+        .filteredOn(load -> load.workBytes() < 1 << 20)
+        .isNotEmpty()
+        .allMatch(load -> load.expectedShort() == expectedShort);
+  }
+
+  private static boolean startsReduce(Message message) {
+    return message instanceof TaskMessage.UpdateAttempts update
+        && update.started().stream()
+            .map(SyntheticTask::findTask)
+            .anyMatch(task -> task != null && task.isReduceTask());
   }
 
   private long countStoreRequests(Predicate<SentMessage> filter) {
