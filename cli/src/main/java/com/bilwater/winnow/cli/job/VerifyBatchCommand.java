@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
@@ -61,6 +62,8 @@ public final class VerifyBatchCommand implements Callable<Integer> {
         verifications.add(future.join());
         System.err.println(verifications.getLast().formatText());
       }
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException failure ? failure : e;
     } finally {
       executor.shutdownNow();
     }
