@@ -91,8 +91,13 @@ final class FileSink extends OutputStream {
 
   /** Returns the buffer of the oldest write. */
   private ByteBuffer awaitWrite() {
+    return awaitResult(pendingWrites.removeFirst());
+  }
+
+  /** Waits for {@code future}, and rethrows its unchecked failure. */
+  static <T> T awaitResult(CompletableFuture<T> future) {
     try {
-      return pendingWrites.removeFirst().join();
+      return future.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +61,16 @@ final class PartFetch implements AutoCloseable {
   private final WorkerRanking ranking;
   private final RetrySchedule schedule = new RetrySchedule();
   private final BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Boolean> formattingAllowed = new CompletableFuture<>();
   private final List<String> activeUrls = new ArrayList<>();
   private final List<String> unusedUrls;
   private long requestStartNanos;
   private volatile boolean closed;
 
-  /** Whether a complete response is being formatted, which no other worker could speed up. */
+  /**
+   * Whether a complete response is being formatted or awaits that, which no other worker could
+   * speed up.
+   */
   private volatile boolean received;
 
   /** Starts the first request. */
@@ -75,6 +80,15 @@ final class PartFetch implements AutoCloseable {
     this.ranking = ranking;
     unusedUrls = new ArrayList<>(part.workerUrls());
     startRequest();
+  }
+
+  boolean isReceived() {
+    return received;
+  }
+
+  /** Lets a page stream be formatted, which takes a text buffer. */
+  void allowFormatting() {
+    formattingAllowed.complete(true);
   }
 
   /** Returns the rows. Further requests start only while this method waits. */
@@ -132,6 +146,9 @@ final class PartFetch implements AutoCloseable {
       boolean pageStream =
           source.readPart(part, workerUrl, timeoutMillis, createCancellableStream(body));
       received = true;
+      if (pageStream) {
+        formattingAllowed.join();
+      }
       Rows rows =
           pageStream ? new Rows(source.formatPages(part, body), body) : new Rows(body, null);
       return new Outcome(workerUrl, rows, null);
@@ -161,5 +178,6 @@ final class PartFetch implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    formattingAllowed.cancel(false);
   }
 }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.api.ResultPartList.Part;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +34,18 @@ final class RangeDownload implements PartFetch.Source {
   }
 
   /** One connection may carry only a fraction of a link's rate, and is idle between requests. */
-  private static final int MAX_CONCURRENT_PARTS = 24;
+  private static final int MAX_CONCURRENT_REQUESTS = 12;
+
+  /** The parts whose text may exist, starting with the next one to hash. */
+  private static final int MAX_FORMATTED_PARTS = 8;
+
+  private static final int MAX_UNCONSUMED_PARTS = 4;
+
+  /**
+   * Pages are small, so they are fetched further ahead. That hides the first requests to a worker,
+   * which need a handshake and run uncompiled code.
+   */
+  private static final int MAX_FETCHED_PAGE_PARTS = 72;
 
   /** A request is slow after this multiple of the median time of recent ones. */
   private static final int SLOW_REQUEST_FACTOR = 4;
@@ -95,28 +108,58 @@ final class RangeDownload implements PartFetch.Source {
     int partKib = Math.min(partBytes / 1024, TEXT_BUDGET_KIB);
     TableDigestSink digest = new TableDigestSink(segmentByteCounts);
     Deque<PartFetch> fetches = new ArrayDeque<>();
+    Deque<CompletableFuture<Void>> consumptions =
+        new ArrayDeque<>(List.of(CompletableFuture.completedFuture(null)));
     try {
       while (!pendingParts.isEmpty() || !fetches.isEmpty()) {
         // Only a download that holds no permit may wait for one.
         while (!pendingParts.isEmpty()
-            && fetches.size() < MAX_CONCURRENT_PARTS
+            && canStartFetch(fetches)
             && TEXT_PERMITS.tryAcquire(
                 partKib, fetches.isEmpty() ? Long.MAX_VALUE : 0, TimeUnit.NANOSECONDS)) {
           fetches.addLast(new PartFetch(pendingParts.removeFirst(), this, ranking));
         }
+        fetches.stream().limit(MAX_FORMATTED_PARTS).forEach(PartFetch::allowFormatting);
         PartFetch.Rows rows = fetches.getFirst().awaitRows();
         fetches.getFirst().close();
+        // SHA-256 limits the rate, so this thread does nothing else with the bytes.
         rows.text().writeTo(digest);
-        consumer.acceptRows(rows);
-        rows.releaseBuffers();
+        consumptions.addLast(startConsumer(consumer, rows, consumptions.getLast()));
+        if (consumptions.size() > MAX_UNCONSUMED_PARTS) {
+          FileSink.awaitResult(consumptions.removeFirst());
+        }
         fetches.removeFirst();
         TEXT_PERMITS.release(partKib);
       }
+      FileSink.awaitResult(consumptions.getLast());
       return digest.finishDigest();
     } finally {
       fetches.forEach(PartFetch::close);
+      consumptions.getLast().handle((_, _) -> true).join();
       TEXT_PERMITS.release(fetches.size() * partKib);
     }
+  }
+
+  private boolean canStartFetch(Deque<PartFetch> fetches) {
+    return fetches.size() < (usesPageStreams ? MAX_FETCHED_PAGE_PARTS : MAX_CONCURRENT_REQUESTS)
+        && fetches.stream().filter(fetch -> !fetch.isReceived()).count() < MAX_CONCURRENT_REQUESTS;
+  }
+
+  /**
+   * Passes {@code rows} to {@code consumer} in another thread, after the {@code preceding} ones.
+   */
+  private static CompletableFuture<Void> startConsumer(
+      RowsConsumer consumer, PartFetch.Rows rows, CompletableFuture<Void> preceding) {
+    return preceding.thenRunAsync(
+        () -> {
+          try {
+            consumer.acceptRows(rows);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          rows.releaseBuffers();
+        },
+        FileSink.THREADS);
   }
 
   private List<Part> listParts() throws InterruptedException {

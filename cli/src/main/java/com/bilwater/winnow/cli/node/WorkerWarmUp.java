@@ -48,6 +48,11 @@ final class WorkerWarmUp {
    */
   private static final Duration FIRST_PASS_TIME_LIMIT = Duration.ofMinutes(4);
 
+  private static final int LARGE_WORKER_DOWNLOAD_COUNT = 4;
+
+  /** The code of HTTPS downloads takes about 10 MiB, which a small worker cannot spare. */
+  private static final long MIN_PAGE_DOWNLOAD_MEMORY_BYTES = 1L << 30;
+
   private static final Duration TIME_LIMIT = Duration.ofSeconds(80);
 
   private final Path directory;
@@ -76,7 +81,7 @@ final class WorkerWarmUp {
         if (configuration.tlsEnabled()) {
           HandshakeWarmUp.runHandshakes(configuration.credentialsDirectory());
         }
-        warmUp.runJobs(cluster, configuration.tlsEnabled());
+        warmUp.runJobs(cluster, getDownloadCount(configuration));
       } catch (TimeoutException e) {
         LOG.info("The warm-up stopped at its time limit");
       } catch (IOException | ExecutionException | RuntimeException e) {
@@ -88,7 +93,15 @@ final class WorkerWarmUp {
     System.gc();
   }
 
-  private void runJobs(EmbeddedCluster cluster, boolean tlsEnabled)
+  /** Returns how often each result is downloaded: first as CSV, and then as pages. */
+  private static int getDownloadCount(WorkerConfiguration configuration) {
+    if (configuration.memoryBytes() >= MIN_PAGE_DOWNLOAD_MEMORY_BYTES) {
+      return LARGE_WORKER_DOWNLOAD_COUNT;
+    }
+    return configuration.tlsEnabled() ? 0 : 1;
+  }
+
+  private void runJobs(EmbeddedCluster cluster, int downloadCount)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     // Small varied jobs come first, so that C2 sees most branches before it compiles a kernel.
     addGraph("msf", 20_000, 15_000, Weights.LATENCY, Ids.SPARSE);
@@ -128,10 +141,10 @@ final class WorkerWarmUp {
         }
         for (Future<?> result : results) {
           result.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-          // A node's certificate need not name the loopback address.
-          if (!tlsEnabled) {
-            cluster.downloadResult(jobId++);
+          for (int count = 0; count < downloadCount; count++) {
+            cluster.downloadResult(jobId, count > 0);
           }
+          jobId++;
         }
       }
       LOG.info(

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -40,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,12 +62,12 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final CountDownLatch workersStarted = new CountDownLatch(1);
   private final RpcClient<Message> client;
   private final AlgorithmRegistry algorithms;
-  private final String clientToken;
+  private final ClusterCredentials credentials;
 
   private EmbeddedCluster(
       ClusterCredentials credentials, TransportOptions options, AlgorithmRegistry algorithms) {
     this.algorithms = algorithms;
-    clientToken = credentials.getClientToken();
+    this.credentials = credentials;
     client = resources.add(RpcClient.create(Message.class, credentials, options));
   }
 
@@ -136,15 +138,20 @@ public final class EmbeddedCluster implements AutoCloseable {
     return result;
   }
 
-  /** Downloads and discards the result of a finished job. It requires a cluster without TLS. */
-  public void downloadResult(long jobId) throws IOException {
+  /** Downloads and discards the result of a finished job, as CSV or as a page stream. */
+  public void downloadResult(long jobId, boolean asPages) throws IOException {
     String path = DownloadHandler.PATH.replace("{job}", Long.toString(jobId));
     URLConnection connection =
         URI.create(getWorkers().getFirst().httpUrl())
-            .resolve(path)
+            .resolve(path + (asPages ? "?page_version=" + PageFormat.VERSION : ""))
             .toURL()
             .openConnection(Proxy.NO_PROXY);
-    connection.setRequestProperty("Authorization", "Bearer " + clientToken);
+    if (connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(credentials.getSslContext().getSocketFactory());
+      // The server is this process, whose certificate need not name the loopback address.
+      secureConnection.setHostnameVerifier((host, _) -> host.equals(HOST));
+    }
+    connection.setRequestProperty("Authorization", "Bearer " + credentials.getClientToken());
     connection.setConnectTimeout((int) TIMEOUT.toMillis());
     connection.setReadTimeout((int) TIMEOUT.toMillis());
     try (InputStream body = connection.getInputStream()) {

@@ -38,12 +38,19 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   /** Further Parquet downloads read each row group again for each column. */
   private static final int MAX_BUFFERED_ROW_GROUPS = 2;
 
+  private static final int MAX_RANGE_BUFFER_BYTES = 5 << 20;
+
+  /** The buffers take at most an eighth of the heap, so a worker of 256 MiB has none. */
+  private static final int MAX_BUFFERED_RANGES =
+      (int) Math.min(12, Runtime.getRuntime().maxMemory() / 8 / MAX_RANGE_BUFFER_BYTES);
+
   private final CoordinatorClient coordinators;
   private final MembershipAgent membership;
   private final StorageService storage;
   private final DownloadSlots slots;
   private final Semaphore downloadPermits =
       new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DOWNLOAD));
+  private final Semaphore rangePermits = new Semaphore(MAX_BUFFERED_RANGES);
   private final Semaphore rowGroupPermits = new Semaphore(MAX_BUFFERED_ROW_GROUPS);
 
   public DownloadHandler(
@@ -92,11 +99,33 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
         requireValid(
             rowCount == table.recordCount(), "row_count", rowCount, "all rows with format=parquet");
         sendParquet(response, limits, call.getBooleanQueryParameter("trailer"));
-      } else if (sendsPages) {
-        response.sendPages(firstRow, rowCount);
       } else {
-        response.sendCsv(firstRow, rowCount);
+        sendRange(response, limits, firstRow, rowCount, sendsPages);
       }
+    }
+  }
+
+  private void sendRange(
+      TableResponse response, DownloadLimits limits, long firstRow, long rowCount, boolean asPages)
+      throws IOException {
+    long bufferBytes = response.estimateBufferBytes(rowCount, asPages);
+    // Like a row group, a buffered range outlasts a preemption, and so needs a share of its own.
+    boolean buffered =
+        bufferBytes > 0
+            && bufferBytes <= MAX_RANGE_BUFFER_BYTES
+            && rowCount <= 4 * limits.bufferRecords()
+            && limits.maxDownloadCount()
+                >= slots.getSlotCount() + MAX_BUFFERED_ROW_GROUPS + MAX_BUFFERED_RANGES
+            && rangePermits.tryAcquire();
+    try {
+      byte[] buffer = new byte[buffered ? (int) bufferBytes : 0];
+      if (asPages) {
+        response.sendPages(firstRow, rowCount, buffer);
+      } else {
+        response.sendCsv(firstRow, rowCount, buffer);
+      }
+    } finally {
+      rangePermits.release(buffered ? 1 : 0);
     }
   }
 

@@ -49,18 +49,41 @@ final class TableResponse {
             sendsPages ? capacity : Math.ceilDiv(capacity, TEXT_BATCH_DIVISOR));
   }
 
-  /** Sends a row range as CSV, with the header if {@code firstRow} is 0. */
-  void sendCsv(long firstRow, long rowCount) throws IOException {
+  /**
+   * Returns the size of a buffer that should hold a row range, or 0 if none would help. Pages of
+   * numbers take under a third of the bytes of their text.
+   */
+  long estimateBufferBytes(long rowCount, boolean asPages) {
+    if (call.isHeadRequest() || (!asPages && rowCount == table.recordCount())) {
+      return 0;
+    }
+    return (long) (estimateCsvBytes(rowCount) * (asPages ? 0.5 : 1.125));
+  }
+
+  private double estimateCsvBytes(long rowCount) {
+    return (double) rowCount
+        / (double) Math.max(1, table.recordCount())
+        * (double) table.csvBytes();
+  }
+
+  /**
+   * Sends a row range as CSV, with the header if {@code firstRow} is 0.
+   *
+   * @param buffer saves the pass that measures a range, unless it is empty
+   */
+  void sendCsv(long firstRow, long rowCount, byte[] buffer) throws IOException {
     long byteCount = -1;
     if (rowCount == table.recordCount()) {
       byteCount = table.csvBytes();
-    } else if (!call.isHeadRequest()
-        && (double) rowCount / (double) table.recordCount() * (double) table.csvBytes()
-            <= MAX_MEASURED_BYTES) {
+    } else if (buffer.length == 0
+        && !call.isHeadRequest()
+        && estimateCsvBytes(rowCount) <= MAX_MEASURED_BYTES) {
       byteCount = measureCsv(firstRow, rowCount);
     }
     RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
-    writeCsv(reader, firstRow, startResponse(reader, ResultFormat.CSV.getContentType(), byteCount));
+    BufferedBody body = openBody(reader, ResultFormat.CSV.getContentType(), byteCount, buffer);
+    writeCsv(reader, firstRow, body);
+    body.finishBody();
   }
 
   private long measureCsv(long firstRow, long rowCount) throws IOException {
@@ -87,13 +110,14 @@ final class TableResponse {
     sendBatches(reader, output, text -> new CsvWriter(table.columns(), text));
   }
 
-  /** Sends a row range as a {@link PageStream}. */
-  void sendPages(long firstRow, long rowCount) throws IOException {
+  /** Sends a row range as a {@link PageStream}, with its length if it fits {@code buffer}. */
+  void sendPages(long firstRow, long rowCount, byte[] buffer) throws IOException {
     RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
-    OutputStream body = startResponse(reader, PageStream.CONTENT_TYPE, -1);
+    BufferedBody body = openBody(reader, PageStream.CONTENT_TYPE, -1, buffer);
     body.write(PageStream.encodeHeader(table.columns()));
     sendBatches(reader, body, PageStream::createPageWriter);
     body.write(new byte[PageStream.MIN_PADDING_BYTES]);
+    body.finishBody();
   }
 
   /**
@@ -104,7 +128,7 @@ final class TableResponse {
    */
   void sendParquet(long maxBufferedRowCount, boolean hasTrailer) throws IOException {
     RecordReader reader = session.openRows(0, table.recordCount(), 0, 2);
-    OutputStream body = startResponse(reader, ResultFormat.PARQUET.getContentType(), -1);
+    BufferedBody body = openBody(reader, ResultFormat.PARQUET.getContentType(), -1, new byte[0]);
     DigestSink fileDigest = new DigestSink();
     TableDigestSink csvDigest = new TableDigestSink(table.segmentByteCounts());
     csvDigest.write(CsvWriter.encodeHeader(table.columns()));
@@ -134,10 +158,14 @@ final class TableResponse {
   /**
    * Reads the first batch before the headers, so that an unavailable result gets an error status.
    */
-  private OutputStream startResponse(RecordReader reader, String contentType, long byteCount)
-      throws IOException {
+  private BufferedBody openBody(
+      RecordReader reader, String contentType, long byteCount, byte[] buffer) {
     reader.readBatch(batch);
-    return session.createPreemptibleStream(call.startResponse(200, contentType, byteCount));
+    return new BufferedBody(
+        buffer,
+        bufferedBytes ->
+            session.createPreemptibleStream(
+                call.startResponse(200, contentType, Math.max(byteCount, bufferedBytes))));
   }
 
   private boolean hasRowsToSend() {
