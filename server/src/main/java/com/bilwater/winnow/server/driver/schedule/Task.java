@@ -69,7 +69,7 @@ public abstract class Task {
   /** Whether its stage will wait for it alone, so that it gets a duplicate from its start. */
   boolean critical;
 
-  /** Whether nothing waits for it yet, so that it runs only on a worker with an idle core. */
+  /** Whether nothing waits for it yet, so that it runs only where it delays little. */
   boolean background;
 
   /** Whether the writer of its input has been given an optional attempt. */

@@ -96,7 +96,7 @@ public final class TaskScheduler {
     tasks.forEach(waitingTasks::addTask);
   }
 
-  /** Runs {@code task} once a worker has an idle core. */
+  /** Runs {@code task} once a worker has an idle core, or many cores. */
   public void submitBackgroundTask(Task task) {
     task.background = true;
     context.countTasks(1);
@@ -228,7 +228,7 @@ public final class TaskScheduler {
       // The tasks that the job waits for choose their workers first.
       task.launched |=
           waitingTasks.countQueues() == 0
-              && attempts.launchAttempt(task, selector.findIdleWorkers(task));
+              && attempts.launchAttempt(task, selector.findBackgroundWorkers(task));
     } else if (!unrestricted
         || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
       List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);

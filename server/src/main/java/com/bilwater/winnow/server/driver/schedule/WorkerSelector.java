@@ -32,6 +32,12 @@ final class WorkerSelector {
   /** The driver's messages to this many workers load its host like one attempt. */
   private static final int WORKERS_PER_DRIVER_SLOT = 100;
 
+  /**
+   * A digest keeps about 3 cores busy. On twice as many, it delays the worker's other tasks by half
+   * the time that it would take after them.
+   */
+  private static final int MIN_BACKGROUND_SLOT_COUNT = 6;
+
   private static final int COMPARED_WORKER_COUNT = 4;
 
   /**
@@ -349,6 +355,16 @@ final class WorkerSelector {
       }
     }
     return idleWorkers;
+  }
+
+  /** Returns the idle workers or, if there is none, the busy ones that have many cores. */
+  List<WorkerState> findBackgroundWorkers(Task task) {
+    List<WorkerState> idleWorkers = findIdleWorkers(task);
+    return !idleWorkers.isEmpty()
+        ? idleWorkers
+        : findLeastLoadedWorkers(task).stream()
+            .filter(worker -> worker.getInfo().slotCount() >= MIN_BACKGROUND_SLOT_COUNT)
+            .toList();
   }
 
   /** Returns the best of {@code candidates}, which is not empty. Ties are broken at random. */
