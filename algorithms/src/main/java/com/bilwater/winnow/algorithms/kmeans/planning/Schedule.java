@@ -42,13 +42,16 @@ public record Schedule(
   private static final int MIN_WEIGHED_ROWS = 200;
 
   /** The same without a grid, where a search costs more and sampling costs less. */
-  private static final int MIN_DENSE_WEIGHED_ROWS = 64;
+  private static final int MIN_DENSE_WEIGHED_ROWS = 48;
 
   /** The mean number of rows per center that sampling must leave in a Lloyd round. */
   private static final int MIN_LLOYD_ROWS = 2500;
 
   /** The same if a later Lloyd round corrects the sampling error. */
   private static final int MIN_EARLY_LLOYD_ROWS = 1000;
+
+  /** Without a grid, a Lloyd round samples this many times fewer rows. */
+  private static final double DENSE_LLOYD_DIVISOR = 2.5;
 
   /** With fewer effective rows per candidate, outliers dominate and need exact weights. */
   private static final double MIN_EFFECTIVE_ROWS = 15;
@@ -132,7 +135,7 @@ public record Schedule(
 
   private static int countCandidates(long rowCount, int dimensionCount, long centerCount) {
     // Without a grid, the time of a pass is proportional to the number of candidates.
-    int countPerCenter = dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT ? 6 : 4;
+    int countPerCenter = dimensionCount <= CenterGrid.MAX_DIMENSION_COUNT ? 6 : 5;
     long preferredCount =
         countPerCenter * centerCount
             + Math.clamp(rowCount / (64L * dimensionCount * dimensionCount), 300, 1000);
@@ -245,13 +248,23 @@ public record Schedule(
     if (phase == Phase.WEIGH) {
       long rowsPerCandidate = dense ? MIN_DENSE_WEIGHED_ROWS : MIN_WEIGHED_ROWS;
       sampledRows = rowsPerCandidate * maxCandidateCount;
-    } else if (phase == Phase.LLOYD && getStepLength(index) > 1) {
+    } else if (phase == Phase.LLOYD && maySampleLloydRound(index)) {
       long rowsPerCenter = index < lloydRoundCount - 1 ? MIN_EARLY_LLOYD_ROWS : MIN_LLOYD_ROWS;
-      sampledRows = rowsPerCenter * parameters.centerCount();
+      sampledRows =
+          (long) (rowsPerCenter * parameters.centerCount() / (dense ? DENSE_LLOYD_DIVISOR : 1));
     }
     double ratio = (double) rowCount / (double) sampledRows;
     return (int)
         Math.max(1, ratio < LARGE_INPUT_STRIDE || dense ? ratio : ratio / LARGE_INPUT_ROW_SHARE);
+  }
+
+  /** A last step is exact if there are few centers, or if many rounds let them converge. */
+  private boolean maySampleLloydRound(int index) {
+    return getStepLength(index) > 1
+        || (isDense()
+            && index == 1
+            && !sampleSizes.isEmpty()
+            && parameters.centerCount() >= MIN_LONG_STEP_CENTER_COUNT);
   }
 
   /** Returns whether a round of {@code phase} writes the nearest center of each row. */
