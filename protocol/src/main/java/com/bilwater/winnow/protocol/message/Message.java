@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.Reason;
 
 /** A request or reply between nodes. Every request is idempotent, and any may get a failure. */
@@ -13,7 +14,16 @@ public sealed interface Message
         CatalogMessage,
         TaskMessage,
         BlockMessage,
+        DispatchMessage,
         DriverMessage {
+  static byte[] encodeMessage(Message message) {
+    return RecordCodec.encode(Message.class, message);
+  }
+
+  static Message decodeMessage(byte[] bytes) {
+    return RecordCodec.decode(Message.class, bytes);
+  }
+
   /** The reply to a request that returns nothing. */
   record Ack() implements Message {}
 

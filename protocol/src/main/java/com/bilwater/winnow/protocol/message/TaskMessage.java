@@ -2,7 +2,6 @@ package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.job.InputFile;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The requests with which a driver has workers run tasks and list input parts, and their replies.
@@ -61,10 +60,4 @@ public sealed interface TaskMessage extends Message {
   /** Consecutive bytes of a part; none only at its end. */
   @SuppressWarnings("ArrayRecordComponent")
   record PartBytes(byte[] bytes) implements TaskMessage {}
-
-  /** Asks a worker to send {@code listing} to {@code addresses}. */
-  record CollectPartLists(ListParts listing, List<String> addresses) implements TaskMessage {}
-
-  /** The lists of the workers that sent one in time. */
-  record PartLists(Map<String, PartList> listsByAddress) implements TaskMessage {}
 }

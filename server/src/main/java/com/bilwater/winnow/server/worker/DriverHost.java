@@ -10,9 +10,7 @@ import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
-import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
-import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.driver.JobDriver;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
@@ -20,6 +18,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.node.CallFailures;
 import com.bilwater.winnow.server.node.MonotonicClock;
+import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import java.time.Duration;
@@ -27,14 +26,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,18 +40,15 @@ import org.slf4j.LoggerFactory;
 /** Runs the job drivers that the coordinators assign to this worker, on one event loop thread. */
 final class DriverHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriverHost.class);
-  private static final long REQUEST_TIMEOUT_SECONDS = 20;
-  private static final long MAX_QUEUED_SUMMARY_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final WorkerInfo host;
   private final AlgorithmRegistry algorithms;
   private final DriverSettings settings;
-  private final RpcClient<Message> client;
+  private final DispatchService dispatch;
   private final CoordinatorClient coordinators;
   private final MembershipAgent membership;
   private final EpochFences fences;
   private final Map<JobLease, HostedDriver> drivers = new ConcurrentHashMap<>();
-  private final AtomicLong queuedSummaryBytes = new AtomicLong();
   private final ListingBudget listingBudget =
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   private final ScheduledThreadPoolExecutor eventLoop =
@@ -62,19 +56,21 @@ final class DriverHost implements AutoCloseable {
           1,
           Thread.ofPlatform().daemon().name("driver").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final NotificationQueue notifications =
+      new NotificationQueue(eventLoop, Runtime.getRuntime().maxMemory());
 
   DriverHost(
       WorkerInfo host,
       AlgorithmRegistry algorithms,
       DriverSettings settings,
-      RpcClient<Message> client,
+      DispatchService dispatch,
       CoordinatorClient coordinators,
       MembershipAgent membership,
       EpochFences fences) {
     this.host = host;
     this.algorithms = algorithms;
     this.settings = settings;
-    this.client = client;
+    this.dispatch = dispatch;
     this.coordinators = coordinators;
     this.membership = membership;
     this.fences = fences;
@@ -98,20 +94,20 @@ final class DriverHost implements AutoCloseable {
     return new Message.Ack();
   }
 
-  /** Passes {@code request} to its driver, and waits unless the reply is an acknowledgement. */
-  Message handleRequest(DriverMessage.Request request)
-      throws InterruptedException, ExecutionException, TimeoutException {
+  /** Passes {@code request} to its driver, and returns the reply. */
+  Future<Message> submitRequest(DriverMessage.Request request) {
     HostedDriver hosted = drivers.get(request.lease());
     if (hosted != null && request instanceof DriverMessage.AttemptFinished notification) {
-      return postNotification(hosted, notification);
+      long attemptId = notification.status().attemptId();
+      return notifications.postNotification(
+          notification,
+          () -> dispatchRequest(request),
+          () -> hosted.runEvent(() -> hosted.pollAttempt(attemptId)));
     }
-    if (hosted != null && request instanceof DriverMessage.QuotaReplicated) {
-      eventLoop.execute(() -> dispatchRequest(request));
-      return new Message.Ack();
-    }
-    return eventLoop
-        .submit(() -> dispatchRequest(request))
-        .get(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    Future<Message> reply = eventLoop.submit(() -> dispatchRequest(request));
+    return hosted != null && request instanceof DriverMessage.QuotaReplicated
+        ? CompletableFuture.completedFuture(new Message.Ack())
+        : reply;
   }
 
   /** Stops the job's drivers with an epoch below {@code minEpoch}. */
@@ -135,30 +131,6 @@ final class DriverHost implements AutoCloseable {
   @Override
   public void close() {
     eventLoop.shutdownNow();
-  }
-
-  /**
-   * Queues {@code notification} or, if the queued summaries take too much heap, has the driver poll
-   * the attempt. A driver limits its concurrent polls, whereas all workers may notify it at once.
-   */
-  private Message postNotification(
-      HostedDriver hosted, DriverMessage.AttemptFinished notification) {
-    TaskOutput output = notification.status().output();
-    int byteCount = output == null ? 0 : output.summary().length;
-    if (queuedSummaryBytes.getAndAdd(byteCount) > MAX_QUEUED_SUMMARY_BYTES) {
-      queuedSummaryBytes.addAndGet(-byteCount);
-      long attemptId = notification.status().attemptId();
-      hosted.postEvent(() -> hosted.pollAttempt(attemptId));
-      return new Message.Failure(
-          new Reason(
-              ErrorCode.CLUSTER_UNAVAILABLE, "The driver is busy and will poll " + attemptId));
-    }
-    eventLoop.execute(
-        () -> {
-          queuedSummaryBytes.addAndGet(-byteCount);
-          dispatchRequest(notification);
-        });
-    return new Message.Ack();
   }
 
   private Message dispatchRequest(DriverMessage.Request request) {
@@ -226,9 +198,12 @@ final class DriverHost implements AutoCloseable {
     @Override
     public void callWorker(
         WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+      ClusterView view = getClusterView();
+      Duration timeout = Duration.ofMillis(timeoutMillis);
       var _ =
-          client
-              .callAsync(worker.address(), request, Duration.ofMillis(timeoutMillis))
+          (settings.requestLimits().requiresDispatchers(view.workers().size())
+                  ? dispatch.dispatchCall(view, worker, request, timeout)
+                  : dispatch.getClient().callAsync(worker.address(), request, timeout))
               .whenComplete(
                   (reply, failure) -> {
                     Message message = failure == null ? reply : convertFailure(failure);

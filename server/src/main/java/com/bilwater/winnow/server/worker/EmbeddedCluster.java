@@ -22,6 +22,8 @@ import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
+import com.bilwater.winnow.server.driver.cluster.RequestLimits;
 import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
@@ -105,8 +107,14 @@ public final class EmbeddedCluster implements AutoCloseable {
                 Map.of(),
                 false,
                 TIMEOUT);
-        cluster.workers.put(
-            id, cluster.resources.add(WorkerNode.start(configuration, algorithms)).getWorkerInfo());
+        // The drivers of every other worker use dispatchers, as in a large cluster.
+        RequestLimits limits = DriverSettings.DEFAULTS.requestLimits();
+        WorkerNode worker =
+            WorkerNode.start(
+                configuration,
+                algorithms,
+                index % 2 == 0 ? new RequestLimits(limits.storeCount(), 1) : limits);
+        cluster.workers.put(id, cluster.resources.add(worker).getWorkerInfo());
       }
       return cluster;
     } catch (IOException | RuntimeException e) {

@@ -5,21 +5,11 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.formats.source.InputStore;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
-import com.bilwater.winnow.protocol.transport.RpcClient;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
-/**
- * Lists the input parts on this worker's disk, and collects the lists of its peers for a driver.
- */
-record PartLister(InputStore inputs, RpcClient<Message> client) {
-  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(4);
-
+/** Lists a few input parts on this worker's disk, without a task. */
+record PartLister(InputStore inputs) {
   /** Bounds the heap of the lists that a driver receives at once. */
   private static final int MAX_FILE_COUNT = 64;
 
@@ -32,7 +22,7 @@ record PartLister(InputStore inputs, RpcClient<Message> client) {
       if (files.size() > MAX_FILE_COUNT) {
         throw new WinnowException(
             ErrorCode.INPUT_LIMIT_EXCEEDED,
-            "%s has %d files, but a collected list has at most %d; use a listing task"
+            "%s has %d files, but a reply has at most %d; use a listing task"
                 .formatted(request.path(), files.size(), MAX_FILE_COUNT));
       }
       return new TaskMessage.PartList(files);
@@ -42,24 +32,5 @@ record PartLister(InputStore inputs, RpcClient<Message> client) {
       }
       return new TaskMessage.PartList(List.of());
     }
-  }
-
-  TaskMessage.PartLists collectPartLists(TaskMessage.CollectPartLists request) {
-    Map<String, CompletableFuture<Message>> replies = new HashMap<>();
-    for (String address : request.addresses()) {
-      replies.put(
-          address,
-          client
-              .callAsync(address, request.listing(), PEER_TIMEOUT)
-              .exceptionally(_ -> new Message.Unreachable(false)));
-    }
-    Map<String, TaskMessage.PartList> lists = new HashMap<>();
-    replies.forEach(
-        (address, reply) -> {
-          if (reply.join() instanceof TaskMessage.PartList list) {
-            lists.put(address, list);
-          }
-        });
-    return new TaskMessage.PartLists(lists);
   }
 }

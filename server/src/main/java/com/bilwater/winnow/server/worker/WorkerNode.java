@@ -7,6 +7,7 @@ import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -30,6 +31,7 @@ import com.bilwater.winnow.server.node.ProcessInfo;
 import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
+import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
@@ -42,6 +44,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +67,7 @@ public final class WorkerNode implements AutoCloseable {
   private final HttpEndpoint endpoint;
   private final MembershipAgent membership;
   private final HealthAgent health;
+  private final DispatchService dispatch;
   private final StorageService storage;
   private final TaskService tasks;
   private final DriverHost drivers;
@@ -71,7 +76,10 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerReporter reporter;
 
   private WorkerNode(
-      WorkerConfiguration configuration, AlgorithmRegistry algorithms, ResourceStack resources)
+      WorkerConfiguration configuration,
+      AlgorithmRegistry algorithms,
+      RequestLimits requestLimits,
+      ResourceStack resources)
       throws IOException {
     this.resources = resources;
     int coreCount = configuration.coreCount();
@@ -99,7 +107,9 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.coordinatorAddresses()));
     membership = resources.add(new MembershipAgent(coordinators));
     health = resources.add(new HealthAgent(transport, membership::requestHeartbeat));
-    RpcClient<Message> client = new DriverCallLimiter(health.getClient(), coreCount);
+    dispatch =
+        resources.add(new DispatchService(address, health.getClient(), membership::isSuspect));
+    RpcClient<Message> client = dispatch.getClient();
     storage =
         resources.add(
             new StorageService(
@@ -124,7 +134,7 @@ public final class WorkerNode implements AutoCloseable {
     InputStore inputs =
         new InputStores(
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
-    partLister = new PartLister(inputs, client);
+    partLister = new PartLister(inputs);
     markerChecker = new MarkerChecker(inputs);
     WorkExecutor executor =
         new WorkExecutor(
@@ -142,11 +152,11 @@ public final class WorkerNode implements AutoCloseable {
         new DriverSettings(
             configuration.waitTimeout().toMillis(),
             DriverSettings.DEFAULTS.thirdReplicaDelayMillis(),
-            RequestLimits.create(budget.heapBytes(), coreCount));
+            requestLimits);
     drivers =
         resources.add(
             new DriverHost(
-                workerInfo, algorithms, settings, client, coordinators, membership, fences));
+                workerInfo, algorithms, settings, dispatch, coordinators, membership, fences));
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
     JobCollector collector = resources.add(new JobCollector(fences, storage));
@@ -166,9 +176,19 @@ public final class WorkerNode implements AutoCloseable {
   /** Starts a worker. It registers in the background, and keeps trying until a leader answers. */
   public static WorkerNode start(WorkerConfiguration configuration, AlgorithmRegistry algorithms)
       throws IOException {
+    return start(
+        configuration,
+        algorithms,
+        RequestLimits.create(
+            configuration.createMemoryBudget().heapBytes(), configuration.coreCount()));
+  }
+
+  static WorkerNode start(
+      WorkerConfiguration configuration, AlgorithmRegistry algorithms, RequestLimits requestLimits)
+      throws IOException {
     ResourceStack resources = new ResourceStack();
     try {
-      WorkerNode node = new WorkerNode(configuration, algorithms, resources);
+      WorkerNode node = new WorkerNode(configuration, algorithms, requestLimits, resources);
       node.startServices(configuration);
       return node;
     } catch (IOException | RuntimeException e) {
@@ -256,6 +276,16 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
+  /** Starts a request that a {@link DispatchMessage} has carried, whose reply has no body. */
+  private Future<Message> startRequest(Message request, BodyReader body) {
+    if (request instanceof DriverMessage.Request driverRequest) {
+      return drivers.submitRequest(driverRequest);
+    }
+    FutureTask<Message> reply = new FutureTask<>(() -> handleRequest(request, body).message());
+    reply.run();
+    return reply;
+  }
+
   private Reply<Message> handleRequest(Message request, BodyReader body) throws Exception {
     try {
       return switch (request) {
@@ -275,8 +305,8 @@ public final class WorkerNode implements AutoCloseable {
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.ReadPart read ->
             Reply.of(RemotePartSource.readPart(partLister.inputs(), read));
-        case TaskMessage.CollectPartLists group -> Reply.of(partLister.collectPartLists(group));
-        case DriverMessage.Request message -> Reply.of(drivers.handleRequest(message));
+        case DispatchMessage _, DriverMessage.Request _ ->
+            Reply.of(dispatch.handleRequest(request, inner -> startRequest(inner, body)));
         case Message.Forward forward -> health.forwardRequest(forward, body);
         case Message.Probe probe -> HealthAgent.answerProbe(probe);
         case DriverMessage.StartDriver start -> Reply.of(drivers.startDriver(start));

@@ -42,12 +42,13 @@ class ListingFailoverTest {
   }
 
   @Test
-  void proceedsWithoutACollectorThatBecomesSilent() {
+  void proceedsWithoutAWorkerThatBecomesSilentWhenItIsCalled() {
     startCluster(32);
     submitJobAndAwaitListing();
+    String silentAddress = getHolders(0).getFirst().address;
     cluster.network.interceptor =
         (_, target, message) -> {
-          if (message instanceof TaskMessage.CollectPartLists) {
+          if (message instanceof TaskMessage.ListParts && target.equals(silentAddress)) {
             cluster.getWorker(target).pauseProcess(PAUSE_MILLIS);
           }
           return message;

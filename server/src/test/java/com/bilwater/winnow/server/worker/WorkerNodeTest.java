@@ -252,23 +252,16 @@ class WorkerNodeTest {
   }
 
   @Test
-  void collectsPartListsAndOmitsPeersThatFail() throws IOException {
+  void listsPartsOnlyWithinItsInputRoots() throws IOException {
     Path input = Files.writeString(directory.resolve("edges.csv"), CSV);
-    assertThat(collectPartCounts(input)).hasSameSizeAs(cluster.getWorkers()).containsOnly(1);
-    assertThat(collectPartCounts(directory.resolve("absent")))
-        .hasSameSizeAs(cluster.getWorkers())
-        .containsOnly(0);
-    assertThat(collectPartCounts(credentialsDirectory)).isEmpty();
+    assertThat(((TaskMessage.PartList) listParts(input)).files()).hasSize(1);
+    assertThat(listParts(directory.resolve("absent")))
+        .isEqualTo(new TaskMessage.PartList(List.of()));
+    assertThat(listParts(credentialsDirectory)).isInstanceOf(Message.Failure.class);
   }
 
-  private List<Integer> collectPartCounts(Path path) throws IOException {
-    List<String> addresses = cluster.getWorkers().stream().map(WorkerInfo::address).toList();
-    Message reply =
-        callFirstWorker(
-            new TaskMessage.CollectPartLists(
-                new TaskMessage.ListParts(path.toString(), false), addresses));
-    return ((TaskMessage.PartLists) reply)
-        .listsByAddress().values().stream().map(list -> list.files().size()).toList();
+  private Message listParts(Path path) throws IOException {
+    return callFirstWorker(new TaskMessage.ListParts(path.toString(), false));
   }
 
   @Test

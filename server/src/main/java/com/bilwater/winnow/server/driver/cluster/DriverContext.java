@@ -100,6 +100,10 @@ public final class DriverContext {
     return ((long) lease.epoch() << Integer.SIZE) | (lastSequence - count + 1);
   }
 
+  public RequestLimits getRequestLimits() {
+    return settings.requestLimits().scaleToCluster(environment.getClusterView().workers().size());
+  }
+
   public void recordHeldRecords(MachineLedger machine) {
     peakHeldRecords = Math.max(peakHeldRecords, machine.getHeldRecords());
   }

@@ -10,6 +10,7 @@ package com.bilwater.winnow.server.driver.cluster;
 public record RequestLimits(int storeCount, int updateCount) {
   private static final int MIN_STORE_COUNT = 256;
   private static final int UPDATES_PER_CORE = 96;
+  private static final int DISPATCH_FACTOR = 6;
 
   /** The heap per pending request, which covers its connection and the host's other drivers. */
   private static final long HEAP_BYTES_PER_REQUEST = 160 << 10;
@@ -21,7 +22,19 @@ public record RequestLimits(int storeCount, int updateCount) {
     return new RequestLimits(storeCount, Math.min(storeCount, UPDATES_PER_CORE * coreCount));
   }
 
-  /** Returns the limit on the runs in unanswered updates, which take about 200 bytes each. */
+  /** Returns whether the host is too small to have connections to {@code workerCount} workers. */
+  public boolean requiresDispatchers(int workerCount) {
+    return workerCount > updateCount;
+  }
+
+  /** Returns the limits for a cluster. A request through a dispatcher needs no connection. */
+  public RequestLimits scaleToCluster(int workerCount) {
+    return requiresDispatchers(workerCount)
+        ? new RequestLimits(DISPATCH_FACTOR * storeCount, DISPATCH_FACTOR * updateCount)
+        : this;
+  }
+
+  /** Returns the limit on the runs in unanswered updates, which take up to 200 bytes each. */
   public int getRunCount() {
     return 64 * storeCount;
   }

@@ -2,8 +2,8 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.FileListing;
-import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -13,24 +13,20 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the list of parts from every worker. In a large cluster one worker collects the lists of
- * a group. Any worker without such a list gets a listing task, with its retries.
+ * Fetches the list of parts from every worker. In a large cluster that is one call per worker. Any
+ * worker without such a list gets a listing task, with its retries.
  */
 final class WorkerPartCollector {
-  private static final int GROUP_SIZE = 32;
+  private static final long CALL_TIMEOUT_MILLIS = 8000;
 
-  /** Jobs share a few collectors, and so the connections to the rest of the group. */
-  private static final int COLLECTORS_PER_GROUP = 8;
-
-  private static final long COLLECTION_TIMEOUT_MILLIS = 8000;
-
-  /** After this time the members of an unanswered group are asked directly. */
-  private static final long STALLED_GROUP_MILLIS = 700;
+  /** After this time, and once half of the workers have answered, the others get a task. */
+  private static final long STALLED_CALL_MILLIS = 1500;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -40,7 +36,7 @@ final class WorkerPartCollector {
   private final WorkerPartTable table;
   private final long startMillis;
   private final List<Task> pendingTasks = new ArrayList<>();
-  private final List<List<WorkerState>> pendingGroups = new ArrayList<>();
+  private final Set<WorkerState> calledWorkers = new LinkedHashSet<>();
 
   /** Starts to fill {@code table}; {@code stage} shows the progress. */
   WorkerPartCollector(
@@ -57,45 +53,29 @@ final class WorkerPartCollector {
     this.work = work;
     this.table = table;
     startMillis = context.getTimeMillis();
-    List<WorkerState> group = new ArrayList<>();
     for (WorkerState worker : workers.getRing()) {
-      if (!worker.isResponsive()) {
+      if (worker.isHealthy() && workers.getRing().size() >= NetworkModel.CONNECTED_PEER_COUNT) {
+        requestList(worker);
+      } else {
         submitTask(worker);
-        continue;
-      }
-      group.add(worker);
-      if (group.size() == GROUP_SIZE) {
-        collectLists(List.copyOf(group));
-        group.clear();
       }
     }
-    group.forEach(this::submitTask);
   }
 
-  private void collectLists(List<WorkerState> group) {
-    pendingGroups.add(group);
-    Message request =
-        new TaskMessage.CollectPartLists(
-            new TaskMessage.ListParts(work.location(), work.markerRequired()),
-            group.stream().map(worker -> worker.getInfo().address()).toList());
+  private void requestList(WorkerState worker) {
+    calledWorkers.add(worker);
     context.callWorker(
-        group.get(context.random.nextInt(COLLECTORS_PER_GROUP)),
-        request,
-        COLLECTION_TIMEOUT_MILLIS,
+        worker,
+        new TaskMessage.ListParts(work.location(), work.markerRequired()),
+        CALL_TIMEOUT_MILLIS,
         reply -> {
-          if (!pendingGroups.remove(group)) {
+          if (!calledWorkers.remove(worker)) {
             return;
           }
-          for (WorkerState worker : group) {
-            TaskMessage.PartList list =
-                reply instanceof TaskMessage.PartLists lists
-                    ? lists.listsByAddress().get(worker.getInfo().address())
-                    : null;
-            if (list == null) {
-              submitTask(worker);
-            } else {
-              table.addFiles(worker, list.files());
-            }
+          if (reply instanceof TaskMessage.PartList list) {
+            table.addFiles(worker, list.files());
+          } else {
+            submitTask(worker);
           }
         });
   }
@@ -117,16 +97,16 @@ final class WorkerPartCollector {
     pendingTasks.add(task);
   }
 
-  /** Returns the tasks of the workers that have no list yet, or null while a group is pending. */
+  /** Returns the tasks of the workers that have no list yet, or null while a call is pending. */
   @Nullable List<Task> findPendingTasks() {
     table.checkLists();
-    boolean stalled = context.getTimeMillis() - startMillis > STALLED_GROUP_MILLIS;
-    for (List<WorkerState> group : List.copyOf(pendingGroups)) {
-      boolean lastGroups = 2 * GROUP_SIZE * (pendingGroups.size() - 1) < workers.getRing().size();
-      if (stalled
-          && (lastGroups || group.stream().anyMatch(Predicate.not(WorkerState::isHealthy)))) {
-        pendingGroups.remove(group);
-        group.forEach(this::submitTask);
+    boolean stalled =
+        context.getTimeMillis() - startMillis > STALLED_CALL_MILLIS
+            && 2 * calledWorkers.size() < workers.getRing().size();
+    for (WorkerState worker : List.copyOf(calledWorkers)) {
+      if (stalled || !worker.isHealthy()) {
+        calledWorkers.remove(worker);
+        submitTask(worker);
       }
     }
     pendingTasks.removeIf(
@@ -134,6 +114,6 @@ final class WorkerPartCollector {
             task.isFinished()
                 || (task.getFailure() != null
                     && task.getFailure().code() == ErrorCode.INPUT_NOT_FOUND));
-    return pendingGroups.isEmpty() ? pendingTasks : null;
+    return calledWorkers.isEmpty() ? pendingTasks : null;
   }
 }

@@ -222,7 +222,7 @@ public final class BlockTable {
     boolean deferring = deletionDeferrable && deletions.size() > NetworkModel.CONNECTED_PEER_COUNT;
     for (Map.Entry<WorkerState, Deletions> entry : deletions.entrySet()) {
       WorkerState worker = entry.getKey();
-      if (pendingCount < context.settings.requestLimits().getDeletionCount()
+      if (pendingCount < context.getRequestLimits().getDeletionCount()
           && !isDeletionPending(worker)
           && worker.isResponsive()
           && !(deferring && isNegligible(entry.getValue()))) {

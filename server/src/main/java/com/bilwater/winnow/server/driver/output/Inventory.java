@@ -65,7 +65,7 @@ public final class Inventory {
           && !requests.getValue(worker).pending
           && !worker.isDown()
           && now >= requests.getValue(worker).nextMillis
-          && requestCount++ < context.settings.requestLimits().getInventoryCount()) {
+          && requestCount++ < context.getRequestLimits().getInventoryCount()) {
         sendRequest(worker);
       }
     }

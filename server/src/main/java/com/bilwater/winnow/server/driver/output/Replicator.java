@@ -167,7 +167,7 @@ public final class Replicator {
     int requestLimit =
         priority == Priority.OPTIONAL
             ? Math.ceilDiv(workers.getUpMachineCount(), MACHINES_PER_OPTIONAL_COPY)
-            : context.settings.requestLimits().storeCount();
+            : context.getRequestLimits().storeCount();
     for (int count = Math.min(queue.size(), 2 * requestLimit);
         count > 0 && pendingRequestCount < requestLimit;
         count--) {

@@ -36,7 +36,7 @@ final class SurplusDeleter {
             .toList();
     if (surplusReplicas.isEmpty()
         || block.verificationPending
-        || pendingBlockCount >= context.settings.requestLimits().storeCount()) {
+        || pendingBlockCount >= context.getRequestLimits().storeCount()) {
       return;
     }
     block.verificationPending = true;

@@ -60,7 +60,7 @@ final class AttemptDispatcher {
   }
 
   void sendUpdates() {
-    RequestLimits limits = context.settings.requestLimits();
+    RequestLimits limits = context.getRequestLimits();
     long now = context.getTimeMillis();
     int runCount = 0;
     int activeWorkerCount = 0;

@@ -249,13 +249,14 @@ public final class TaskScheduler {
 
   private void reportMissingWorkers(Task task) {
     if (!selector.hasEligibleWorker(task)) {
+      long memoryBytes = task.getResources(placement.getCap()).memoryBytes();
       List<String> ids =
           task.getRequiredWorkers().stream().map(worker -> worker.getInfo().id()).toList();
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
           ids.isEmpty()
-              ? "a worker that is up and has %d bytes of task memory"
-                  .formatted(task.getResources(placement.getCap()).memoryBytes())
+              ? "a worker that is up"
+                  + (memoryBytes == 0 ? "" : " and has " + memoryBytes + " bytes of task memory")
               : "one of the workers " + ids + ", whose local input parts no other worker can read");
     }
   }

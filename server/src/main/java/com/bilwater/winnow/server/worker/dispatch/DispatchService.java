@@ -1,0 +1,206 @@
+package com.bilwater.winnow.server.worker.dispatch;
+
+import com.bilwater.winnow.protocol.message.DispatchMessage;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import com.bilwater.winnow.server.node.MonotonicClock;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A worker's three roles in the calls between drivers and workers: host, dispatcher and group
+ * member. With n workers, a host has connections to about the square root of n dispatchers, instead
+ * of to every worker. See journal/dispatchers.md. Thread-safe.
+ */
+public final class DispatchService implements AutoCloseable {
+  private static final long MIN_HEDGE_MILLIS = 1000;
+  private static final int HEDGE_LATENCY_FACTOR = 4;
+
+  /** A request with a long timeout, as for an fsync, is hedged after this share of it. */
+  private static final int HEDGE_TIMEOUT_DIVISOR = 20;
+
+  private static final int AVERAGED_CALL_COUNT = 64;
+
+  /** Well below the time for which a worker remembers an attempt, and above usual clock errors. */
+  private static final long CALL_LIFETIME_MILLIS = 60_000;
+
+  private final String address;
+  private final RpcClient<Message> client;
+  private final CallBatcher batcher;
+  private final DriverClient driverClient;
+  private final DispatcherSelector selector;
+  private final Map<Long, CompletableFuture<Message>> repliesByCallId = new ConcurrentHashMap<>();
+
+  /** Starts at random, so that a reply for an earlier process matches no call. */
+  private final AtomicLong nextCallId = new AtomicLong(new SecureRandom().nextLong(1L << 62));
+
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("dispatch-timer").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private volatile double meanLatencyMillis;
+
+  /** Creates the service of the worker at {@code address}. */
+  public DispatchService(
+      String address, RpcClient<Message> client, Predicate<String> suspectFilter) {
+    this.address = address;
+    this.client = client;
+    batcher = new CallBatcher(client);
+    driverClient = new DriverClient(client, batcher, timer, suspectFilter);
+    selector = new DispatcherSelector(address);
+    timer.setRemoveOnCancelPolicy(true);
+    // A thread that a task started would inherit its low CPU priority.
+    timer.prestartCoreThread();
+  }
+
+  /** Returns the client for all direct calls, and for requests to drivers. */
+  public RpcClient<Message> getClient() {
+    return driverClient;
+  }
+
+  /** Sends a driver's request through the dispatcher of {@code worker}. */
+  public CompletableFuture<Message> dispatchCall(
+      ClusterView view, WorkerInfo worker, Message request, Duration timeout) {
+    String dispatcher = selector.selectDispatcher(view, worker);
+    byte[] bytes = Message.encodeMessage(request);
+    if (dispatcher == null || bytes.length > CallBatcher.MAX_BATCH_BYTES) {
+      return client.callAsync(worker.address(), request, timeout);
+    }
+    long hedgeMillis =
+        Math.max(MIN_HEDGE_MILLIS, (long) (HEDGE_LATENCY_FACTOR * meanLatencyMillis));
+    long callId = nextCallId.incrementAndGet();
+    CompletableFuture<Message> dispatchedCall = new CompletableFuture<>();
+    repliesByCallId.put(callId, dispatchedCall);
+    if (timeout.compareTo(CallBatcher.TIMEOUT) <= 0) {
+      long startMillis = MonotonicClock.getTimeMillis();
+      var _ = dispatchedCall.thenRun(() -> recordLatency(startMillis));
+    }
+    Message start =
+        new DispatchMessage.StartCall(
+            callId,
+            worker.address(),
+            timeout.toMillis(),
+            new DispatchMessage.DispatchedCall(
+                new DispatchMessage.Route(address, dispatcher, hedgeMillis),
+                System.currentTimeMillis() + CALL_LIFETIME_MILLIS,
+                bytes));
+    CompletableFuture<Message> acknowledgement =
+        batcher.sendRequest(dispatcher, Message.encodeMessage(start));
+    var _ = acknowledgement.exceptionally(failure -> failCall(dispatchedCall, failure));
+    CompletableFuture<Message> reply =
+        new HedgedCall(
+                Math.max(hedgeMillis, timeout.toMillis() / HEDGE_TIMEOUT_DIVISOR),
+                () -> client.callAsync(worker.address(), Message.decodeMessage(bytes), timeout),
+                () -> selector.recordFault(dispatcher))
+            .awaitReply(dispatchedCall, timer);
+    var _ =
+        reply.whenComplete(
+            (_, _) -> {
+              repliesByCallId.remove(callId);
+              // Drops the request if it still waits for a batch.
+              acknowledgement.complete(new Message.Ack());
+            });
+    return reply;
+  }
+
+  private static Message failCall(CompletableFuture<Message> call, Throwable failure) {
+    call.completeExceptionally(failure);
+    return new Message.Ack();
+  }
+
+  /** Only slow dispatchers that still answer first can raise the hedge delay. */
+  private synchronized void recordLatency(long startMillis) {
+    long latencyMillis = Math.min(MonotonicClock.getTimeMillis() - startMillis, MIN_HEDGE_MILLIS);
+    meanLatencyMillis += (latencyMillis - meanLatencyMillis) / AVERAGED_CALL_COUNT;
+  }
+
+  /**
+   * Serves {@code request}.
+   *
+   * @param localHandler starts any other request to this worker, and returns its reply
+   */
+  public Message handleRequest(Message request, Function<Message, Future<Message>> localHandler)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return switch (request) {
+      case DispatchMessage.Batch(List<byte[]> messages) -> {
+        List<Future<Message>> replies =
+            messages.stream()
+                .map(bytes -> startRequest(Message.decodeMessage(bytes), localHandler))
+                .toList();
+        List<byte[]> encodedReplies = new ArrayList<>();
+        for (Future<Message> reply : replies) {
+          encodedReplies.add(Message.encodeMessage(awaitReply(reply)));
+        }
+        yield new DispatchMessage.Batch(encodedReplies);
+      }
+      case DispatchMessage.CallDriver call ->
+          awaitReply(
+              batcher
+                  .sendRequest(call.hostAddress(), call.request())
+                  .exceptionally(_ -> new Message.Unreachable(false)));
+      case DispatchMessage.DispatchedCall call -> {
+        if (System.currentTimeMillis() > call.expiryEpochMillis()) {
+          yield new Message.Unreachable(true);
+        }
+        driverClient.addRoute(call.route());
+        yield awaitReply(localHandler.apply(Message.decodeMessage(call.request())));
+      }
+      default -> awaitReply(startRequest(request, localHandler));
+    };
+  }
+
+  private static Message awaitReply(Future<Message> reply)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return reply.get(2 * CallBatcher.TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private Future<Message> startRequest(
+      Message request, Function<Message, Future<Message>> localHandler) {
+    switch (request) {
+      case DispatchMessage.StartCall start -> forwardCall(start);
+      case DispatchMessage.EndCall end -> {
+        CompletableFuture<Message> reply = repliesByCallId.get(end.callId());
+        if (reply != null) {
+          reply.complete(Message.decodeMessage(end.reply()));
+        }
+      }
+      default -> {
+        return localHandler.apply(request);
+      }
+    }
+    return CompletableFuture.completedFuture(new Message.Ack());
+  }
+
+  private void forwardCall(DispatchMessage.StartCall start) {
+    String hostAddress = start.call().route().hostAddress();
+    var _ =
+        client
+            .callAsync(start.address(), start.call(), Duration.ofMillis(start.timeoutMillis()))
+            .exceptionally(_ -> new Message.Unreachable(false))
+            .thenApply(
+                reply -> new DispatchMessage.EndCall(start.callId(), Message.encodeMessage(reply)))
+            .thenCompose(end -> batcher.sendRequest(hostAddress, Message.encodeMessage(end)));
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+}
