@@ -27,7 +27,7 @@ final class LabelReader {
    * @param otherLabels the labels of the marked vertices
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Group(int vertexCount, long[] sparseIds, long[] bitmap, long[] otherLabels) {
+  record Group(int vertexCount, int otherCount, long[] sparseIds, long[] bitmap, long[] otherLabels) {
     int getWordCount() {
       return Math.ceilDiv(vertexCount, Integer.SIZE);
     }
@@ -42,16 +42,35 @@ final class LabelReader {
   /** Passes every group to {@code consumer}. */
   void readGroups(Consumer<Group> consumer) {
     while (hasNextValue()) {
-      Group group = new Group((int) page.getLongs(0)[nextRow++], ids, bitmap, otherLabels);
-      readValues(ids, dense ? 0 : group.vertexCount());
-      readValues(bitmap, group.getWordCount());
-      int otherCount = 0;
-      for (int word = 0; word < group.getWordCount(); word++) {
-        otherCount += Long.bitCount(bitmap[word]);
-      }
-      readValues(otherLabels, otherCount);
-      consumer.accept(group);
+      int header = (int) page.getLongs(0)[nextRow++];
+      int vertexCount = Math.min(header, LabelWriter.MAX_GROUP_SIZE);
+      int otherCount =
+          header > vertexCount ? readListedLabels(header - vertexCount - 1) : readBitmapAndLabels(vertexCount);
+      consumer.accept(new Group(vertexCount, otherCount, ids, bitmap, otherLabels));
     }
+  }
+
+  private int readListedLabels(int otherCount) {
+    readValues(otherLabels, otherCount);
+    Arrays.fill(bitmap, 0);
+    for (int other = 0; other < otherCount; other++) {
+      int index = (int) otherLabels[other] & (LabelWriter.MAX_GROUP_SIZE - 1);
+      bitmap[index / Integer.SIZE] |= 1L << (index % Integer.SIZE);
+      otherLabels[other] /= LabelWriter.MAX_GROUP_SIZE;
+    }
+    return otherCount;
+  }
+
+  private int readBitmapAndLabels(int vertexCount) {
+    int wordCount = Math.ceilDiv(vertexCount, Integer.SIZE);
+    readValues(ids, dense ? 0 : vertexCount);
+    readValues(bitmap, wordCount);
+    int otherCount = 0;
+    for (int word = 0; word < wordCount; word++) {
+      otherCount += Long.bitCount(bitmap[word]);
+    }
+    readValues(otherLabels, otherCount);
+    return otherCount;
   }
 
   /** Adds every vertex and its label to {@code vertices}. */

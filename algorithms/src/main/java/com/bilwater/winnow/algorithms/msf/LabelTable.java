@@ -87,6 +87,13 @@ final class LabelTable {
     return contraction.vertexCount() + addedLabels.count;
   }
 
+  /** Removes the edges within the largest component, if that is cheaper than finding labels. */
+  void removeInnerEdges(EdgeBatch edges) {
+    if (vertices instanceof RankedVertexTable ranked) {
+      ranked.removeInnerEdges(edges);
+    }
+  }
+
   /** Finds the labels of {@code count} ids. */
   void findLabels(long[] ids, int count, int[] labels) {
     vertices.findValues(ids, count, slots, labels);

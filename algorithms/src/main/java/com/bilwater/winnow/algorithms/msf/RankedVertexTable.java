@@ -66,16 +66,59 @@ final class RankedVertexTable implements VertexValues {
 
   /** Appends the next group of consecutive ids. */
   void addGroup(LabelReader.Group group) {
-    int otherCount = 0;
-    for (int word = 0; word < group.getWordCount(); word++, loadedWordCount++) {
-      bitmap.setAtIndex(JAVA_INT_UNALIGNED, loadedWordCount, (int) group.bitmap()[word]);
-      ranks.setAtIndex(JAVA_INT_UNALIGNED, loadedWordCount, loadedLabelCount + otherCount);
-      otherCount += Long.bitCount(group.bitmap()[word]);
+    int wordCount = group.getWordCount();
+    narrowValues(group.bitmap(), wordCount);
+    copyWords(wordCount, bitmap, loadedWordCount);
+    computeWordRanks(wordCount);
+    copyWords(wordCount, ranks, loadedWordCount);
+    narrowValues(group.otherLabels(), group.otherCount());
+    copyWords(group.otherCount(), labels, loadedLabelCount);
+    loadedWordCount += wordCount;
+    loadedLabelCount += group.otherCount();
+  }
+
+  private void narrowValues(long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      words[index] = (int) values[index];
     }
-    for (int other = 0; other < otherCount; other++) {
-      setValue(loadedLabelCount + other, (int) group.otherLabels()[other]);
+  }
+
+  private void computeWordRanks(int count) {
+    int rank = loadedLabelCount;
+    for (int index = 0; index < count; index++) {
+      int bitCount = Integer.bitCount(words[index]);
+      words[index] = rank;
+      rank += bitCount;
     }
-    loadedLabelCount += otherCount;
+  }
+
+  private void copyWords(int count, MemorySegment target, long targetIndex) {
+    MemorySegment.copy(words, 0, target, JAVA_INT_UNALIGNED, targetIndex * Integer.BYTES, count);
+  }
+
+  /** Removes the edges within the largest component, keeping the order of the others. */
+  void removeInnerEdges(EdgeBatch edges) {
+    loadBits(edges.getLowerIds(), edges.getSize(), words);
+    loadBits(edges.getHigherIds(), edges.getSize(), otherIndexes);
+    edges.keepEdges(otherIndexes, selectOuterEdges(edges.getSize()));
+  }
+
+  /** Stores a value whose lowest bit is that of the id. */
+  private void loadBits(long[] ids, int count, int[] bits) {
+    for (int index = 0; index < count; index++) {
+      int offset = (int) (ids[index] - minId);
+      bits[index] = bitmap.get(JAVA_INT_UNALIGNED, (long) (offset >>> 5) * Integer.BYTES) >>> offset;
+    }
+  }
+
+  private int selectOuterEdges(int count) {
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int bit = (words[index] | otherIndexes[index]) & 1;
+      otherIndexes[selectedCount] = index;
+      selectedCount += bit;
+    }
+    return selectedCount;
   }
 
   @Override

@@ -18,7 +18,8 @@ final class ScanTask {
   private final ChunkWriter chunkWriter;
   private final @Nullable SpanningForestFilter filter;
   private final @Nullable ContractionFilter contractionFilter;
-  private boolean forestBuffered;
+  private final @Nullable LabelTable labels;
+private boolean forestBuffered;
 
   ScanTask(
       MsfTask task,
@@ -30,6 +31,7 @@ final class ScanTask {
     this.scan = scan;
     this.context = context;
     this.output = output;
+this.labels = labels;
     chunk = new EdgeBuffer(context.getMemory(), task.groups().domain(), scan.chunkCapacity());
     sorter = new EdgeSorter(chunk, context::checkCancellation);
     chunkWriter =
@@ -67,6 +69,9 @@ final class ScanTask {
   }
 
   private void addEdges(EdgeBatch edges) {
+if (labels != null) {
+labels.removeInnerEdges(edges);
+}
     if (scan.pruned()) {
       markExcludedEdges(edges);
     }
