@@ -36,24 +36,26 @@ public final class EdgeBuffer {
     words = memory.allocateBytes("edge buffer", capacity * edgeBytes);
   }
 
-  private EdgeBuffer(EdgeBuffer buffer, long start) {
-    capacity = buffer.capacity - start;
+  private EdgeBuffer(EdgeBuffer buffer, long start, long capacity) {
+    this.capacity = capacity;
     packed = buffer.packed;
     edgeBytes = buffer.edgeBytes;
     minId = buffer.minId;
-    words = buffer.words.asSlice(start * edgeBytes);
+    words = buffer.words.asSlice(start * edgeBytes, capacity * edgeBytes);
   }
 
   /**
    * Returns an empty buffer on the same memory, through which another thread accesses positions.
    */
   EdgeBuffer createView() {
-    return new EdgeBuffer(this, 0);
+    return new EdgeBuffer(this, 0, capacity);
   }
 
-  /** Returns an empty buffer on the unused capacity of this one. */
-  public EdgeBuffer createRemainder() {
-    return new EdgeBuffer(this, size);
+  /** Returns a full buffer of the {@code count} edges from {@code start} on, on the same memory. */
+  public EdgeBuffer createSlice(long start, long count) {
+    EdgeBuffer slice = new EdgeBuffer(this, start, count);
+    slice.size = count;
+    return slice;
   }
 
   /** Returns 16 if the ids span at most 2^32 values, and otherwise 24. */

@@ -7,7 +7,7 @@ package com.bilwater.winnow.algorithms.graph;
  */
 public interface ParallelEdgeSink {
   /** In parallel: removes any of a block's unsorted edges that earlier waves have ruled out. */
-  void pruneEdges(int thread, EdgeBatch edges);
+  default void pruneEdges(int thread, EdgeBatch edges) {}
 
   /** In parallel, on the same thread: sees the block once it is sorted, and may remove edges. */
   default void prepareBlock(int thread, int block, EdgeBatch edges) {}
@@ -16,7 +16,7 @@ public interface ParallelEdgeSink {
   default void commitBlock(int thread, int block, EdgeBatch edges) {}
 
   /** In order, while no other method runs: leaves only the edges to write. */
-  void finishBlock(int block, EdgeBatch edges);
+  default void finishBlock(int block, EdgeBatch edges) {}
 
   /** In order, while the next wave is pruned and prepared. */
   void writeEdges(EdgeBatch edges);

@@ -18,6 +18,10 @@ final class CostModel {
   private static final double MERGE_NANOS = 15;
   private static final double FOREST_EDGE_NANOS = 70;
   private static final double RANKED_LOOKUP_NANOS = 4;
+
+  /** How much slower lookups are if each core's own bitmap competes for a worker's cache. */
+  private static final double COPIED_BITMAP_FACTOR = 1.5;
+
   private static final double DENSE_LOOKUP_NANOS = 10;
   private static final double SPARSE_LOOKUP_NANOS = 28;
 
@@ -151,6 +155,8 @@ final class CostModel {
           index == 1 && map.operation() instanceof Operation.Select select && select.writesJoinRun()
               ? JOIN_RUN_FRACTION
               : 1;
+      RangeModel ranges =
+          new RangeModel(records, (double) groups.domain().maxVertexCount(), runCount);
       for (int count = 2; count <= maxRangeCount; count *= 2) {
         // The highest range still reads every edge, which a single thread does from few machines.
         double minNanos =
@@ -160,8 +166,7 @@ final class CostModel {
                 ? readNanos
                 : 0;
         double rangeNanos =
-            joinFraction
-                * Math.max(minNanos, taskNanos * TaskInput.estimateTimeFraction(count, runCount));
+            joinFraction * Math.max(minNanos, taskNanos * ranges.estimateTimeFraction(count));
         double splitCost =
             estimateStage(pass, stage.operation(), groups, count, rangeNanos, records)
                 + (count - 1) * (RANGE_NANOS + servingNanos);
@@ -239,7 +244,7 @@ final class CostModel {
         + network.estimateDispatchNanos(taskCount);
   }
 
-  private static double estimateTask(
+  private double estimateTask(
       Scope scope, Operation operation, VertexGroups groups, double taskRecords) {
     return scope instanceof Scope.Contraction contraction
         ? estimateContracted(contraction, operation, taskRecords)
@@ -277,7 +282,7 @@ final class CostModel {
     return 2 * (contraction.domain().isDense() ? DENSE_LOOKUP_NANOS : SPARSE_LOOKUP_NANOS);
   }
 
-  private static double estimateContracted(
+  private double estimateContracted(
       Scope.Contraction contraction, Operation operation, double taskRecords) {
 
     double largestFraction =
@@ -288,7 +293,16 @@ final class CostModel {
             : Math.min(
                 taskRecords * (1 - largestFraction * largestFraction),
                 SORTED_EDGES_PER_LABEL * operation.threadCount() * contraction.getMaxLabel());
-    return taskRecords * (READ_NANOS + estimateLabelLookup(contraction))
+    boolean copiesBitmap =
+        operation instanceof Operation.Scan
+            && RankedVertexTable.suitsContraction(contraction)
+            && limits.getWorkerSlotCount() > 1
+            && (double) limits.getWorkerSlotCount()
+                    * (double) RankedVertexTable.getRequiredBytes(contraction)
+                > CACHE_BYTES;
+    return taskRecords
+            * (READ_NANOS
+                + estimateLabelLookup(contraction) * (copiesBitmap ? COPIED_BITMAP_FACTOR : 1))
         + sortedRecords * (operation instanceof Operation.Merge ? MERGE_NANOS : SCAN_NANOS)
         + estimateForest(contraction.getLabelDomain(), sortedRecords);
   }
@@ -297,7 +311,10 @@ final class CostModel {
       Operation operation, VertexGroups groups, double taskRecords) {
     if (operation instanceof Operation.Select select) {
       return taskRecords * READ_NANOS
-          + select.maxEdgeCount() * (FOREST_EDGE_NANOS + (select.writesJoinRun() ? SCAN_NANOS : 0));
+          + select.getMaxEdgeCount()
+              * (FOREST_EDGE_NANOS
+                  + (select.writesJoinRun() ? SCAN_NANOS : 0)
+                  + (select.threadCount() > 1 ? FOREST_EDGE_NANOS : 0));
     }
     if (!(operation instanceof Operation.Scan scan)) {
       return taskRecords * MERGE_NANOS + estimateForest(groups.getPartitionDomain(), taskRecords);

@@ -7,7 +7,9 @@ import com.bilwater.winnow.algorithms.graph.EdgeSorter;
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.round.TaskContext;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -21,23 +23,39 @@ final class JoinRuns {
 
   private JoinRuns() {}
 
-  /** Writes the sorted {@code edges}, whose buffer has room for {@code quantileStep} more. */
+  /** Writes the sorted {@code edges}, and overwrites them. */
   static void writeRun(MsfTask task, TaskContext context, EdgeBuffer edges, long quantileStep) {
-    EdgeBuffer bucket = edges.createRemainder();
-    EdgeSorter sorter = new EdgeSorter(bucket, context::checkCancellation);
+    List<EdgeBuffer> buckets = new ArrayList<>();
+    for (long start = 0; start < edges.getSize(); start += quantileStep) {
+      buckets.add(edges.createSlice(start, Math.min(quantileStep, edges.getSize() - start)));
+    }
+    context.runInParallel(buckets.size(), index -> sortByIds(buckets.get(index), context));
     EdgeBatch batch = new EdgeBatch(EdgeBatch.MAX_CAPACITY);
     EdgeWriter writer = new EdgeWriter(false, task.outputPageRows());
     RecordWriter run = context.startRun(task.outputKind(), PARTITION);
-    for (long start = 0; start < edges.getSize(); start += quantileStep) {
-      long end = Math.min(edges.getSize(), start + quantileStep);
-      for (long position = start; position < end; position += batch.getSize()) {
-        edges.readEdges(position, (int) Math.min(batch.getCapacity(), end - position), batch);
-        clearKeys(batch);
-        bucket.appendEdges(batch, 0);
+    for (EdgeBuffer bucket : buckets) {
+      for (long position = 0; readBatch(bucket, position, batch); position += batch.getSize()) {
+        writer.writeEdges(batch, run);
       }
-      sorter.drainEdges(sorted -> writer.writeEdges(sorted, run));
       writer.flushPage(run);
     }
+  }
+
+  private static void sortByIds(EdgeBuffer bucket, TaskContext context) {
+    EdgeBatch batch = new EdgeBatch((int) Math.min(EdgeBatch.MAX_CAPACITY, bucket.getSize()));
+    for (long position = 0; readBatch(bucket, position, batch); position += batch.getSize()) {
+      clearKeys(batch);
+      bucket.writeEdges(position, batch, 0, batch.getSize());
+    }
+    new EdgeSorter(bucket, context::checkCancellation)
+        .drainEdges(sorted -> bucket.appendEdges(sorted, 0));
+  }
+
+  /** Returns false if {@code position} is the end of {@code edges}. */
+  private static boolean readBatch(EdgeBuffer edges, long position, EdgeBatch batch) {
+    edges.readEdges(
+        position, (int) Math.min(batch.getCapacity(), edges.getSize() - position), batch);
+    return batch.getSize() > 0;
   }
 
   /** Reads the inputs of a split, which are all join runs or all weighted runs. */

@@ -27,7 +27,8 @@ final class LabelReader {
    * @param otherLabels the labels of the marked vertices
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Group(int vertexCount, int otherCount, long[] sparseIds, long[] bitmap, long[] otherLabels) {
+  record Group(
+      int vertexCount, int otherCount, long[] sparseIds, long[] bitmap, long[] otherLabels) {
     int getWordCount() {
       return Math.ceilDiv(vertexCount, Integer.SIZE);
     }
@@ -45,7 +46,9 @@ final class LabelReader {
       int header = (int) page.getLongs(0)[nextRow++];
       int vertexCount = Math.min(header, LabelWriter.MAX_GROUP_SIZE);
       int otherCount =
-          header > vertexCount ? readListedLabels(header - vertexCount - 1) : readBitmapAndLabels(vertexCount);
+          header > vertexCount
+              ? readListedLabels(header - vertexCount - 1)
+              : readBitmapAndLabels(vertexCount);
       consumer.accept(new Group(vertexCount, otherCount, ids, bitmap, otherLabels));
     }
   }

@@ -17,12 +17,12 @@ import java.util.stream.IntStream;
  * Writes the component labels of a prefix's vertices, for {@link LabelTable}. Components are
  * numbered in the order of their first vertices, so no label depends on which vertex is a root.
  *
-* <p>The run has one integer column. For each group of up to {@link #MAX_GROUP_SIZE} vertices it
+ * <p>The run has one integer column. For each group of up to {@link #MAX_GROUP_SIZE} vertices it
  * holds their count; their ids, unless they are dense; a bitmap of those outside the largest
  * component, in 32-bit words; and the labels of those. A dense group with few of those instead has
- * {@link #MAX_GROUP_SIZE} + 1 plus their count, and for each its label times {@link #MAX_GROUP_SIZE}
- * plus its index. A dense id that the prefix lacks has label 0. The largest component is the one
- * that a sample of the vertices has most often.
+ * {@link #MAX_GROUP_SIZE} + 1 plus their count, and for each its label times {@link
+ * #MAX_GROUP_SIZE} plus its index. A dense id that the prefix lacks has label 0. The largest
+ * component is the one that a sample of the vertices has most often.
  */
 final class LabelWriter {
   static final int MAX_GROUP_SIZE = EdgeBatch.MAX_CAPACITY;
@@ -176,8 +176,10 @@ final class LabelWriter {
   /** A page has one bit width, so each part of a group with a bitmap gets its own. */
   private void writeGroup(Group group) {
     boolean listed =
-        domain.isDense() && group.vertexCount == MAX_GROUP_SIZE && group.otherCount <= MAX_LISTED_LABELS;
-    values[0] = group.vertexCount + (listed ? 1 + group.otherCount : 0);
+        domain.isDense()
+            && group.vertexCount == MAX_GROUP_SIZE
+            && group.otherCount <= MAX_LISTED_LABELS;
+    values[0] = group.vertexCount + (listed ? 1L + group.otherCount : 0);
     appendValues(values, 1, listed);
     if (!listed) {
       appendValues(group.sparseIds, domain.isDense() ? 0 : group.vertexCount, false);
@@ -196,7 +198,10 @@ final class LabelWriter {
     int next = 0;
     for (int word = 0; word < bitmap.length; word++) {
       for (long bits = bitmap[word]; bits != 0; bits &= bits - 1, next++) {
-        values[next] = values[next] * MAX_GROUP_SIZE + (long) word * Integer.SIZE + Long.numberOfTrailingZeros(bits);
+        values[next] =
+            values[next] * MAX_GROUP_SIZE
+                + (long) word * Integer.SIZE
+                + Long.numberOfTrailingZeros(bits);
       }
     }
   }

@@ -98,10 +98,9 @@ final class MsfPlanner {
     Map<List<?>, Pass> prefixes = new LinkedHashMap<>();
     for (Pass prefix : createPassPlanner(scope).listPasses()) {
       // A prefix with join runs stores more, so it may not fit where one without them does.
-      boolean writesJoinRuns =
-          prefix.stages().getFirst().operation() instanceof Operation.Select select
-              && select.writesJoinRun();
-      prefixes.putIfAbsent(List.of(prefix.getRoundCount(), writesJoinRuns), prefix);
+      Operation.Select select = (Operation.Select) prefix.stages().getFirst().operation();
+      prefixes.putIfAbsent(
+          List.of(prefix.getRoundCount(), select.writesJoinRun(), select.threadCount()), prefix);
     }
     List<Pass> fallbacks = wholeGraphPlanner.listPasses();
     long maxStoredRecords = limits.getRecordCap(recordCount).clusterStoredRecords();

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The arguments of one task.
  *
- * @param splits the inputs of a {@link Operation.SplitScan}, or those that a merge only joins
+ * @param splits the inputs of a {@link Operation.SplitScan} or a {@link Operation.Select}, or those
+ *     that a merge only joins
  * @param groups the grouping in whose {@code partition} all of the task's edges lie
  * @param start the edges before it are joined, but not written
  * @param end the edges from it on are ignored

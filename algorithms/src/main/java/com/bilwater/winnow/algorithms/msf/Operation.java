@@ -78,35 +78,64 @@ sealed interface Operation {
   }
 
   /**
-   * Sorts the lightest edges of an unsorted input: at most {@code maxEdgeCount}, and about 7/8 of
-   * that.
+   * Sorts the lightest edges of an unsorted input into one run. Each of {@code threadCount} splits
+   * contributes at most {@code maxSplitEdgeCount}, and about 7/8 of that.
    *
    * @param prefixEdgeCount the edges of all tasks that the next stage reads
    * @param writesJoinRun whether the task also writes a {@link JoinRuns join run}
    */
-  record Select(InputScanner scanner, int maxEdgeCount, long prefixEdgeCount, boolean writesJoinRun)
+  record Select(
+      InputScanner scanner,
+      int maxSplitEdgeCount,
+      long prefixEdgeCount,
+      boolean writesJoinRun,
+      int threadCount)
       implements Operation {
-    /** The buffer holds this many times the output. */
+    /** The buffer of a split holds this many times its output. */
     static final int BUFFER_FACTOR = 2;
 
-    long getCapacity() {
-      return (long) BUFFER_FACTOR * maxEdgeCount;
+    long getSplitCapacity() {
+      return (long) BUFFER_FACTOR * maxSplitEdgeCount;
+    }
+
+    long getMaxEdgeCount() {
+      return (long) threadCount * maxSplitEdgeCount;
     }
 
     Select withJoinRun() {
-      return new Select(scanner, maxEdgeCount, prefixEdgeCount, true);
+      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, true, threadCount);
     }
 
-    @Override
-    public long getMemoryBytes(VertexGroups groups) {
-      return getCapacity() * EdgeBuffer.getEdgeBytes(groups.domain())
+    Select withThreadCount(int count) {
+      return new Select(scanner, maxSplitEdgeCount, prefixEdgeCount, writesJoinRun, count);
+    }
+
+    long getSplitBytes(VertexDomain domain) {
+      return getSplitCapacity() * EdgeBuffer.getEdgeBytes(domain)
           + scanner.readerBytes()
           + 2 * TaskMemory.ALIGNMENT_BYTES;
     }
 
+    /** Returns the size of the buffer in which several splits' edges become a join run. */
+    long getJoinRunCapacity() {
+      return writesJoinRun && threadCount > 1 ? getMaxEdgeCount() : 0;
+    }
+
+    @Override
+    public long getMemoryBytes(VertexGroups groups) {
+      VertexDomain domain = groups.domain();
+      return TaskSplits.getRequiredBytes(threadCount, getSplitBytes(domain))
+          + TaskMemory.alignSize(getJoinRunCapacity() * EdgeBuffer.getEdgeBytes(domain))
+          + (threadCount == 1
+              ? 0
+              : ParallelMerge.getRequiredBytes(domain, threadCount, threadCount));
+    }
+
     @Override
     public long getBufferedRecords() {
-      return scanner.getBufferedRecords() + getCapacity();
+      return threadCount * (scanner.getBufferedRecords() + getSplitCapacity())
+          + getJoinRunCapacity()
+          + (threadCount == 1 ? 0 : ParallelMerge.getBufferedRecords(threadCount, threadCount));
     }
 
     @Override

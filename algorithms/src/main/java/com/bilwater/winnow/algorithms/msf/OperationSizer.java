@@ -247,7 +247,8 @@ final class OperationSizer {
         Math.clamp(
             Math.min(edgeCount, capacity / Operation.Select.BUFFER_FACTOR), 1, Integer.MAX_VALUE),
         prefix.edgeCount(),
-        false);
+        false,
+        1);
   }
 
   private InputScanner sizeScanner(long recordCount, long memoryBytes) {

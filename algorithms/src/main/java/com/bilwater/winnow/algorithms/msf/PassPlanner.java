@@ -172,20 +172,32 @@ final class PassPlanner {
       Operation.Select select =
           sizer.sizeSelect(
               prefix, Math.ceilDiv(recordCount, taskCount), (long) (factor * evenShare), scanBytes);
-      if (select.maxEdgeCount() >= evenShare && taskCount <= recordCount) {
-        addReduceStages(
-            passes,
-            Stage.createSelect(select, singleGroup, recordCount, taskCount),
-            singleGroup,
-            scanBytes);
-        if (taskCount > 1) {
-          addReduceStages(
-              passes,
-              Stage.createSelect(select.withJoinRun(), singleGroup, recordCount, taskCount),
-              singleGroup,
-              scanBytes);
+      if (select.maxSplitEdgeCount() >= evenShare && taskCount <= recordCount) {
+        addSelectingPass(passes, select, taskCount, scanBytes);
+        int threadCount = limits.getWorkerSlotCount();
+        if (threadCount > 1 && taskCount % ((long) threadCount * limits.workerCount()) == 0) {
+          addSelectingPass(
+              passes, select.withThreadCount(threadCount), taskCount / threadCount, scanBytes);
         }
         return;
+      }
+    }
+  }
+
+  /** Adds the passes with and without join runs whose map tasks fit a worker. */
+  private void addSelectingPass(
+      List<Pass> passes, Operation.Select select, long taskCount, long scanBytes) {
+    for (Operation.Select variant :
+        taskCount > 1 ? List.of(select, select.withJoinRun()) : List.of(select)) {
+      if (variant.threadCount() == 1
+          || (variant.getMemoryBytes(singleGroup) <= limits.taskMemoryBytes()
+              && variant.getBufferedRecords() + sizer.getMaxPageRows() <= cap.bufferedRecords()
+              && recordCount / taskCount <= 2 * loadLimit)) {
+        addReduceStages(
+            passes,
+            Stage.createSelect(variant, singleGroup, recordCount, taskCount),
+            singleGroup,
+            scanBytes);
       }
     }
   }

@@ -112,7 +112,9 @@ final class PassProgram {
     lastStage = stage.canFinishEarly(stageRecords, runs.size());
     VertexGroups groups = lastStage ? stage.groups().withGroupCount(1) : stage.groups();
     if (lastStage && sortedRuns != null) {
-      return createTasks(groups, TaskInput.splitRanges(sortedRuns, pass.rangeCount()));
+      return createTasks(
+          groups,
+          TaskInput.splitRanges(sortedRuns, pass.getDomain().maxVertexCount(), pass.rangeCount()));
     }
     Map<Integer, List<Run>> partitions = new TreeMap<>();
     for (Run run : runs) {
@@ -182,7 +184,7 @@ final class PassProgram {
     for (TaskInput input : taskInputs) {
       Operation operation = sizeOperation(input, taskInputs.size());
       List<Run> runs = rotateRuns(input.runs(), tasks.size(), taskInputs.size());
-      boolean splitsAllRuns = operation instanceof Operation.SplitScan;
+      boolean splitsAllRuns = operation instanceof Operation.SplitScan || isSelecting();
       List<Run> inputs = new ArrayList<>(splitsAllRuns ? List.of() : runs);
       List<Run> splitRuns =
           splitsAllRuns ? runs : rotateRuns(input.precedingRuns(), tasks.size(), taskInputs.size());

@@ -107,7 +107,8 @@ final class RankedVertexTable implements VertexValues {
   private void loadBits(long[] ids, int count, int[] bits) {
     for (int index = 0; index < count; index++) {
       int offset = (int) (ids[index] - minId);
-      bits[index] = bitmap.get(JAVA_INT_UNALIGNED, (long) (offset >>> 5) * Integer.BYTES) >>> offset;
+      bits[index] =
+          bitmap.get(JAVA_INT_UNALIGNED, (long) (offset >>> 5) * Integer.BYTES) >>> offset;
     }
   }
 

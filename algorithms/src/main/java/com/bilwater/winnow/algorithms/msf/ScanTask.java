@@ -19,7 +19,7 @@ final class ScanTask {
   private final @Nullable SpanningForestFilter filter;
   private final @Nullable ContractionFilter contractionFilter;
   private final @Nullable LabelTable labels;
-private boolean forestBuffered;
+  private boolean forestBuffered;
 
   ScanTask(
       MsfTask task,
@@ -31,7 +31,7 @@ private boolean forestBuffered;
     this.scan = scan;
     this.context = context;
     this.output = output;
-this.labels = labels;
+    this.labels = labels;
     chunk = new EdgeBuffer(context.getMemory(), task.groups().domain(), scan.chunkCapacity());
     sorter = new EdgeSorter(chunk, context::checkCancellation);
     chunkWriter =
@@ -69,9 +69,9 @@ this.labels = labels;
   }
 
   private void addEdges(EdgeBatch edges) {
-if (labels != null) {
-labels.removeInnerEdges(edges);
-}
+    if (labels != null) {
+      labels.removeInnerEdges(edges);
+    }
     if (scan.pruned()) {
       markExcludedEdges(edges);
     }

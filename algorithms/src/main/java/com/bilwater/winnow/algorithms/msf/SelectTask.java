@@ -1,138 +1,66 @@
 package com.bilwater.winnow.algorithms.msf;
 
-import com.bilwater.winnow.algorithms.graph.Edge;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.EdgeBuffer;
-import com.bilwater.winnow.algorithms.graph.EdgeSorter;
-import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.algorithms.graph.ParallelEdgeSink;
+import com.bilwater.winnow.algorithms.graph.ParallelMerge;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.round.TaskContext;
-import java.util.Arrays;
-import java.util.SplittableRandom;
+import java.util.Collections;
+import java.util.List;
 
-/**
- * Runs an {@link Operation.Select}: it writes, in order, exactly the edges of its inputs that
- * precede a limit. Excluded edges are never selected.
- *
- * <p>The first limit is extrapolated from the first edges. If it proves too low, the inputs are
- * read again without it. Whenever the buffer is full, the limit falls to the median of a sample of
- * it, so the expected time is linear in any input order. The output depends only on the records,
- * not on batches.
- */
-final class SelectTask {
-  private static final int SAMPLE_SIZE = 1024;
-  private static final int EXTRAPOLATED_EDGE_COUNT = 32 * 1024;
-
-  /** Added to the extrapolated rank, which is imprecise if it is small. */
-  private static final int RANK_MARGIN = 16;
-
+/** Runs an {@link Operation.Select}: it merges the selections of its splits into one sorted run. */
+final class SelectTask implements ParallelEdgeSink {
   private final MsfTask task;
   private final Operation.Select select;
   private final TaskContext context;
-  private final EdgeBuffer buffer;
-  private final EdgeBatch batch = new EdgeBatch(SAMPLE_SIZE);
-  private final int[] indexes = new int[EdgeBatch.MAX_CAPACITY];
-  private final SplittableRandom random = new SplittableRandom(0);
-  private final EdgeSorter sorter;
-  private Edge limit = Edge.MAX;
+  private final TaskOutput output;
 
-  /** The buffer size at which the limit is next lowered. */
-  private long maxSize;
+  /** A copy of the run, if several splits form one that becomes a join run. */
+  private final EdgeBuffer mergedEdges;
 
   SelectTask(MsfTask task, Operation.Select select, TaskContext context) {
     this.task = task;
     this.select = select;
     this.context = context;
-    buffer = new EdgeBuffer(context.getMemory(), task.groups().domain(), select.getCapacity());
-    sorter = new EdgeSorter(buffer, context::checkCancellation);
+    output = new TaskOutput(task, context);
+    mergedEdges =
+        new EdgeBuffer(context.getMemory(), task.groups().domain(), select.getJoinRunCapacity());
   }
 
   /** Returns the encoded summary. */
   byte[] selectEdges() {
-    boolean extrapolated =
-        select.maxEdgeCount() > EXTRAPOLATED_EDGE_COUNT / 2
-            && Runs.countRecords(context.getInputs()) > select.getCapacity();
-    if (extrapolated) {
-      readInputs(EXTRAPOLATED_EDGE_COUNT);
+    VertexDomain domain = task.groups().domain();
+    List<EdgeSelector> selectors =
+        task.splits().runSplits(context, select.getSplitBytes(domain), this::selectSplit);
+    EdgeBuffer edges = mergedEdges;
+    if (select.threadCount() == 1) {
+      selectors.getFirst().sortEdges(this::writeEdges);
+      edges = selectors.getFirst().getEdges();
+    } else {
+      ParallelMerge.mergeBuffers(
+          context, domain, selectors.stream().map(EdgeSelector::getEdges).toList(), this);
     }
-    if (buffer.getSize() <= select.maxEdgeCount() / 2) {
-      readInputs(select.getCapacity());
-    }
-    while (buffer.getSize() > select.maxEdgeCount()) {
-      lowerLimit(getTargetCount());
-    }
-    TaskOutput output = new TaskOutput(task, context);
-    sorter.drainEdges(
-        edges -> {
-          if (select.writesJoinRun()) {
-            buffer.appendEdges(edges, 0);
-          }
-          output.writeEdges(edges, task.partition());
-        });
     output.endRun();
     if (select.writesJoinRun()) {
-      JoinRuns.writeRun(task, context, buffer, output.getQuantileStep());
+      JoinRuns.writeRun(task, context, edges, output.getQuantileStep());
     }
-    return output.encodeSummary(limit);
+    return output.encodeSummary(
+        Collections.min(selectors.stream().map(EdgeSelector::getLimit).toList()));
   }
 
-  private long getTargetCount() {
-    return select.maxEdgeCount() * 7L / 8;
-  }
-
-  private void readInputs(long firstMaxSize) {
-    buffer.truncate(0);
-    limit = new Edge(task.excludedKey(), Long.MIN_VALUE, Long.MIN_VALUE);
-    maxSize = firstMaxSize;
-    select.scanner().readInputs(context, task.weightedInput(), this::addEdges);
-  }
-
-  private void addEdges(EdgeBatch edges) {
-    edges.keepEdgesBefore(limit, indexes);
-    task.weightRange().removeExcludedEdges(edges);
-    while (buffer.getSize() + edges.getSize() > maxSize) {
-      int freeCount = (int) (maxSize - buffer.getSize());
-      buffer.appendEdges(edges, 0);
-      buffer.truncate(maxSize);
-      edges.removeFirstEdges(freeCount);
-      if (maxSize < select.getCapacity()) {
-        extrapolateLimit();
-      } else {
-        lowerLimit(maxSize / 2);
-      }
-      edges.keepEdgesBefore(limit, indexes);
+  private EdgeSelector selectSplit(TaskContext split) {
+    EdgeSelector selector = new EdgeSelector(task, select, split);
+    selector.selectEdges();
+    if (select.threadCount() > 1) {
+      selector.sortEdges(_ -> {});
     }
-    buffer.appendEdges(edges, 0);
+    return selector;
   }
 
-  private void extrapolateLimit() {
-    sorter.drainEdges(edges -> buffer.appendEdges(edges, 0));
-    long rank = maxSize * getTargetCount() / Runs.countRecords(context.getInputs());
-    buffer.readEdges(rank + RANK_MARGIN, 1, batch);
-    applyLimit(batch.getEdge(0));
-    maxSize = select.getCapacity();
-  }
-
-  /** Lowers the limit so that about {@code targetCount} edges remain, and at least one fewer. */
-  private void lowerLimit(long targetCount) {
-    long size = buffer.getSize();
-    Edge[] sample = new Edge[(int) Math.min(size, SAMPLE_SIZE)];
-    for (int index = 0; index < sample.length; index++) {
-      buffer.readEdges(random.nextLong(size), 1, batch);
-      sample[index] = batch.getEdge(0);
-    }
-    Arrays.sort(sample);
-    applyLimit(sample[(int) (sample.length * targetCount / size)]);
-  }
-
-  private void applyLimit(Edge newLimit) {
-    limit = newLimit;
-    long size = buffer.getSize();
-    buffer.truncate(0);
-    for (long position = 0; position < size; position += SAMPLE_SIZE) {
-      context.checkCancellation();
-      buffer.readEdges(position, (int) Math.min(SAMPLE_SIZE, size - position), batch);
-      batch.keepEdgesBefore(limit, indexes);
-      buffer.appendEdges(batch, 0);
-    }
+  @Override
+  public void writeEdges(EdgeBatch edges) {
+    mergedEdges.appendEdges(edges, 0);
+    output.writeEdges(edges, task.partition());
   }
 }

@@ -61,7 +61,7 @@ record Stage(
         groups,
         Math.ceilDiv(recordCount, taskCount),
         taskCount,
-        limitProduct(taskCount, select.maxEdgeCount(), recordCount)
+        limitProduct(taskCount, select.getMaxEdgeCount(), recordCount)
             * (select.writesJoinRun() ? 2 : 1),
         taskCount,
         taskCount);

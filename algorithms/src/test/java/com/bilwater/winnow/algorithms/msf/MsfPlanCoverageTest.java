@@ -4,6 +4,7 @@ import static com.bilwater.winnow.algorithms.testing.JobFixtures.WORKER_TASK_BYT
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createLimits;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createMulticoreLimits;
 import static com.bilwater.winnow.algorithms.testing.JobFixtures.createSpec;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -128,6 +129,13 @@ class MsfPlanCoverageTest {
                   Collections.max(
                       passes.subList(0, passes.size() - 1),
                       Comparator.comparingLong(pass -> pass.stages().getFirst().taskCount()))));
+      reached.addAll(
+          runPlan(
+              GraphShape.SELF_LOOPS.createGraph(600_000, 20_000, Weights.FEW_VALUES, ids, 2),
+              createMulticoreLimits(2, 3, 64 << 20, 1),
+              1,
+              planner -> findParallelSelection(planner, ids == Ids.DENSE),
+              List::getFirst));
     }
 
     assertThat(reached).contains(PlanFeature.values());
@@ -179,6 +187,25 @@ class MsfPlanCoverageTest {
         plan.wholeGraph().withMinParallelRecords(0),
         plan.limits(),
         plan.loadLimit());
+  }
+
+  private static MsfPlan findParallelSelection(MsfPlanner planner, boolean writesJoinRuns) {
+    return planner.listPrefixPlans().stream()
+        .filter(
+            plan ->
+                requireNonNull(plan.prefix()).stages().getFirst().operation()
+                        instanceof Operation.Select select
+                    && select.threadCount() > 1
+                    && select.writesJoinRun() == writesJoinRuns)
+        .map(
+            plan ->
+                new MsfPlan(
+                    requireNonNull(plan.prefix()).withRangeCount(3),
+                    plan.wholeGraph().withCost(Double.MAX_VALUE),
+                    plan.limits(),
+                    plan.loadLimit()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static MsfPlan findPlanOfFewerGroups(MsfPlanner planner) {

@@ -20,6 +20,8 @@ enum PlanFeature {
   PARALLEL_MERGE_OF_A_GROUP_PAIR,
   PARALLEL_MERGE_OF_A_CONTRACTION,
   JOIN_RUNS,
+  PARALLEL_SELECTION,
+  PARALLEL_JOIN_RUNS,
   PREFIX_MERGE_LEVEL,
   SERIAL_LABELS,
   DENSE_PARALLEL_LABELS,
@@ -75,6 +77,12 @@ enum PlanFeature {
               && task.scope() instanceof Scope.Prefix
               && first.operation() instanceof Operation.Select select
               && select.writesJoinRun();
+      case PARALLEL_SELECTION ->
+          parallel
+              && task.operation() instanceof Operation.Select select
+              && !select.writesJoinRun();
+      case PARALLEL_JOIN_RUNS ->
+          parallel && task.operation() instanceof Operation.Select select && select.writesJoinRun();
       case PREFIX_MERGE_LEVEL ->
           merge && !task.isLastStage() && task.scope() instanceof Scope.Prefix;
       case SERIAL_LABELS -> task.writesLabels() && !parallel;

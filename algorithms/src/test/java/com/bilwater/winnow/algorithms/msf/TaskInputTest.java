@@ -42,7 +42,7 @@ class TaskInputTest {
         SortedRuns.decodeOutput(new StageOutput(runs, summaries))
             .selectPrefix(12L * STEP * RUN_COUNT);
 
-    List<TaskInput> ranges = TaskInput.splitRanges(prefix, RANGE_COUNT);
+    List<TaskInput> ranges = TaskInput.splitRanges(prefix, 4L * STEP * RUN_COUNT, RANGE_COUNT);
 
     List<Long> ends =
         ranges.stream()
