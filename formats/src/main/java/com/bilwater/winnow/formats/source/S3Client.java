@@ -188,7 +188,7 @@ final class S3Client {
                   ? ErrorCode.INPUT_NOT_ALLOWED
                   : ErrorCode.INPUT_UNREADABLE;
         },
-        "%s: %s; check the bucket name, the region and the workers' credentials"
+        "%s: %s; check the bucket name, the region and the credentials"
             .formatted(location, problem));
   }
 

@@ -42,7 +42,7 @@ record S3Credentials(String accessKey, String secretKey, String sessionToken) {
             () ->
                 new WinnowException(
                     ErrorCode.INPUT_NOT_ALLOWED,
-                    "An s3:// location needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or those keys in the profile [%s] of %s; provide them to every worker"
+                    "An s3:// location needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or those keys in the profile [%s] of %s; provide them to every process that uses S3"
                         .formatted(
                             section,
                             file.map(Path::toString).orElse("AWS_SHARED_CREDENTIALS_FILE"))));

@@ -47,7 +47,7 @@ record S3Settings(String endpoint, String region, int maxAttemptCount) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_ALLOWED,
           "An s3:// location needs the environment variable AWS_REGION, or an http(s) URL in"
-              + " AWS_ENDPOINT_URL; set it for every worker");
+              + " AWS_ENDPOINT_URL; set it for every process that uses S3");
     }
     if (!maxAttempts.matches("|[1-9][0-9]{0,8}")) {
       throw InputErrors.createInvalidParameter(

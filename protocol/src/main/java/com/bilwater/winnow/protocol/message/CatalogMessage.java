@@ -68,8 +68,14 @@ public sealed interface CatalogMessage extends Message {
   /** Asks for a published result, in order to serve a download. */
   record GetResult(long jobId) implements CatalogMessage {}
 
-  /** The reply to {@link GetResult}; {@code capRecords} is the job's input-fraction cap. */
-  record PublishedResult(ResultManifest manifest, long capRecords) implements CatalogMessage {}
+  /**
+   * The reply to {@link GetResult}.
+   *
+   * @param capRecords the job's input-fraction cap
+   * @param exporting whether an export uses half of what the blocks leave of the cap
+   */
+  record PublishedResult(ResultManifest manifest, long capRecords, boolean exporting)
+      implements CatalogMessage {}
 
   /**
    * Sets the disk space that a LOADING job may use on all workers together. The reply is {@code

@@ -195,7 +195,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       case CatalogMessage.GetResult(long jobId) -> {
         CompletableFuture<ResultManifest> result = getResult(jobId);
         return result.state() == Future.State.SUCCESS
-            ? new CatalogMessage.PublishedResult(result.resultNow(), Long.MAX_VALUE)
+            ? new CatalogMessage.PublishedResult(result.resultNow(), Long.MAX_VALUE, false)
             : new Message.Failure(
                 new Reason(ErrorCode.JOB_NOT_FOUND, "Job " + jobId + " has no result"));
       }

@@ -133,7 +133,7 @@ class CoordinatorNodeTest {
       }
       assertEquals(publication.manifest().metrics(), finished.get().result().metrics());
       assertEquals(
-          new CatalogMessage.PublishedResult(publication.manifest(), Long.MAX_VALUE),
+          new CatalogMessage.PublishedResult(publication.manifest(), Long.MAX_VALUE, false),
           cluster.callNodePort(0, new CatalogMessage.GetResult(1)));
       cluster.callNodePort(
           0, CoordinatorFixtures.createHeartbeat(registration.worker(), null, List.of()));

@@ -146,7 +146,8 @@ public record JobEntry(
     long recordCount = Objects.requireNonNull(execution.acceptance()).input().recordCount();
     return new CatalogMessage.PublishedResult(
         result.decodeManifest(),
-        RecordCap.computeTotalRecords(submission.maxInputFraction(), recordCount));
+        RecordCap.computeTotalRecords(submission.maxInputFraction(), recordCount),
+        export != null);
   }
 
   /** Returns why the result of a SUCCEEDED job is unavailable, or null. */

@@ -19,6 +19,8 @@ public final class ObjectTask extends Task {
   /** Another worker may have newer credentials. */
   private static final int MAX_REJECTION_COUNT = 3;
 
+  private static final long MAX_BUFFERED_RECORDS = 1 << 18;
+
   /** Creates the operation of an attempt, given the task's rows and their present holders. */
   interface OperationFactory {
     ObjectOperation createOperation(List<BlockSlice> rows);
@@ -58,7 +60,8 @@ public final class ObjectTask extends Task {
 
   @Override
   protected Resources getResources(RecordCap cap) {
-    return rows.isEmpty() ? new Resources(0, 0, 1) : Resources.createStreaming(cap);
+    return new Resources(
+        0, rows.isEmpty() ? 0 : Math.min(MAX_BUFFERED_RECORDS, cap.bufferedRecords()), 1);
   }
 
   @Override

@@ -33,10 +33,11 @@ public final class ExportPhase implements Phase {
     this.scheduler = scheduler;
     remainingTables = new ArrayDeque<>(result.manifest().tables());
     long storedRecords = result.manifest().maxStoredRecords();
+    // Downloads keep the other half of the buffers.
     storage.placement.setCap(
         result.capRecords() == Long.MAX_VALUE
             ? RecordCap.UNLIMITED
-            : new RecordCap(result.capRecords() - storedRecords, 0, storedRecords, 0, 0));
+            : new RecordCap((result.capRecords() - storedRecords) / 2, 0, storedRecords, 0, 0));
   }
 
   @Override

@@ -5,7 +5,8 @@ import com.bilwater.winnow.protocol.message.ResultManifest;
 
 /**
  * Divides what a result's blocks leave of the input-fraction cap among its concurrent downloads.
- * There are at least two shares, so one stalled client blocks no other.
+ * There are at least two shares, so one stalled client blocks no other. An export takes half of
+ * them.
  *
  * @param maxDownloadCount the limit on the result's concurrent downloads on one worker
  * @param bufferRecords a quarter of one download's share, which holds at least one stored page
@@ -21,6 +22,7 @@ record DownloadLimits(long maxDownloadCount, long bufferRecords) {
     // A page has at most 1/8 of these records.
     long bufferedRecords = capRecords - manifest.maxStoredRecords();
     long shareRecords = Math.min(bufferedRecords / 2, MAX_SHARE_RECORDS);
-    return new DownloadLimits(bufferedRecords / shareRecords, shareRecords / 4);
+    return new DownloadLimits(
+        bufferedRecords / shareRecords / (result.exporting() ? 2 : 1), shareRecords / 4);
   }
 }

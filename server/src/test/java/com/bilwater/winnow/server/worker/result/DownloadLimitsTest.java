@@ -20,11 +20,13 @@ class DownloadLimitsTest {
   void keepsConcurrentDownloadsWithinTheCap(double fraction, long recordCount) {
     for (int machineCount = 2; machineCount <= 2000; machineCount++) {
       RecordCap cap = RecordCap.create(fraction, recordCount, machineCount);
-      DownloadLimits limits = createLimits(fraction, recordCount, machineCount, true);
+      DownloadLimits limits = createLimits(fraction, recordCount, machineCount, true, false);
+      DownloadLimits exportLimits = createLimits(fraction, recordCount, machineCount, true, true);
       long pageRecords = Math.min(cap.bufferedRecords() / 8, RecordBatch.getMaxCapacity(1));
       long downloadRecords = 4 * limits.bufferRecords();
 
       assertThat(limits.maxDownloadCount()).isGreaterThanOrEqualTo(2);
+      assertThat(exportLimits.maxDownloadCount()).isBetween(1L, limits.maxDownloadCount() / 2);
       assertThat(limits.bufferRecords()).isGreaterThanOrEqualTo(pageRecords);
       assertThat(cap.storedRecords() + limits.maxDownloadCount() * downloadRecords)
           .isLessThanOrEqualTo(RecordCap.computeTotalRecords(fraction, recordCount));
@@ -33,12 +35,12 @@ class DownloadLimitsTest {
 
   @Test
   void doesNotLimitResultsWithoutACap() {
-    assertThat(createLimits(1, 10, 2, true).maxDownloadCount()).isGreaterThan(1000);
-    assertThat(createLimits(0.5, 10, 2, false).maxDownloadCount()).isGreaterThan(1000);
+    assertThat(createLimits(1, 10, 2, true, false).maxDownloadCount()).isGreaterThan(1000);
+    assertThat(createLimits(0.5, 10, 2, false, false).maxDownloadCount()).isGreaterThan(1000);
   }
 
   private static DownloadLimits createLimits(
-      double fraction, long recordCount, int machineCount, boolean capped) {
+      double fraction, long recordCount, int machineCount, boolean capped, boolean exporting) {
     ResultManifest manifest =
         new ResultManifest(
             List.of(),
@@ -47,6 +49,6 @@ class DownloadLimitsTest {
             RecordCap.create(fraction, recordCount, machineCount).storedRecords());
     return DownloadLimits.create(
         new CatalogMessage.PublishedResult(
-            manifest, RecordCap.computeTotalRecords(fraction, recordCount)));
+            manifest, RecordCap.computeTotalRecords(fraction, recordCount), exporting));
   }
 }
