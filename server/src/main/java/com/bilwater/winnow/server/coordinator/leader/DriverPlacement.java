@@ -9,6 +9,8 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the hosts of drivers: the responsive worker that has the fewest. Ties go to the host name
- * with the fewest, whose workers share cores, and are then scattered, because neighboring ids often
- * share a rack.
+ * with the fewest, whose workers share cores, and then to the first worker of the ring. That
+ * scatters drivers over the racks, and reuses the compiled code and connections of earlier ones.
  */
 final class DriverPlacement {
   private static final int MAX_DRIVERS_PER_WORKER = 16;
@@ -129,8 +131,12 @@ final class DriverPlacement {
     if (candidates.isEmpty()) {
       return null;
     }
+    // In a fixed order, a job could alternate between two hosts on which its driver fails.
     WorkerEntry host =
-        candidates.get(Math.floorMod(Hashing.mixBits(rotation++), candidates.size()));
+        previousHost == null
+            ? Collections.min(
+                candidates, Comparator.comparing(WorkerEntry::getInfo, WorkerInfo.RING_ORDER))
+            : candidates.get(Math.floorMod(Hashing.mixBits(rotation++), candidates.size()));
     reservedSlots.add(new Slot(host.getProcess(), offerBytes));
     return reservedSlots.getLast();
   }
