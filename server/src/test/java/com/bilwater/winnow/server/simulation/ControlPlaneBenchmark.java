@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
@@ -84,6 +85,7 @@ class ControlPlaneBenchmark {
                 Integer.getInteger("simulation.rackCount", 32),
                 slotCount,
                 1L << 40));
+    cluster.driverSettings = DriverSettings.DEFAULTS;
     CpuTimer leaderTimer = new CpuTimer();
     cluster.driverExecutor =
         event -> stageTimers.computeIfAbsent(stageName, _ -> new CpuTimer()).runEvent(event);

@@ -48,7 +48,8 @@ final class HostedDriver implements DriverEnvironment {
 
   void startDriver() {
     if (driver == null && !stopped) {
-      driver = new JobDriver(assignment, host.cluster.algorithms, this, SETTINGS);
+      driver =
+          new JobDriver(assignment, host.cluster.algorithms, this, host.cluster.driverSettings);
       host.cluster.driverExecutor.accept(driver::start);
     }
   }

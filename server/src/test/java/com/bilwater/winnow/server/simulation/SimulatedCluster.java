@@ -5,6 +5,7 @@ import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -31,6 +32,8 @@ final class SimulatedCluster {
 
   /** The algorithms of the drivers that start from now on. */
   AlgorithmRegistry algorithms = SyntheticAlgorithm.REGISTRY;
+
+  DriverSettings driverSettings = HostedDriver.SETTINGS;
 
   /** Sees each attempt when a driver sends its start request. */
   BiConsumer<JobLease, Attempt> launchListener = (_, _) -> {};

@@ -43,6 +43,7 @@ public sealed class RunTask extends Task permits DigestTask {
     this.resources = resources;
     this.workFactory = workFactory;
     workBytes = lineage.estimateBytes(inputs);
+    readsShuffle = inputs.stream().anyMatch(run -> run.kind().isShuffle());
     cappedInputRecords =
         inputs.stream().filter(run -> run.kind().isCapped()).mapToLong(Run::recordCount).sum();
     inputLocalityGroup =

@@ -57,6 +57,8 @@ public abstract class Task {
   /** The locality group of its largest input run, or -1. */
   int inputLocalityGroup = -1;
 
+  boolean readsShuffle;
+
   /** The capped records of the runs that it reads. */
   long cappedInputRecords;
 

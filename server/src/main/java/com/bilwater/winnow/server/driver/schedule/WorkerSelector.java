@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.schedule;
 
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -63,7 +64,10 @@ final class WorkerSelector {
   private static final double IDLE_BONUS = 0.4;
   private static final double PREFETCH_BONUS = 1;
   private static final double CONNECTED_BONUS = 0.5;
-  private static final int MIN_WIDE_FAN_IN = 48;
+
+  /** A task whose input has this many holders returns to the worker that has connected to them. */
+  private static final int MIN_FAN_IN = 5;
+
   private static final double FAILED_COST = 100;
   private static final long MIN_LOCALITY_BYTES = 1 << 20;
 
@@ -82,8 +86,14 @@ final class WorkerSelector {
   private final QuotaTable quotas;
   private final WorkerMap<WorkerLoad> loads;
 
-  /** By task index, the last worker that read from many peers, and so has connections to them. */
-  private final Map<Integer, WorkerState> fanInWorkers = new HashMap<>();
+  /** The position of a task in its round, at which later rounds read from the same workers. */
+  private record TaskPosition(int index, boolean readsShuffle) {
+    TaskPosition(Task task) {
+      this(task.index, task.readsShuffle);
+    }
+  }
+
+  private final Map<TaskPosition, WorkerState> connectedWorkers = new HashMap<>();
 
   /** A free worker, and its load when it entered the heap. */
   private record Candidate(WorkerState worker, int usedSlotCount, double cost, int tieBreaker)
@@ -97,7 +107,7 @@ final class WorkerSelector {
   }
 
   // Computed on demand, and valid for one pass.
-  private @Nullable Queue<Candidate> freeCandidates;
+  private final Map<Boolean, Queue<Candidate>> freeCandidatesByPrefetch = new HashMap<>();
   private @Nullable List<WorkerState> idleCandidates;
   private @Nullable Task locatedTask;
   private @Nullable Set<String> sampledIdleIds;
@@ -115,7 +125,7 @@ final class WorkerSelector {
   /** Discards what was derived from the earlier state of workers and blocks. */
   void startPass() {
     sampledIdleIds = null;
-    freeCandidates = null;
+    freeCandidatesByPrefetch.clear();
     idleCandidates = null;
     locatedTask = null;
   }
@@ -251,8 +261,7 @@ final class WorkerSelector {
    * cluster.
    */
   List<WorkerState> findFreeWorkers(Task task, boolean allowSuspect) {
-    if (task.getRequiredWorkers().isEmpty()
-        && !placement.canExtendPrefetch(task.cappedInputRecords)) {
+    if (task.getRequiredWorkers().isEmpty()) {
       List<WorkerState> freeWorkers = findLeastLoadedWorkers(task);
       if (!freeWorkers.isEmpty()) {
         addPreferredWorkers(task, freeWorkers);
@@ -265,15 +274,18 @@ final class WorkerSelector {
   }
 
   private List<WorkerState> findLeastLoadedWorkers(Task task) {
-    if (freeCandidates == null) {
-      freeCandidates =
-          new PriorityQueue<>(
-              workers.getRing().stream()
-                  .filter(
-                      worker -> worker.isUsable() && hasFreeSlot(worker) && !isAvoided(worker, 0))
-                  .map(this::createCandidate)
-                  .toList());
-    }
+    boolean prefetching = placement.canExtendPrefetch(task.cappedInputRecords);
+    Queue<Candidate> freeCandidates =
+        freeCandidatesByPrefetch.computeIfAbsent(
+            prefetching,
+            _ ->
+                new PriorityQueue<>(
+                    workers.getRing().stream()
+                        .filter(
+                            worker ->
+                                worker.isUsable() && hasFreeSlot(worker) && !isAvoided(worker, 0))
+                        .map(worker -> createCandidate(worker, prefetching))
+                        .toList()));
     List<WorkerState> freeWorkers = new ArrayList<>();
     List<Candidate> removedCandidates = new ArrayList<>();
     while (freeWorkers.size() < COMPARED_WORKER_COUNT && !freeCandidates.isEmpty()) {
@@ -285,18 +297,19 @@ final class WorkerSelector {
           freeWorkers.add(worker);
         }
       } else if (hasFreeSlot(worker)) {
-        freeCandidates.add(createCandidate(worker));
+        freeCandidates.add(createCandidate(worker, prefetching));
       }
     }
     freeCandidates.addAll(removedCandidates);
     return freeWorkers;
   }
 
-  private Candidate createCandidate(WorkerState worker) {
+  private Candidate createCandidate(WorkerState worker, boolean prefetching) {
     return new Candidate(
         worker,
         loads.getValue(worker).usedSlotCount,
-        getLoadCost(worker, false),
+        getLoadCost(worker, false)
+            - (prefetching ? PREFETCH_BONUS * placement.getPrefetchShare(worker) : 0),
         context.random.nextInt());
   }
 
@@ -304,7 +317,9 @@ final class WorkerSelector {
   private void addPreferredWorkers(Task task, List<WorkerState> freeWorkers) {
 
     Map<WorkerState, Long> localBytes = getLocalBytes(task);
-    Stream.concat(localBytes.keySet().stream(), Stream.ofNullable(fanInWorkers.get(task.index)))
+    Stream.concat(
+            localBytes.keySet().stream(),
+            Stream.ofNullable(connectedWorkers.get(new TaskPosition(task))))
         .filter(
             worker ->
                 canLaunch(task, worker) && !isAvoided(worker, localBytes.getOrDefault(worker, 0L)))
@@ -379,8 +394,10 @@ final class WorkerSelector {
                 BUSY_COST,
                 candidates.getFirst().estimateTransferMillis(task.getWorkBytes())
                     / SLOW_TRANSFER_MILLIS);
-    boolean wideFanIn = localBytes.size() >= MIN_WIDE_FAN_IN;
-    WorkerState connected = wideFanIn ? fanInWorkers.get(task.index) : null;
+    boolean wideFanIn =
+        localBytes.size() >= MIN_FAN_IN
+            && workers.getRing().size() > NetworkModel.CONNECTED_PEER_COUNT;
+    WorkerState connected = wideFanIn ? connectedWorkers.get(new TaskPosition(task)) : null;
     double prefetchBonus =
         placement.canExtendPrefetch(task.cappedInputRecords) ? PREFETCH_BONUS : 0;
     // The job waits for a result's digest as for a critical task.
@@ -409,7 +426,7 @@ final class WorkerSelector {
       }
     }
     if (wideFanIn) {
-      fanInWorkers.put(task.index, best);
+      connectedWorkers.put(new TaskPosition(task), best);
     }
     return best;
   }
