@@ -9,18 +9,17 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskContext;
-import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.core.round.TaskSplits;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one slice of the table of components: each vertex, in ascending order, with the lowest id
- * of its component. It joins all of its input edges, in any order; sparse ids take a pass before
- * that, to number them.
+ * of its component. It joins all of its input edges in any order. A {@link ConcurrentLinker} links
+ * the higher slot under the lower, so each root is the lowest vertex of its set. Sparse ids take a
+ * pass before that, which numbers them in ascending order.
  *
  * @param weightedInput whether the task's input has a weight column
  * @param excludedKey see {@link MsfTask#excludedKey}
@@ -43,24 +42,35 @@ record ComponentTask(
   /** Returns the memory of a task besides its readers. */
   static long getStateBytes(VertexDomain domain) {
     return domain.isDense()
-        ? TaskMemory.alignSize(domain.getIdCount() * Integer.BYTES)
+        ? VertexTable.getRequiredBytes(domain)
         : SortedIds.getRequiredBytes(domain);
   }
 
   /** Returns an empty summary. */
   byte[] listComponents(TaskContext context) {
     SortedIds sparseIds = domain.isDense() ? null : collectIds(context);
-    ComponentSets sets =
-        new ComponentSets(
-            sparseIds == null
-                ? context.getMemory().allocateBytes("components", getStateBytes(domain))
-                : sparseIds.getFreeMemory());
-    scanSplits(context, () -> new EdgeJoiner(this, sets, sparseIds));
-    if (sparseIds == null) {
-      writeSlice(context, sets, domain.getIdCount(), index -> domain.minId() + index);
-    } else {
-      writeSlice(context, sets, sparseIds.getIdCount(), sparseIds::getId);
-    }
+    VertexDomain numbers = sparseIds == null ? domain : sparseIds.getIndexDomain();
+    UnionFind sets =
+        new UnionFind(
+            new VertexTable(
+                sparseIds == null ? context.getMemory() : sparseIds.getFreeMemory(), numbers));
+    scanSplits(
+        context,
+        () -> {
+          SpanningForestFilter filter =
+              new SpanningForestFilter(numbers, excludedKey, sets.createView());
+          Consumer<EdgeBatch> numberIds =
+              sparseIds == null ? _ -> {} : sparseIds.createIdReplacer();
+          return edges -> {
+            markExcludedEdges(edges);
+            numberIds.accept(edges);
+            filter.joinEdges(edges);
+          };
+        });
+    writeSlice(
+        context,
+        new PageLister(sets, sparseIds == null ? slot -> domain.minId() + slot : sparseIds::getId),
+        numbers.getIdCount());
     return new byte[0];
   }
 
@@ -88,74 +98,59 @@ record ComponentTask(
     context.getMemory().releaseTo(allocatedBytes);
   }
 
-  private void writeSlice(
-      TaskContext context, ComponentSets sets, long indexCount, IntToLongFunction idLookup) {
-    RecordWriter run = context.startRun(OutputKind.ROUND_STATE, 0);
-    RecordBatch page = new RecordBatch(Column.getTypes(COLUMNS));
-    int[] ancestors = new int[page.getCapacity()];
-    long end = indexCount * (slice + 1) / sliceCount;
-    for (long next = indexCount * slice / sliceCount; next < end; ) {
-      context.checkCancellation();
-      int rowCount = 0;
-      for (; next < end && rowCount < ancestors.length; next++) {
-        ancestors[rowCount] = (int) next;
-        page.getLongs(0)[rowCount] = idLookup.applyAsLong((int) next);
-        rowCount += sets.hasVertex((int) next) ? 1 : 0;
+  /** Only rows of the job's input lack the key. */
+  private void markExcludedEdges(EdgeBatch edges) {
+    for (int row = 0; row < edges.getSize(); row++) {
+      if (!weightRange.includesEdge(edges, row)) {
+        edges.getKeys()[row] = excludedKey;
       }
-      sets.advanceIndexes(ancestors, rowCount);
-      for (int row = 0; row < rowCount; row++) {
-        page.getLongs(1)[row] = idLookup.applyAsLong(sets.findRoot(ancestors[row]));
-      }
-      page.setRowCount(rowCount);
-      run.writeBatch(page);
     }
   }
 
-  /** Joins the edges of one split. An excluded edge only adds its vertices. */
-  private static final class EdgeJoiner implements Consumer<EdgeBatch> {
-    private final ComponentTask task;
-    private final ComponentSets sets;
-    private final @Nullable SortedIds sparseIds;
-    private final int[] lowerIndexes = new int[EdgeBatch.MAX_CAPACITY];
-    private final int[] higherIndexes = new int[EdgeBatch.MAX_CAPACITY];
-    private final int[] scratch = new int[EdgeBatch.MAX_CAPACITY];
+  private void writeSlice(TaskContext context, PageLister lister, long slotCount) {
+    RecordWriter run = context.startRun(OutputKind.ROUND_STATE, 0);
+    long end = slotCount * (slice + 1) / sliceCount;
+    for (long start = slotCount * slice / sliceCount;
+        start < end;
+        start += EdgeBatch.MAX_CAPACITY) {
+      context.checkCancellation();
+      run.writeBatch(
+          lister.listRows((int) start, (int) Math.min(end, start + EdgeBatch.MAX_CAPACITY)));
+    }
+  }
 
-    EdgeJoiner(ComponentTask task, ComponentSets sets, @Nullable SortedIds sparseIds) {
-      this.task = task;
+  /** Converts ranges of slots to rows of the table. */
+  private static final class PageLister {
+    private final UnionFind sets;
+    private final IntToLongFunction idLookup;
+    private final RecordBatch page =
+        new RecordBatch(Column.getTypes(COLUMNS), EdgeBatch.MAX_CAPACITY);
+    private final int[] slots = new int[EdgeBatch.MAX_CAPACITY];
+    private final int[] values = new int[EdgeBatch.MAX_CAPACITY];
+
+    PageLister(UnionFind sets, IntToLongFunction idLookup) {
       this.sets = sets;
-      this.sparseIds = sparseIds;
+      this.idLookup = idLookup;
     }
 
-    @Override
-    public void accept(EdgeBatch edges) {
-      findAncestors(edges.getLowerIds(), edges.getSize(), lowerIndexes);
-      findAncestors(edges.getHigherIds(), edges.getSize(), higherIndexes);
-      // Most edges are within one set, and these have the same ancestor.
+    RecordBatch listRows(int startSlot, int endSlot) {
       int rowCount = 0;
-      for (int row = 0; row < edges.getSize(); row++) {
-        scratch[rowCount] = row;
-        rowCount +=
-            -(lowerIndexes[row] ^ higherIndexes[row]) >>> 31
-                | (edges.getLowerIds()[row] == edges.getHigherIds()[row] ? 1 : 0);
+      for (int slot = startSlot; slot < endSlot; slot++) {
+        slots[rowCount] = slot;
+        values[rowCount] = sets.getVertices().getValue(slot);
+        rowCount += 1 - UnionFind.countUnseen(values[rowCount]);
       }
-      for (int index = 0; index < rowCount; index++) {
-        int row = scratch[index];
-        if (edges.getKeys()[row] != task.excludedKey && task.weightRange.includesEdge(edges, row)) {
-          sets.joinSets(lowerIndexes[row], higherIndexes[row]);
-        } else {
-          sets.addVertex(lowerIndexes[row]);
-          sets.addVertex(higherIndexes[row]);
-        }
-      }
+      copyIds(rowCount, page.getLongs(0));
+      sets.findRoots(slots, values, rowCount);
+      copyIds(rowCount, page.getLongs(1));
+      page.setRowCount(rowCount);
+      return page;
     }
 
-    private void findAncestors(long[] ids, int count, int[] indexes) {
-      if (sparseIds == null) {
-        VertexTable.subtractMinId(task.domain.minId(), ids, count, indexes);
-      } else {
-        sparseIds.findIndexes(ids, count, indexes, scratch);
+    private void copyIds(int count, long[] ids) {
+      for (int row = 0; row < count; row++) {
+        ids[row] = idLookup.applyAsLong(slots[row]);
       }
-      sets.advanceIndexes(indexes, count);
     }
   }
 }

@@ -6,22 +6,27 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.round.StackMemory;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.function.Consumer;
 
 /**
  * Numbers sparse ids in ascending order, in 16 bytes per vertex.
  *
  * <p>The memory is first a hash set of the ids' offsets from the domain's minimum, and then both
  * buffers of a radix sort. After that it holds the sorted offsets, a table of the positions at
- * which their leading bits change, and 4 free bytes per id. Offset 0 marks an empty slot, so it
- * always gets index 0, whether or not it was added.
+ * which their leading bits change, and room for a dense {@link VertexTable}. Offset 0 marks an
+ * empty slot, so it always gets index 0, whether or not it was added.
  */
 final class SortedIds {
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
   private static final int DIGIT_BITS = 11;
+
+  /** Covers offset 0, and the alignment of the free memory. */
+  private static final int PADDING_IDS = 64;
 
   private final VertexDomain domain;
   private final MemorySegment memory;
@@ -45,7 +50,7 @@ final class SortedIds {
   }
 
   static long getRequiredBytes(VertexDomain domain) {
-    return TaskMemory.alignSize(2 * Long.BYTES * (domain.maxVertexCount() + 4));
+    return 2 * TaskMemory.alignSize(Long.BYTES * (domain.maxVertexCount() + PADDING_IDS));
   }
 
   /** Adds {@code count} ids, and overwrites {@code scratch}. Threads may call this at once. */
@@ -158,7 +163,7 @@ final class SortedIds {
    * Stores the first index of each bucket, and then the id count, at the start of the spare half.
    */
   private void fillBuckets() {
-    int bucketBits = Math.max(1, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(idCount));
+    int bucketBits = Math.max(1, Integer.SIZE - 2 - Integer.numberOfLeadingZeros(idCount));
     bucketShift = Math.max(0, offsetBits - bucketBits);
     long bucket = 0;
     for (int index = 0; index <= idCount; index++) {
@@ -170,24 +175,31 @@ final class SortedIds {
     }
   }
 
-  int getIdCount() {
-    return idCount;
+  VertexDomain getIndexDomain() {
+    return new VertexDomain(0, idCount - 1L, idCount);
   }
 
-  /** Returns 4 bytes per index, which this object no longer uses after {@link #sortIds}. */
-  MemorySegment getFreeMemory() {
-    return spare.asSlice(spare.byteSize() - (long) idCount * Integer.BYTES);
+  /** Returns the memory that this object no longer uses after {@link #sortIds}. */
+  TaskMemory getFreeMemory() {
+    return new StackMemory(spare.asSlice(TaskMemory.alignSize((idCount / 2 + 3L) * Integer.BYTES)));
   }
 
   long getId(int index) {
     return domain.minId() + offsets.getAtIndex(JAVA_LONG, index);
   }
 
-  /**
-   * Finds the indexes of {@code count} added ids, and overwrites {@code lengths}. All binary
-   * searches advance one step at a time, so that their cache misses overlap.
-   */
-  void findIndexes(long[] ids, int count, int[] indexes, int[] lengths) {
+  /** Returns one thread's function that replaces the added ids of edges with their indexes. */
+  Consumer<EdgeBatch> createIdReplacer() {
+    int[] indexes = new int[EdgeBatch.MAX_CAPACITY];
+    int[] lengths = new int[EdgeBatch.MAX_CAPACITY];
+    return edges -> {
+      replaceIds(edges.getLowerIds(), edges.getSize(), indexes, lengths);
+      replaceIds(edges.getHigherIds(), edges.getSize(), indexes, lengths);
+    };
+  }
+
+  /** All binary searches advance one step at a time, so that their cache misses overlap. */
+  private void replaceIds(long[] ids, int count, int[] indexes, int[] lengths) {
     int maxLength = 0;
     for (int row = 0; row < count; row++) {
       long bucket = (ids[row] - domain.minId()) >>> bucketShift;
@@ -201,6 +213,9 @@ final class SortedIds {
         indexes[row] += half & (EdgeBatch.countLess(ids[row], getId(indexes[row] + half)) - 1);
         lengths[row] -= half;
       }
+    }
+    for (int row = 0; row < count; row++) {
+      ids[row] = indexes[row];
     }
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.msf;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import com.bilwater.winnow.algorithms.graph.SortedEdgeSink;
+import com.bilwater.winnow.algorithms.graph.VertexDomain;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class SpanningForestFilter implements SortedEdgeSink {
   private static final int MAX_BALANCE = 32 * 1024;
 
-  private final MsfTask task;
+  private final VertexGroups groups;
+  private final int partition;
+  private final long excludedKey;
   private final @Nullable LabelTable labels;
   private final VertexTable vertices;
   private final UnionFind components;
@@ -44,7 +47,24 @@ final class SpanningForestFilter implements SortedEdgeSink {
    */
   SpanningForestFilter(
       MsfTask task, UnionFind components, @Nullable LabelTable labels, Consumer<EdgeBatch> output) {
-    this.task = task;
+    this(task.groups(), task.partition(), task.excludedKey(), components, labels, output);
+  }
+
+  /** Creates a filter for {@link #joinEdges} alone, on the dense ids of {@code domain}. */
+  SpanningForestFilter(VertexDomain domain, long excludedKey, UnionFind components) {
+    this(new VertexGroups(domain, 0, 1), 0, excludedKey, components, null, _ -> {});
+  }
+
+  private SpanningForestFilter(
+      VertexGroups groups,
+      int partition,
+      long excludedKey,
+      UnionFind components,
+      @Nullable LabelTable labels,
+      Consumer<EdgeBatch> output) {
+    this.groups = groups;
+    this.partition = partition;
+    this.excludedKey = excludedKey;
     this.labels = labels;
     this.components = components;
     vertices = components.getVertices();
@@ -102,7 +122,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
     for (int candidate = 0; candidate < candidateCount; candidate++) {
       int lowerRoot = lowerSlots[candidate];
       int higherRoot = higherSlots[candidate];
-      if (keys[candidates[candidate]] == task.excludedKey()) {
+      if (keys[candidates[candidate]] == excludedKey) {
         linker.markVertex(lowerRoot);
         linker.markVertex(higherRoot);
       } else {
@@ -148,8 +168,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
     if (labels != null) {
       labels.findLabels(ids, count, slots);
     } else {
-      vertices.findSlots(
-          task.groups().getLocalIds(task.partition(), ids, count, localIds), count, slots);
+      vertices.findSlots(groups.getLocalIds(partition, ids, count, localIds), count, slots);
     }
   }
 
@@ -242,7 +261,7 @@ final class SpanningForestFilter implements SortedEdgeSink {
 
   /** Joins the components of two slots, and returns whether the edge is to be kept. */
   boolean joinEdge(long key, int lowerSlot, int higherSlot) {
-    return key == task.excludedKey()
+    return key == excludedKey
         ? components.markVertices(lowerSlot, higherSlot)
         : components.joinSets(lowerSlot, higherSlot);
   }

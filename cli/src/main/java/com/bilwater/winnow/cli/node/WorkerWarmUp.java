@@ -104,7 +104,11 @@ final class WorkerWarmUp {
   private void runJobs(EmbeddedCluster cluster, int downloadCount)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     // Small varied jobs come first, so that C2 sees most branches before it compiles a kernel.
-    addGraph("msf", 20_000, 15_000, Weights.LATENCY, Ids.SPARSE);
+    addJob(
+        "msf",
+        createGraph(40_000, 30_000, Weights.LATENCY, Ids.SPARSE),
+        Map.of("list_components", "true"),
+        null);
     addGraph("matching", 20_000, 15_000, Weights.NONE, Ids.SPARSE);
     addPoints(20_000, 1, false, 16);
     addPoints(8_000, 8, false, 40);
