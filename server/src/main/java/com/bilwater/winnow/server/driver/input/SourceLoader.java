@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.OutputKind;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SourceLoader {
   private static final int MAX_INSPECTED_FILES = 256;
   private static final long MIN_TASK_BYTES = 4 << 20;
+  private static final long MIN_CAPPED_TASK_BYTES = 128 << 10;
   private static final long MAX_TASK_BYTES = 64 << 20;
 
   /**
@@ -240,7 +242,10 @@ public final class SourceLoader {
     long maxTaskBytes = hasStringIds ? MAX_STRING_ID_TASK_BYTES : MAX_TASK_BYTES;
     long tasksPerSlot =
         Math.clamp(Math.ceilDiv(byteCount, maxTaskBytes * slotCount), 1, MAX_TASKS_PER_SLOT);
-    splitSources(Math.max(MIN_TASK_BYTES, Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
+    splitSources(
+        Math.max(
+            hasStringIds ? MIN_TASK_BYTES : getMinTaskBytes(byteCount),
+            Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
     stage = new Stage("counting records", Stage.Output.NONE);
     if (requiresSample()) {
@@ -273,6 +278,20 @@ public final class SourceLoader {
       }
     }
     scheduler.submitStage(stage);
+  }
+
+  /**
+   * A task writes what exceeds its machine's cap to other machines, one small block after another.
+   * Where that needs handshakes, a task therefore reads about one cap of the input.
+   */
+  private long getMinTaskBytes(long byteCount) {
+    return workers.getUpMachineCount() > NetworkModel.CONNECTED_PEER_COUNT
+            && context.assignment.maxInputFraction() < 1
+        ? Math.clamp(
+            (long) (context.assignment.maxInputFraction() * byteCount),
+            MIN_CAPPED_TASK_BYTES,
+            MIN_TASK_BYTES)
+        : MIN_TASK_BYTES;
   }
 
   /**
