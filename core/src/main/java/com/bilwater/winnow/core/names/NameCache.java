@@ -61,12 +61,11 @@ final class NameCache {
       int wordCount =
           Math.max(MIN_SLOT_WORDS, (int) Math.ceilDiv(length + LENGTH_BYTES, Long.BYTES));
       overlongCount = 0;
-      if (wordCount > slotWords) {
-        slotWords = wordCount;
-        slotBytes = (long) slotWords * Long.BYTES;
-        slotCount = slots.byteSize() / slotBytes;
-        clearEntries();
-      }
+      // If the long names are rare, these groups do not show their length.
+      slotWords = wordCount > slotWords ? wordCount : 2 * slotWords;
+      slotBytes = (long) slotWords * Long.BYTES;
+      slotCount = slots.byteSize() / slotBytes;
+      clearEntries();
     }
     return slotWords;
   }
@@ -185,7 +184,7 @@ final class NameCache {
     long offset = findSlot(hash);
     boolean occupied = getWord(offset) != EMPTY;
     if (group.getLengths()[index] > slotBytes - LENGTH_BYTES || hash == EMPTY) {
-      overlongCount++;
+      overlongCount += hash == EMPTY ? 0 : 1;
       if (occupied) {
         setWord(offset + slotBytes - Long.BYTES, 0);
         generation++;

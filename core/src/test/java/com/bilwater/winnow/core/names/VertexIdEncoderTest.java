@@ -99,6 +99,16 @@ class VertexIdEncoderTest {
   }
 
   @Test
+  void stopsBindingARareLongName() {
+    List<String> endpoints =
+        IntStream.range(0, 100_000)
+            .mapToObj(index -> index % 200 == 0 ? "long".repeat(25) : "s" + index % 10)
+            .toList();
+
+    assertThat(encodeAndRestore(endpoints, NameHash.BIT_COUNT)).isLessThan(100);
+  }
+
+  @Test
   void bindsEachNameOnceAfterTheSlotsHaveWidened() {
     List<String> endpoints =
         IntStream.range(0, 40_000)
