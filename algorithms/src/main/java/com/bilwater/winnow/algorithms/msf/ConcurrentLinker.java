@@ -14,6 +14,9 @@ import java.util.Arrays;
 final class ConcurrentLinker {
   private static final int UNRESERVED = 1;
 
+  /** Atomic operations do not overlap their misses, and the roots of a block exceed the TLB. */
+  private static final int PREFETCHED_ROOTS = 256;
+
   private final UnionFind sets;
   private final VertexTable vertices;
   private final int[] firstValues;
@@ -125,7 +128,12 @@ final class ConcurrentLinker {
    * unless an edge of a lower rank has it.
    */
   void reserveRoots(int[] roots, int count, int firstRank) {
-    sets.addSeenVertices(vertices.raiseValues(roots, count, getReservation(firstRank)));
+    for (int start = 0; start < count; start += PREFETCHED_ROOTS) {
+      int end = Math.min(count, start + PREFETCHED_ROOTS);
+      System.arraycopy(roots, start, slots, 0, end - start);
+      vertices.getValues(slots, end - start, firstValues);
+      sets.addSeenVertices(vertices.raiseValues(roots, start, end, getReservation(firstRank)));
+    }
   }
 
   private static int getReservation(int rank) {

@@ -1,17 +1,15 @@
 package com.bilwater.winnow.algorithms.msf;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
-import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A bitmap of dense slots that are known to be in one large component, shared by all views of a
- * {@link UnionFind}.
+ * A bitmap of the dense slots that are not known to be in one large component, shared by all views
+ * of a {@link UnionFind}.
  *
  * <p>In most graphs nearly all heavy edges lie within that component. The bitmap is a 32nd of the
  * vertex table, so it rejects them without leaving the cache. Components only grow, and the
@@ -38,7 +36,7 @@ final class GiantComponent {
 
   private static final int SWEPT_WORDS_PER_STEP = EdgeBatch.MAX_CAPACITY / Integer.SIZE;
 
-  private final MemorySegment bitmap;
+  private final VertexBitmap bitmap;
   private final int wordCount;
   private final AtomicLong missedCount = new AtomicLong();
   private final AtomicLong memberCount = new AtomicLong();
@@ -56,7 +54,7 @@ final class GiantComponent {
 
   GiantComponent(VertexTable vertices) {
     bitmap = vertices.getBitmap();
-    wordCount = (int) (bitmap.byteSize() / Integer.BYTES);
+    wordCount = bitmap.getWordCount();
     clear();
   }
 
@@ -79,15 +77,9 @@ final class GiantComponent {
     nextWord.set(wordCount);
   }
 
-  /** Reads the word of the bitmap that has the bit of each of {@code count} slots. */
-  void getWords(int[] slots, int count, int[] words) {
-    for (int index = 0; index < count; index++) {
-      words[index] = getWord(slots[index] >>> 5);
-    }
-  }
-
-  private int getWord(int word) {
-    return bitmap.get(JAVA_INT_UNALIGNED, (long) word * Integer.BYTES);
+  /** Stores 0 for each of {@code count} slots that is known to be a member, and otherwise 1. */
+  void markOtherSlots(int[] slots, int count, int[] bits, int[] scratch) {
+    bitmap.getBits(slots, count, bits, getSlotCount() - memberCount.get(), scratch);
   }
 
   /**
@@ -97,7 +89,7 @@ final class GiantComponent {
   int listOtherSlots(int firstSlot, int count, int[] slots) {
     int otherCount = 0;
     for (int offset = 0; offset < count; offset += Integer.SIZE) {
-      int bits = ~getWord((firstSlot + offset) >>> 5);
+      int bits = bitmap.getWord((firstSlot + offset) >>> 5);
       for (bits &= -1 >>> Math.max(0, offset + Integer.SIZE - count); bits != 0; bits &= bits - 1) {
         slots[otherCount++] = firstSlot + offset + Integer.numberOfTrailingZeros(bits);
       }
@@ -147,7 +139,7 @@ final class GiantComponent {
     backoffShift += sweptCount - otherCount < sweptCount / MAX_SWEPT_SLOTS_PER_MEMBER ? 1 : 0;
     sweptCount = otherCount;
     maxMissedCount = getSweepCost(otherCount / 2) << backoffShift;
-    addMembers(new int[] {components.findRoot(memberSlot)}, 1);
+    bitmap.clearBits(new int[] {components.findRoot(memberSlot)}, 1);
     nextWord.set(0);
   }
 
@@ -159,7 +151,7 @@ final class GiantComponent {
     if (MAX_SAMPLES_PER_MEMBER * mode.getValue() <= roots.length) {
       return false;
     }
-    bitmap.fill((byte) 0);
+    bitmap.setAllBits();
     memberSlot = mode.getKey();
     return true;
   }
@@ -168,13 +160,14 @@ final class GiantComponent {
   private void sweepSlots(int firstSlot, int count, VertexTable vertices, int[][] scratch) {
     int[] slots = scratch[0];
     int[] parents = scratch[1];
-    int[] words = scratch[2];
+    int[] bits = scratch[2];
     int otherCount = listOtherSlots(firstSlot, count, slots);
     vertices.getValues(slots, otherCount, parents);
     findParents(slots, otherCount, parents);
-    getWords(parents, otherCount, words);
-    int addedCount = selectChildren(slots, parents, words, otherCount);
-    addMembers(slots, addedCount);
+    markOtherSlots(parents, otherCount, bits, scratch[3]);
+    int addedCount = selectChildren(slots, bits, otherCount);
+    bitmap.clearBits(slots, addedCount);
+    bitmap.summarizeWords(firstSlot / Integer.SIZE, count / Integer.SIZE);
     memberCount.addAndGet(addedCount);
   }
 
@@ -184,21 +177,12 @@ final class GiantComponent {
     }
   }
 
-  private static int selectChildren(int[] slots, int[] parents, int[] parentWords, int count) {
+  private static int selectChildren(int[] slots, int[] parentBits, int count) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
       slots[selectedCount] = slots[index];
-      selectedCount += (parentWords[index] >>> parents[index]) & 1;
+      selectedCount += 1 - parentBits[index];
     }
     return selectedCount;
-  }
-
-  /** Not atomic: a lost update only leaves a member unknown. */
-  private void addMembers(int[] slots, int count) {
-    for (int index = 0; index < count; index++) {
-      long offset = (long) (slots[index] >>> 5) * Integer.BYTES;
-      bitmap.set(
-          JAVA_INT_UNALIGNED, offset, bitmap.get(JAVA_INT_UNALIGNED, offset) | (1 << slots[index]));
-    }
   }
 }

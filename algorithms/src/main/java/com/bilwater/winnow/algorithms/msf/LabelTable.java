@@ -90,7 +90,7 @@ final class LabelTable {
   /** Removes the edges within the largest component, if that is cheaper than finding labels. */
   void removeInnerEdges(EdgeBatch edges) {
     if (vertices instanceof RankedVertexTable ranked) {
-      ranked.removeInnerEdges(edges);
+      ranked.removeInnerEdges(edges, slots);
     }
   }
 

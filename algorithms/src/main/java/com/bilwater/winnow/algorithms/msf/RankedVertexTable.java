@@ -15,7 +15,7 @@ import java.util.Arrays;
  * <p>The slot of an id outside the largest component is its rank among those. No other id has one.
  */
 final class RankedVertexTable implements VertexValues {
-  private final MemorySegment bitmap;
+  private final VertexBitmap bitmap;
 
   /** For each word of the bitmap, the bits that are set before it. */
   private final MemorySegment ranks;
@@ -24,20 +24,23 @@ final class RankedVertexTable implements VertexValues {
   private final long minId;
   private final int[] words = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] otherIndexes = new int[EdgeBatch.MAX_CAPACITY];
-  private long loadedWordCount;
+  private final int[] higherBits = new int[EdgeBatch.MAX_CAPACITY];
+  private int loadedWordCount;
   private int loadedLabelCount;
 
   /** Allocates {@link #getRequiredBytes} from {@code memory}. */
   RankedVertexTable(TaskMemory memory, Scope.Contraction contraction) {
     this(
-        memory.allocateBytes("label bitmap", getBitmapBytes(contraction)),
-        memory.allocateBytes("label ranks", getBitmapBytes(contraction)),
+        new VertexBitmap(
+            memory.allocateBytes("label bitmap", getBitmapBytes(contraction)),
+            contraction.domain().getIdCount()),
+        memory.allocateBytes("label ranks", getRankBytes(contraction)),
         memory.allocateBytes("labels", countOtherIds(contraction) * Integer.BYTES),
         contraction.domain().minId());
   }
 
   private RankedVertexTable(
-      MemorySegment bitmap, MemorySegment ranks, MemorySegment labels, long minId) {
+      VertexBitmap bitmap, MemorySegment ranks, MemorySegment labels, long minId) {
     this.bitmap = bitmap;
     this.ranks = ranks;
     this.labels = labels;
@@ -51,11 +54,16 @@ final class RankedVertexTable implements VertexValues {
   }
 
   static long getRequiredBytes(Scope.Contraction contraction) {
-    return 2 * getBitmapBytes(contraction)
+    return getBitmapBytes(contraction)
+        + getRankBytes(contraction)
         + TaskMemory.alignSize(countOtherIds(contraction) * Integer.BYTES);
   }
 
   private static long getBitmapBytes(Scope.Contraction contraction) {
+    return TaskMemory.alignSize(VertexBitmap.getRequiredBytes(contraction.domain().getIdCount()));
+  }
+
+  private static long getRankBytes(Scope.Contraction contraction) {
     return TaskMemory.alignSize(
         Math.ceilDiv(contraction.domain().getIdCount(), Integer.SIZE) * Integer.BYTES);
   }
@@ -68,7 +76,8 @@ final class RankedVertexTable implements VertexValues {
   void addGroup(LabelReader.Group group) {
     int wordCount = group.getWordCount();
     narrowValues(group.bitmap(), wordCount);
-    copyWords(wordCount, bitmap, loadedWordCount);
+    bitmap.setWords(loadedWordCount, wordCount, words);
+    bitmap.summarizeWords(loadedWordCount, wordCount);
     computeWordRanks(wordCount);
     copyWords(wordCount, ranks, loadedWordCount);
     narrowValues(group.otherLabels(), group.otherCount());
@@ -96,28 +105,26 @@ final class RankedVertexTable implements VertexValues {
     MemorySegment.copy(words, 0, target, JAVA_INT_UNALIGNED, targetIndex * Integer.BYTES, count);
   }
 
-  /** Removes the edges within the largest component, keeping the order of the others. */
-  void removeInnerEdges(EdgeBatch edges) {
-    loadBits(edges.getLowerIds(), edges.getSize(), words);
-    loadBits(edges.getHigherIds(), edges.getSize(), otherIndexes);
+  /**
+   * Removes the edges within the largest component, keeping the order of the others. Overwrites
+   * {@code slots}.
+   */
+  void removeInnerEdges(EdgeBatch edges, int[] slots) {
+    loadBits(edges.getLowerIds(), edges.getSize(), slots, words);
+    loadBits(edges.getHigherIds(), edges.getSize(), slots, higherBits);
     edges.keepEdges(otherIndexes, selectOuterEdges(edges.getSize()));
   }
 
-  /** Stores a value whose lowest bit is that of the id. */
-  private void loadBits(long[] ids, int count, int[] bits) {
-    for (int index = 0; index < count; index++) {
-      int offset = (int) (ids[index] - minId);
-      bits[index] =
-          bitmap.get(JAVA_INT_UNALIGNED, (long) (offset >>> 5) * Integer.BYTES) >>> offset;
-    }
+  private void loadBits(long[] ids, int count, int[] offsets, int[] bits) {
+    VertexTable.subtractMinId(minId, ids, count, offsets);
+    bitmap.getBits(offsets, count, bits, labels.byteSize() / Integer.BYTES, otherIndexes);
   }
 
   private int selectOuterEdges(int count) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
-      int bit = (words[index] | otherIndexes[index]) & 1;
       otherIndexes[selectedCount] = index;
-      selectedCount += bit;
+      selectedCount += words[index] | higherBits[index];
     }
     return selectedCount;
   }
@@ -139,7 +146,7 @@ final class RankedVertexTable implements VertexValues {
 
   private void loadWords(int[] offsets, int count) {
     for (int index = 0; index < count; index++) {
-      words[index] = bitmap.get(JAVA_INT_UNALIGNED, (long) (offsets[index] >>> 5) * Integer.BYTES);
+      words[index] = bitmap.getWord(offsets[index] >>> 5);
     }
   }
 

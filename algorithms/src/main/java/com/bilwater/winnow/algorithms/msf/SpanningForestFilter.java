@@ -182,17 +182,17 @@ final class SpanningForestFilter implements SortedEdgeSink {
   /** Replaces the members of the giant component by its root, whose value is cached. */
   private int selectOutsideGiant(int count) {
     int root = components.findRoot(giantComponent.getMemberSlot());
-    giantComponent.getWords(lowerSlots, count, lowerValues);
-    giantComponent.getWords(higherSlots, count, higherValues);
+    giantComponent.markOtherSlots(lowerSlots, count, lowerValues, candidates);
+    giantComponent.markOtherSlots(higherSlots, count, higherValues, candidates);
     replaceMembers(lowerSlots, lowerValues, count, root);
     replaceMembers(higherSlots, higherValues, count, root);
     return selectOtherEdges(count, root);
   }
 
-  private static void replaceMembers(int[] slots, int[] words, int count, int root) {
+  private static void replaceMembers(int[] slots, int[] otherBits, int count, int root) {
     for (int index = 0; index < count; index++) {
       int slot = slots[index];
-      slots[index] = slot ^ ((slot ^ root) & -((words[index] >>> slot) & 1));
+      slots[index] = slot ^ ((slot ^ root) & (otherBits[index] - 1));
     }
   }
 

@@ -48,7 +48,7 @@ final class VertexTable implements VertexValues {
 
   private final MemorySegment table;
   private final MemorySegment values;
-  private final MemorySegment bitmap;
+  private final VertexBitmap bitmap;
   private final boolean dense;
   private final boolean shared;
   private final long minId;
@@ -68,9 +68,10 @@ final class VertexTable implements VertexValues {
   VertexTable(TaskMemory memory, VertexDomain domain) {
     MemorySegment bytes = memory.allocateBytes("vertex table", getRequiredBytes(domain));
     dense = domain.isDense();
-    long bitmapBytes = dense ? getBitmapBytes(domain) : 0;
+    long slotCount = dense ? domain.getIdCount() : 0;
+    long bitmapBytes = VertexBitmap.getRequiredBytes(slotCount);
     table = bytes.asSlice(0, bytes.byteSize() - bitmapBytes);
-    bitmap = bytes.asSlice(table.byteSize());
+    bitmap = new VertexBitmap(bytes.asSlice(table.byteSize()), slotCount);
     values = table.asSlice(dense ? 0 : VALUES_OFFSET);
     minId = domain.minId();
     hashKey = getHashKey(domain);
@@ -104,17 +105,19 @@ final class VertexTable implements VertexValues {
   static long getRequiredBytes(VertexDomain domain) {
     return BUCKET_BYTES
         * (domain.isDense()
-            ? Math.ceilDiv(getBitmapBytes(domain) * (Integer.SIZE + 1), BUCKET_BYTES)
+            ? Math.ceilDiv(getDenseBytes(domain.getIdCount()), BUCKET_BYTES)
             : Math.clamp(
                 Math.ceilDiv(domain.maxVertexCount(), MEAN_BUCKET_SIZE), 1, MAX_BUCKET_COUNT));
   }
 
-  private static long getBitmapBytes(VertexDomain domain) {
-    return Math.ceilDiv(domain.getIdCount(), Integer.SIZE) * Integer.BYTES;
+  /** Every bit of the bitmap has a value. */
+  private static long getDenseBytes(long idCount) {
+    return Math.ceilDiv(idCount, Integer.SIZE) * Integer.SIZE * Integer.BYTES
+        + VertexBitmap.getRequiredBytes(idCount);
   }
 
-  /** Returns space for one bit per dense slot, with undefined contents; empty for sparse ids. */
-  MemorySegment getBitmap() {
+  /** Returns a bitmap of the dense slots, with undefined contents; empty for sparse ids. */
+  VertexBitmap getBitmap() {
     return bitmap;
   }
 
@@ -153,12 +156,12 @@ final class VertexTable implements VertexValues {
   }
 
   /**
-   * Atomically raises the value of the slot at each index to {@code firstValue - index}, unless it
-   * is higher. Returns how many values were 0.
+   * Atomically raises the value of the slot at each index from {@code start} to {@code end},
+   * exclusive, to {@code firstValue - index}, unless it is higher. Returns how many values were 0.
    */
-  int raiseValues(int[] slots, int count, int firstValue) {
+  int raiseValues(int[] slots, int start, int end, int firstValue) {
     int zeroCount = 0;
-    for (int index = 0; index < count; ) {
+    for (int index = start; index < end; ) {
       int value = getValue(slots[index]);
       int change = 0;
       if (value < firstValue - index) {
