@@ -1,5 +1,6 @@
 package com.bilwater.winnow.cli.node;
 
+import com.bilwater.winnow.algorithms.msf.ParallelWarmUpAlgorithm;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.generator.Dataset;
@@ -76,12 +77,12 @@ final class WorkerWarmUp {
               Files.createDirectories(directory),
               configuration.credentialsDirectory(),
               configuration.tlsEnabled(),
-              algorithms)) {
+              algorithms.withAlgorithm(new ParallelWarmUpAlgorithm()))) {
         WorkerWarmUp warmUp = new WorkerWarmUp(directory);
         if (configuration.tlsEnabled()) {
           HandshakeWarmUp.runHandshakes(configuration.credentialsDirectory());
         }
-        warmUp.runJobs(cluster, getDownloadCount(configuration));
+        warmUp.runJobs(cluster, getDownloadCount(configuration), configuration.coreCount() > 1);
       } catch (TimeoutException e) {
         LOG.info("The warm-up stopped at its time limit");
       } catch (IOException | ExecutionException | RuntimeException e) {
@@ -101,7 +102,7 @@ final class WorkerWarmUp {
     return configuration.tlsEnabled() ? 0 : 1;
   }
 
-  private void runJobs(EmbeddedCluster cluster, int downloadCount)
+  private void runJobs(EmbeddedCluster cluster, int downloadCount, boolean multithreaded)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     // Small varied jobs come first, so that C2 sees most branches before it compiles a kernel.
     addJob(
@@ -123,6 +124,10 @@ final class WorkerWarmUp {
     addJob("msf", createGraph(400_000, 10_000, Weights.LATENCY, Ids.SPARSE), Map.of(), 950L << 10);
     addJob("msf", createGraph(400_000, 20_000, Weights.LATENCY, Ids.DENSE), Map.of(), 790L << 10);
     addGraph("msf", 400_000, 20_000, Weights.LATENCY, Ids.DENSE);
+    if (multithreaded) {
+      // Uniform weights give the prefix a giant component.
+      addGraph(ParallelWarmUpAlgorithm.TYPE, 800_000, 100_000, Weights.UNIFORM, Ids.DENSE);
+    }
     // These take two rounds, and have enough pairs for C2 to compile the greedy task's kernels.
     addJob("matching", createGraph(700_000, 160_000, Weights.NONE, Ids.DENSE), Map.of(), 4L << 20);
     addJob("matching", createGraph(560_000, 120_000, Weights.NONE, Ids.SPARSE), Map.of(), 4L << 20);

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The job types that a node supports. */
 public final class AlgorithmRegistry {
@@ -12,6 +13,12 @@ public final class AlgorithmRegistry {
 
   public AlgorithmRegistry(List<Algorithm> algorithms) {
     algorithms.forEach(algorithm -> this.algorithms.put(algorithm.getType(), algorithm));
+  }
+
+  /** Returns a registry of these algorithms and {@code algorithm}. */
+  public AlgorithmRegistry withAlgorithm(Algorithm algorithm) {
+    return new AlgorithmRegistry(
+        Stream.concat(algorithms.values().stream(), Stream.of(algorithm)).toList());
   }
 
   /** Returns the parameters of all algorithms. Algorithms may share a declaration. */

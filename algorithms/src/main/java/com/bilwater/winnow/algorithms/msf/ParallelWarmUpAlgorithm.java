@@ -1,0 +1,109 @@
+package com.bilwater.winnow.algorithms.msf;
+
+import static java.util.Objects.requireNonNull;
+
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.TaskContext;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Runs a small forest with the plan of a large one on workers of several cores, so that a worker's
+ * warm-up compiles the multithreaded tasks. Threads that share uncompiled code contend for its
+ * profile counters; see journal/msf-range-tasks.md. It is no job type of a cluster.
+ */
+public final class ParallelWarmUpAlgorithm implements Algorithm {
+  public static final String TYPE = "parallel-msf";
+
+  private static final int THREAD_COUNT = 2;
+  private static final int RANGE_COUNT = 2;
+
+  private final MsfAlgorithm forest =
+      new MsfAlgorithm(ParallelWarmUpAlgorithm::choosePlan, ParallelWarmUpAlgorithm::choosePass);
+
+  private static MsfPlan choosePlan(MsfPlanner planner) {
+    MsfPlan plan =
+        Collections.max(
+            planner.listPrefixPlans(),
+            Comparator.comparing(
+                candidate ->
+                    (Operation.Select)
+                        requireNonNull(candidate.prefix()).stages().getFirst().operation(),
+                Comparator.comparingInt(Operation.Select::threadCount)
+                    .thenComparing(Operation.Select::writesJoinRun)));
+    return new MsfPlan(
+        enlargePass(requireNonNull(plan.prefix())),
+        plan.wholeGraph().withCost(Double.MAX_VALUE),
+        plan.limits(),
+        plan.loadLimit());
+  }
+
+  private static Pass choosePass(List<Pass> passes) {
+    return enlargePass(
+        Collections.max(
+            passes,
+            Comparator.comparingInt(pass -> pass.stages().getFirst().operation().threadCount())));
+  }
+
+  private static Pass enlargePass(Pass pass) {
+    return pass.withRangeCount(RANGE_COUNT).withMinParallelRecords(0);
+  }
+
+  private static ClusterLimits addCores(ClusterLimits limits) {
+    return new ClusterLimits(
+        limits.workerCount(),
+        limits.machineCount(),
+        THREAD_COUNT * limits.workerCount(),
+        limits.taskMemoryBytes(),
+        limits.taskMemoryBytes() / THREAD_COUNT,
+        limits.maxInputFraction());
+  }
+
+  @Override
+  public String getType() {
+    return TYPE;
+  }
+
+  @Override
+  public int getVersion() {
+    return forest.getVersion();
+  }
+
+  @Override
+  public InputShape getInputShape() {
+    return forest.getInputShape();
+  }
+
+  @Override
+  public void validateSpec(JobSpec spec) {
+    forest.validateSpec(spec);
+  }
+
+  @Override
+  public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    return forest.planJob(spec, statistics, addCores(limits));
+  }
+
+  @Override
+  public JobProgram createProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput) {
+    return forest.createProgram(spec, statistics, addCores(limits), input, sideInput);
+  }
+
+  @Override
+  public byte[] runTask(byte[] arguments, TaskContext context) {
+    return forest.runTask(arguments, context);
+  }
+}
