@@ -36,6 +36,10 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <!-- Each class runs its own cluster, so one per 8 cores. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>

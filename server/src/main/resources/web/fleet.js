@@ -1,11 +1,11 @@
 // The health of the coordinators and workers.
-import { countByState, createBar, createFigures, createHeading, createStateLabel, createTable, formatBytes, formatCount, formatSeconds } from "./elements.js";
+import { countByState, createBar, createElement, createFigures, createHeading, createStateLabel, createTable, formatBytes, formatCount, formatSeconds } from "./elements.js";
 
 const hideIfDown = (getContent) => (node) => (node.state === "DOWN" ? "" : getContent(node));
 
 const NODE_COLUMNS = [
-  ["Id", (node) => node.id + (node.leader ? " (leader)" : ""), "name"],
-  ["State", (node) => createStateLabel(node.state)],
+  ["Id", (node) => node.id, "name"],
+  ["State", (node) => createElement("span", {}, createStateLabel(node.state), node.leader ? " (leader)" : "")],
   ["Address", (node) => node.address, "name"],
   ["Machine", (node) => node.machine_id, "name"],
   ["Rack", (node) => node.rack, "name"],

@@ -31,10 +31,10 @@ function createJobTable(jobs, startMillis, endMillis) {
 }
 
 function renderBatch(batch, jobs) {
-  const estimate = batch.estimated_finish_millis === null ? {} : {
-    "Progress": `${Math.floor(100 * batch.progress)}%`,
-    "Estimated finish": new Date(batch.estimated_finish_millis).toLocaleTimeString(),
-  };
+  const finish = batch.estimated_finish_millis === null ? null : new Date(batch.estimated_finish_millis).toLocaleTimeString();
+  const estimate = batch.waiting_count > 0
+    ? { "Waiting for input": formatCount(batch.waiting_count), ...(finish && { "Not expected before": finish }) }
+    : finish && { "Progress": `${Math.floor(100 * batch.progress)}%`, "Estimated finish": finish };
   return createElement("section", { key: `batch ${batch.id}` },
     createHeading(`Batch ${batch.id}, ${new Date(batch.start_millis).toLocaleString()}`),
     createFigures({

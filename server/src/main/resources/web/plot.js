@@ -1,11 +1,12 @@
 // A plot of two-dimensional centers, with equal scales on both axes.
 import { createHeading, createNote, formatCount } from "./elements.js";
 
-const WIDTH = 1000;
-const HEIGHT = 520;
+// A narrow screen gets a smaller plot, because scaling it down would shrink its labels.
+const WIDTH = Math.max(320, Math.min(1000, innerWidth - 40));
+const HEIGHT = Math.min(520, WIDTH);
 const MARGIN = { left: 84, right: 24, top: 16, bottom: 52 };
 const MAX_MARKER_RADIUS = 9;
-const TICK_SPACING = 110;
+const TICK_SPACING = Math.min(110, WIDTH / 7);
 
 function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 
 /**
@@ -48,7 +49,12 @@ final class RetrySchedule {
               .formatted(
                   operation,
                   retryTimeout.toSeconds(),
-                  failure.getMessage(),
+                  failure.getCause() instanceof CertificateException
+                      ? "ca.pem does not have the authority of the nodes' certificate, or that has"
+                            + " expired; copy the cluster's current ca.pem ("
+                          + failure.getMessage()
+                          + ")"
+                      : failure.getMessage(),
                   unreachable && !lastReply.isEmpty() ? "; last reply: " + lastReply : ""),
           failure);
     }

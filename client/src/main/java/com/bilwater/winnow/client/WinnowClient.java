@@ -110,7 +110,7 @@ public final class WinnowClient {
         try {
           offer = offers.findOffer();
         } catch (WinnowException e) {
-          cancelJob(status.id());
+          listener.accept(cancelJob(status.id()));
           throw e;
         }
         if (offer != null && !offer.files().isEmpty()) {

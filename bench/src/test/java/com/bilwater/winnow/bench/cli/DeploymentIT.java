@@ -234,7 +234,7 @@ class DeploymentIT {
                 .startProgram(winnow, list, environment)
                 .expectExit(ExitStatus.UNREACHABLE)
                 .readStdout())
-        .contains("certification path");
+        .contains("copy the cluster's current ca.pem");
     Files.copy(
         directory.resolve("client/ca.pem"),
         directory.resolve("old-client/ca.pem"),

@@ -130,7 +130,9 @@ class WebPageIT {
     browser.driver().findElement(By.id("filter")).sendKeys("late");
     browser.waitForText("main", "backups LOADING LATE");
     assertThat(browser.getText("main"))
-        .containsPattern("Batch old.*? Active 1 Without a result 0 Late 1 ")
+        .containsPattern(
+            "Batch old.*? Active 1 Without a result 0 Late 1 .*? Waiting for input 1 Not expected"
+                + " before ")
         .contains("Waiting for " + directory.resolve("export/_SUCCESS"));
 
     browser.driver().get(pageUrl + "#jobs/" + lateJob.id());

@@ -32,9 +32,21 @@ final class JobText {
   private static String formatSummary(JobStatus job) {
     StringBuilder text = new StringBuilder();
     appendLine(
-        text, "Job " + job.id() + " '" + job.name() + "' (" + job.type() + "): " + job.state());
+        text,
+        "Job "
+            + job.id()
+            + " '"
+            + job.name()
+            + "' ("
+            + job.type()
+            + "): "
+            + job.state()
+            + (job.late() ? " (late)" : ""));
     if (!job.state().isTerminal()) {
       appendLine(text, "  Progress  " + formatProgress(job));
+    }
+    if (job.estimatedFinishMillis() != null) {
+      appendLine(text, "  Estimate  finishes at %tT".formatted(job.estimatedFinishMillis()));
     }
     InputReport input = job.input();
     if (input != null) {
@@ -128,7 +140,7 @@ final class JobText {
           job.id(),
           job.name(),
           job.type(),
-          job.state(),
+          job.state() + (job.late() ? " (late)" : ""),
           job.input() == null ? "" : Units.formatCount(job.input().recordCount()),
           job.committedRounds() + "/" + job.plannedRounds(),
           Units.formatSeconds(job.loadSeconds() - job.inputWaitSeconds()),
@@ -205,6 +217,15 @@ final class JobText {
                 .formatted(batch.jobCount() - batch.activeCount(), batch.jobCount())
             + (batch.lateCount() > 0 ? ", " + batch.lateCount() + " late" : "");
     Long finishMillis = batch.estimatedFinishMillis();
+    if (batch.waitingCount() > 0) {
+      return totals
+          + ", "
+          + batch.waitingCount()
+          + " waiting for input"
+          + (finishMillis == null
+              ? ""
+              : "; finish not expected before %tT".formatted(finishMillis));
+    }
     return finishMillis == null
         ? totals
         : "%s; %d%% done, estimated finish at %tT"

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedFinishMillis the latest estimate of an active job; null if none has one
  * @param progress from 0 to 1: the elapsed share of the estimated makespan
  * @param failedCount the jobs that were refused, failed or were cancelled
+ * @param waitingCount the active jobs that wait for their input, which make the estimate a guess
  */
 public record BatchStatus(
     String id,
@@ -27,7 +28,8 @@ public record BatchStatus(
     int activeCount,
     int succeededCount,
     int failedCount,
-    int lateCount) {
+    int lateCount,
+    int waitingCount) {
   /** Groups {@code jobs} by their batch, and omits those without one. */
   public static List<BatchStatus> groupJobs(Collection<JobStatus> jobs) {
     Map<String, List<JobStatus>> jobsByBatch = new LinkedHashMap<>();
@@ -67,7 +69,8 @@ public record BatchStatus(
         activeCount,
         succeededCount,
         jobs.size() - activeCount - succeededCount,
-        countJobs(jobs, JobStatus::late));
+        countJobs(jobs, JobStatus::late),
+        countJobs(jobs, JobStatus::isWaitingForInput));
   }
 
   private static int countJobs(Collection<JobStatus> jobs, Predicate<JobStatus> condition) {
