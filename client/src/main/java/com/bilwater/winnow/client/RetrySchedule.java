@@ -51,7 +51,7 @@ final class RetrySchedule {
                   retryTimeout.toSeconds(),
                   failure.getCause() instanceof CertificateException
                       ? "ca.pem does not have the authority of the nodes' certificate, or that has"
-                            + " expired; copy the cluster's current ca.pem ("
+                          + " expired; copy the cluster's current ca.pem ("
                           + failure.getMessage()
                           + ")"
                       : failure.getMessage(),

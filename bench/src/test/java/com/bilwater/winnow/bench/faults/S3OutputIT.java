@@ -30,6 +30,7 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,6 +177,57 @@ class S3OutputIT {
     // The third checks the access before loading.
     assertThat(server.getCreatedUploadCount() - uploadCount).isEqualTo(3);
     assertThat(server.getOpenUploadIds()).isEmpty();
+  }
+
+  @Test
+  void pythonNightWaitsForAnExportAndWritesEveryTable() throws Exception {
+    Path manifest =
+        Files.writeString(
+            directory.resolve("night.json"),
+            """
+            {"jobs": [{"name": "caches", "type": "kmeans", "input": "s3://bucket/viewers", "k": 1,
+              "wait_for_input": "10m", "list_assignments": true, "id_column": "viewer"}]}
+            """);
+    Path python = Path.of("../python").toAbsolutePath();
+    Path logFile = directory.resolve("nightly.log");
+    ProcessBuilder nightly =
+        new ProcessBuilder(
+                "python3",
+                "-B",
+                python + "/examples/nightly.py",
+                manifest.toString(),
+                "s3://bucket/results",
+                "1")
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile());
+    nightly
+        .environment()
+        .putAll(
+            Map.of(
+                "PYTHONPATH", python.toString(),
+                "WINNOW_CLUSTER",
+                    cluster.getAccess().coordinatorUrls().stream()
+                        .map(URI::toString)
+                        .collect(Collectors.joining(",")),
+                "WINNOW_CREDENTIALS", directory.resolve("cluster/credentials").toString()));
+    server.putObject("viewers/0.csv", "viewer,x,y\nann,0,0\n".getBytes(StandardCharsets.UTF_8));
+    AtomicInteger probeCount = new AtomicInteger();
+    setHook(
+        exchange -> {
+          if (MockS3Server.getParameter(exchange, "prefix").equals("viewers/_SUCCESS")
+              && probeCount.incrementAndGet() == 2) {
+            server.putObject(
+                "viewers/1.csv", "viewer,x,y\nbob,6,8\n".getBytes(StandardCharsets.UTF_8));
+            server.putObject("viewers/_SUCCESS", new byte[0]);
+          }
+          return Fault.NONE;
+        });
+
+    int exitStatus = nightly.start().waitFor();
+
+    assertThat(exitStatus).as(Files.readString(logFile)).isZero();
+    assertThat(saveObject("s3://bucket/results/1/caches.assignments.csv"))
+        .hasContent("viewer,center,distance\nann,0,5\nbob,0,5\n");
   }
 
   @Test
