@@ -49,12 +49,7 @@ final class RetrySchedule {
               .formatted(
                   operation,
                   retryTimeout.toSeconds(),
-                  failure.getCause() instanceof CertificateException
-                      ? "ca.pem does not have the authority of the nodes' certificate, or that has"
-                          + " expired; copy the cluster's current ca.pem ("
-                          + failure.getMessage()
-                          + ")"
-                      : failure.getMessage(),
+                  describeFailure(failure),
                   unreachable && !lastReply.isEmpty() ? "; last reply: " + lastReply : ""),
           failure);
     }
@@ -62,5 +57,12 @@ final class RetrySchedule {
       timeoutMillis = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
     }
     Thread.sleep(Math.min(5L * failureCount++, MAX_DELAY_MILLIS));
+  }
+
+  private static String describeFailure(IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return failure.getCause() instanceof CertificateException
+        ? message + "; copy the cluster's current ca.pem, or rotate an expired certificate"
+        : message;
   }
 }
