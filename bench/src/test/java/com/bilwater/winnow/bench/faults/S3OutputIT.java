@@ -211,14 +211,20 @@ class S3OutputIT {
                         .collect(Collectors.joining(",")),
                 "WINNOW_CREDENTIALS", directory.resolve("cluster/credentials").toString()));
     server.putObject("viewers/0.csv", "viewer,x,y\nann,0,0\n".getBytes(StandardCharsets.UTF_8));
+    // The first export's marker vanishes before the listing, and a second export adds a part.
     AtomicInteger probeCount = new AtomicInteger();
+    server.putObject("viewers/_SUCCESS", new byte[0]);
     setHook(
         exchange -> {
           if (MockS3Server.getParameter(exchange, "prefix").equals("viewers/_SUCCESS")
-              && probeCount.incrementAndGet() == 2) {
-            server.putObject(
-                "viewers/1.csv", "viewer,x,y\nbob,6,8\n".getBytes(StandardCharsets.UTF_8));
-            server.putObject("viewers/_SUCCESS", new byte[0]);
+              && probeCount.incrementAndGet() > 1) {
+            server.deleteObject("viewers/_SUCCESS");
+            if (client.listEvents(client.listJobs("night-1").getFirst().id()).stream()
+                .anyMatch(event -> event.type().equals("INPUT_NOT_READY"))) {
+              server.putObject(
+                  "viewers/1.csv", "viewer,x,y\nbob,6,8\n".getBytes(StandardCharsets.UTF_8));
+              server.putObject("viewers/_SUCCESS", new byte[0]);
+            }
           }
           return Fault.NONE;
         });

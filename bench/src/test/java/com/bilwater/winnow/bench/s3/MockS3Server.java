@@ -99,6 +99,10 @@ public final class MockS3Server implements AutoCloseable {
     objects.put(key, new S3Object(content, ""));
   }
 
+  public void deleteObject(String key) {
+    objects.remove(key);
+  }
+
   public Optional<byte[]> findObject(String key) {
     return Optional.ofNullable(objects.get(key)).map(S3Object::content);
   }
