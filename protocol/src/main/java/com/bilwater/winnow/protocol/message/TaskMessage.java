@@ -54,10 +54,6 @@ public sealed interface TaskMessage extends Message {
   /** The files at a path, if any. */
   record PartList(List<InputFile> files) implements TaskMessage {}
 
-  /** Asks for the {@link PartBytes} of a part on the worker's own disk, from {@code position}. */
-  record ReadPart(InputFile file, long position) implements TaskMessage {}
-
-  /** Consecutive bytes of a part; none only at its end. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record PartBytes(byte[] bytes) implements TaskMessage {}
+  /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
+  record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}
 }

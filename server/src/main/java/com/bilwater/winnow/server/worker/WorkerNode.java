@@ -303,8 +303,7 @@ public final class WorkerNode implements AutoCloseable {
         case TaskMessage.GetActivity(JobLease lease) -> Reply.of(storage.describeActivity(lease));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
-        case TaskMessage.ReadPart read ->
-            Reply.of(RemotePartSource.readPart(partLister.inputs(), read));
+        case TaskMessage.ReadPart read -> RemotePartSource.readPart(partLister.inputs(), read);
         case DispatchMessage _, DriverMessage.Request _ ->
             Reply.of(dispatch.handleRequest(request, inner -> startRequest(inner, body)));
         case Message.Forward forward -> health.forwardRequest(forward, body);

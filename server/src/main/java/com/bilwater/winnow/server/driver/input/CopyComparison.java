@@ -123,7 +123,18 @@ final class CopyComparison {
         .allMatch(
             group ->
                 group.tasks().stream()
-                    .anyMatch(task -> task.isFinished() && !workers.contains(getHolder(task))));
+                    .anyMatch(
+                        task ->
+                            task.isFinished()
+                                && !workers.contains(getHolder(task))
+                                && isBestCopy(task, group)));
+  }
+
+  /** A degraded worker must not become the only source of a part that a healthy one holds. */
+  private static boolean isBestCopy(Task task, Group group) {
+    return !getHolder(task).isDegraded()
+        || group.tasks().stream()
+            .noneMatch(other -> other.getFailure() == null && getHolder(other).isHealthy());
   }
 
   static WorkerState getHolder(Task task) {

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -21,9 +22,11 @@ record SourcePart(InputFile file, List<WorkerState> holders) {
     return holders.size() < 2 ? file : withVersion(getVersions().get(holders.indexOf(worker)));
   }
 
+  /** Returns the copies that can be read, those of healthy workers first. */
   List<TaskWork.PartCopy> listResponsiveCopies() {
     return holders.stream()
         .filter(WorkerState::isResponsive)
+        .sorted(Comparator.comparing(WorkerState::getHealth))
         .map(holder -> new TaskWork.PartCopy(holder.getInfo().address(), getFile(holder).version()))
         .toList();
   }

@@ -42,6 +42,9 @@ final class InputTask {
 
   private @Nullable MemorySegment uploadBuffer;
 
+  /** The end of the split that is being loaded, or 0. */
+  private long splitEndByte;
+
   InputTask(
       AttemptContext context,
       InputStore store,
@@ -156,6 +159,7 @@ final class InputTask {
       RecordWriter writer) {
     InputLayout layout = decodeLayout(inspection);
     for (TaskWork.SourceSplit split : splits) {
+      splitEndByte = split.end();
       InputReader splitReader =
           split.source().workerPart() ? loadReader.withRequiredTerminators() : loadReader;
       splitReader.readSplit(
@@ -172,7 +176,7 @@ final class InputTask {
     context.checkCancellation();
     TaskWork.SourceFile source = Objects.requireNonNull(sourcesByLocation.get(file.location()));
     if (source.remoteCopies() != null) {
-      return new RemotePartSource(file, source.remoteCopies(), client);
+      return new RemotePartSource(file, source.remoteCopies(), splitEndByte, client);
     }
     List<TaskWork.StoredChunk> chunks = source.chunks();
     if (chunks == null) {

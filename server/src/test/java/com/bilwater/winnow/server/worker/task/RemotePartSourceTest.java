@@ -1,0 +1,149 @@
+package com.bilwater.winnow.server.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.SourceInputStream;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.transport.Reply;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.RpcServer;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.node.ResourceStack;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class RemotePartSourceTest {
+  private final ResourceStack resources = new ResourceStack();
+  private final List<TaskMessage.ReadPart> requests = new CopyOnWriteArrayList<>();
+  private final byte[] content = new byte[3_000_017];
+
+  /** The first offset at which a read finds the file changed, by the version of the copy. */
+  private final Map<String, Long> changeOffsetsByVersion = new ConcurrentHashMap<>();
+
+  private RpcClient<Message> client;
+  private String address;
+
+  @BeforeEach
+  void startHolder(@TempDir Path directory) throws IOException {
+    new Random(1).nextBytes(content);
+    ClusterCredentials credentials =
+        ClusterCredentials.generateWithCertificates(directory, List.of());
+    TransportOptions options = TransportOptions.createDefault(false);
+    RpcServer<Message> server =
+        resources.add(RpcServer.bind("127.0.0.1:0", Message.class, credentials, options));
+    server.start(
+        (request, _) -> {
+          requests.add((TaskMessage.ReadPart) request);
+          try {
+            return RemotePartSource.readPart(new MemoryStore(), (TaskMessage.ReadPart) request);
+          } catch (WinnowException e) {
+            return Reply.of(new Message.Failure(e.getReason()));
+          }
+        });
+    address = "127.0.0.1:" + server.getPort();
+    client = resources.add(RpcClient.create(Message.class, credentials, options));
+  }
+
+  @AfterEach
+  void stopHolder() {
+    resources.close();
+  }
+
+  @Test
+  void readsASplitWithFewRequestsAndAnyOtherRange() throws IOException {
+    try (RemotePartSource source = openSource(2_000_000, "a")) {
+      assertRange(source, 1_001, 2_000_100);
+      assertThat(requests).hasSize(4);
+      assertRange(source, 5, 200_000);
+      assertRange(source, 2_700_000, content.length);
+    }
+  }
+
+  @Test
+  void continuesOnTheNextCopyAndReportsAChangeOfTheLast() throws IOException {
+    changeOffsetsByVersion.put("a", 1_000_000L);
+    try (RemotePartSource source = openSource(content.length, "a", "b")) {
+      assertRange(source, 0, content.length);
+    }
+    try (RemotePartSource source = openSource(content.length, "a")) {
+      assertThatThrownBy(() -> assertRange(source, 0, content.length))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_CHANGED);
+    }
+  }
+
+  private RemotePartSource openSource(long endByte, String... versions) {
+    List<TaskWork.PartCopy> copies =
+        Stream.of(versions).map(version -> new TaskWork.PartCopy(address, version)).toList();
+    return new RemotePartSource(describeFile(), copies, endByte, client);
+  }
+
+  private InputFile describeFile() {
+    return new InputFile("/part", content.length, "");
+  }
+
+  private void assertRange(RemotePartSource source, int startByte, int endByte) throws IOException {
+    assertThat(new SourceInputStream(describeFile(), source, startByte, endByte).readAllBytes())
+        .isEqualTo(Arrays.copyOfRange(content, startByte, endByte));
+  }
+
+  private final class MemoryStore implements InputStore {
+    @Override
+    public List<InputFile> listFiles(String location, long maxListingBytes) {
+      throw new AssertionError("A read listed " + location);
+    }
+
+    @Override
+    public void requireMarker(String location) {
+      throw new AssertionError("A read required the marker of " + location);
+    }
+
+    @Override
+    public ByteSource openFile(InputFile file) {
+      return new ByteSource() {
+        private long endByte;
+
+        @Override
+        public int readBytes(long position, ByteBuffer target) {
+          int byteCount = target.remaining();
+          target.put(content, (int) position, byteCount);
+          endByte = position + byteCount;
+          return byteCount;
+        }
+
+        @Override
+        public void checkUnchanged() {
+          if (endByte > changeOffsetsByVersion.getOrDefault(file.version(), Long.MAX_VALUE)) {
+            throw InputErrors.createChanged(file);
+          }
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+  }
+}
