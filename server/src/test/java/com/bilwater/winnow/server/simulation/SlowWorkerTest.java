@@ -202,6 +202,35 @@ class SlowWorkerTest extends ScriptedScenario {
   }
 
   @Test
+  void duplicatesARunningTaskOnceItsInputOnASilentWorkerIsRecomputed() {
+    startCluster(12, 1, LARGE_DISK_BYTES);
+    delayTasks(SyntheticTask::isReduceTask, 60_000);
+    submitJob(new JobShape(1, 6, 3, 50, false, 8), 4_000_000, 1);
+    waitUntil("the reduce tasks start", () -> listTargets(SyntheticTask::isReduceTask).size() == 3);
+    List<String> readers = listTargets(SyntheticTask::isReduceTask);
+    loop.advanceTime(100);
+    delayTasks(_ -> false, 0);
+
+    // The rerun of one reader finds that the input is unavailable.
+    Stream.of(
+            readers,
+            listTargets(task -> !task.isReduceTask()).stream()
+                .filter(address -> !readers.contains(address))
+                .toList())
+        .map(
+            addresses ->
+                addresses.stream()
+                    .filter(address -> !address.equals(getDriverHost().address))
+                    .findFirst()
+                    .orElseThrow())
+        .forEach(address -> cluster.getWorker(address).pauseProcess(25_000));
+
+    waitUntil("the job has finished", () -> getEntry().isFinished());
+    assertThat(loop.getTimeMillis()).isLessThan(20_000);
+    assertJobSucceeds();
+  }
+
+  @Test
   void duplicatesTheLongestTaskOfANarrowStageFromItsStart() {
     startCluster(8, 1, LARGE_DISK_BYTES);
     delayTasks(SyntheticTask::isReduceTask, 5000);
