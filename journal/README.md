@@ -87,6 +87,8 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [stragglers](stragglers.md) | The slowest tasks of wide stages |
 | [small-job-latency](small-job-latency.md) | The latency of small jobs during a night |
 | [degraded-workers](degraded-workers.md) | Detecting slow or failing disks and links |
+| [packet-loss](packet-loss.md) | Telling a lossy link from a busy one |
+| [broken-paths](broken-paths.md) | Relaying calls between racks that cannot reach each other |
 
 ## Storage
 
