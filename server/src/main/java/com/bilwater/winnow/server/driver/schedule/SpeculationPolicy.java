@@ -77,11 +77,10 @@ final class SpeculationPolicy {
    * then has those attempts duplicated.
    */
   void checkInputs(Collection<Task> tasks) {
-    boolean newlyDegraded = checkedDegradationCount != workers.getDegradationCount();
-    if (!newlyDegraded && context.getTimeMillis() < nextInputCheckMillis) {
+    boolean checksAll = rerunStarted || checkedDegradationCount != workers.getDegradationCount();
+    if (!checksAll && context.getTimeMillis() < nextInputCheckMillis) {
       return;
     }
-    boolean checksAll = newlyDegraded || rerunStarted;
     rerunStarted = false;
     checkedDegradationCount = workers.getDegradationCount();
     nextInputCheckMillis = context.getTimeMillis() + INPUT_CHECK_MILLIS;
