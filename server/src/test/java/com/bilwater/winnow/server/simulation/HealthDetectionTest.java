@@ -203,6 +203,17 @@ class HealthDetectionTest {
   }
 
   @Test
+  void movesADriverOffASlowLinkAtOnce() {
+    startCluster(8, 0);
+    cluster.attemptDelayMillis = _ -> 60_000;
+    SimulatedWorker host = startJob();
+    WorkerFault.SLOW_LINK.injectInto(host.health);
+    assertThat(loop.runUntil(() -> !getDegradedIds().isEmpty(), DETECTION_TIMEOUT_MILLIS)).isTrue();
+    loop.advanceTime(500);
+    assertThat(cluster.catalog.getJob(1).driver().epoch()).isEqualTo(2);
+  }
+
+  @Test
   void movesDriversOffADegradedWorkerAndRecordsWhy() {
     startCluster(8, 0);
     SimulatedWorker host = startJob();
@@ -218,7 +229,7 @@ class HealthDetectionTest {
   }
 
   @Test
-  void movesADriverOffASlowWorkerAtItsNextCommit() {
+  void movesADriverOffALossyLinkAtItsNextCommit() {
     startCluster(8, 0);
     long loadEndMillis = loop.getTimeMillis() + 7_000;
     cluster.attemptDelayMillis =

@@ -77,34 +77,6 @@ class SlowWorkerTest extends ScriptedScenario {
   }
 
   @Test
-  void loadsSomePartsOfADegradedWorkerOverTheNetworkFromTheirOtherHolder() {
-    startCluster(8, 1, LARGE_DISK_BYTES);
-    WorkerFault.SLOW_LINK.injectInto(cluster.getWorker("worker-0").health);
-    loop.advanceTime(15_000);
-    SimulatedInput input =
-        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 80_000_000, 80, 8);
-    for (int index = 0; index < 80; index++) {
-      input.setHolders(index, List.of("worker-" + index % 4, "worker-" + (4 + index % 4)));
-    }
-    List<TaskWork.SourceFile> remoteSources = new ArrayList<>();
-    cluster.launchListener =
-        (_, attempt) -> {
-          if (attempt.work() instanceof TaskWork.LoadInput load
-              && load.splits().getFirst().source().remoteCopies() != null) {
-            remoteSources.add(load.splits().getFirst().source());
-          }
-        };
-    job = cluster.submitJob(new JobShape(1, 8, 1, 1, false, 8), input, 1, 0);
-    waitForAcceptance();
-
-    assertThat(remoteSources)
-        .hasSizeBetween(4, 16)
-        .allMatch(source -> source.remoteCopies().getFirst().address().equals("worker-4"));
-    cluster.getWorker("worker-0").health.removeFaults();
-    assertJobSucceeds();
-  }
-
-  @Test
   void replacesRepairCopiesThatTheirTargetsNeverConfirm() {
     startCluster(8, 1, LARGE_DISK_BYTES);
     delayTasks(_ -> true, 50_000);

@@ -64,6 +64,21 @@ class SourceScenarioTest {
   }
 
   @Test
+  void skipsADegradedWorkerThatHoldsTheOnlyOtherCopy() {
+    SimulatedInput input = createParts();
+    input.minRecords = ROW_COUNT;
+    input.setHolders(addresses.subList(0, 2));
+    SimulatedHealth health = cluster.getWorker(addresses.getFirst()).health;
+    WorkerFault.HUNG_DISK.injectInto(health);
+    loop.advanceTime(15_000);
+    submitJob(input);
+
+    assertThat(loop.runUntil(this::isAccepted, 6000)).isTrue();
+    health.removeFaults();
+    assertThat(waitForJob().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
   void skipsASilentWorkerBeforeItIsDeclaredDown() {
     SimulatedInput input = createParts();
     input.minRecords = ROW_COUNT;

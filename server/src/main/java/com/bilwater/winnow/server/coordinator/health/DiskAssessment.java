@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.health;
 
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Severity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class DiskAssessment {
   @Nullable Finding assessDisk(ObservedWorker worker, long nowMillis) {
     HealthReport.Disk disk = worker.report.disk();
     if (disk.error() != null) {
-      return new Finding("its disk fails: " + disk.error(), true);
+      return new Finding("its disk fails: " + disk.error(), Severity.FAILING);
     }
     worker.slowDiskSinceMillis =
         isSlow(worker) ? Math.min(worker.slowDiskSinceMillis, nowMillis) : Long.MAX_VALUE;
@@ -45,7 +46,7 @@ final class DiskAssessment {
     return new Finding(
         "its disk is slow or hangs: a probe takes %d ms, against %.0f ms on other workers"
             .formatted(disk.probeMillis(), typicalMillis),
-        hung);
+        hung ? Severity.FAILING : Severity.MILD);
   }
 
   private boolean isAboveFleet(ObservedWorker worker) {

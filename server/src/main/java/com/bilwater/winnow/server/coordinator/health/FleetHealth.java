@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -174,7 +175,7 @@ public final class FleetHealth {
             .sorted(
                 Comparator.comparing(
                         (ObservedWorker worker) ->
-                            !Objects.requireNonNull(worker.finding).failing())
+                            !Objects.requireNonNull(worker.finding).isFailing())
                     .thenComparing(worker -> !worker.degraded))
             .toList();
     Set<ObservedWorker> selected = new LinkedHashSet<>();
@@ -182,7 +183,7 @@ public final class FleetHealth {
       if (selected.size()
           >= Math.ceilDiv(
               ring.size(),
-              Objects.requireNonNull(candidate.finding).failing()
+              Objects.requireNonNull(candidate.finding).isFailing()
                   ? WORKERS_PER_FAILING_EXCLUSION
                   : WORKERS_PER_EXCLUSION)) {
         break;
@@ -263,10 +264,12 @@ public final class FleetHealth {
     return worker != null && worker.degraded && worker.degradedSinceMillis <= timeMillis;
   }
 
-  /** Returns since when {@code info} is degraded, unless it is healthy or cannot work at all. */
-  public OptionalLong findSlowSinceMillis(WorkerInfo info) {
+  /** Returns since when {@code info} is degraded, if its fault is mild. */
+  public OptionalLong findMildFaultMillis(WorkerInfo info) {
     ObservedWorker worker = findWorker(info);
-    return worker != null && worker.degraded && !Objects.requireNonNull(worker.finding).failing()
+    return worker != null
+            && worker.degraded
+            && Objects.requireNonNull(worker.finding).severity() == Severity.MILD
         ? OptionalLong.of(worker.degradedSinceMillis)
         : OptionalLong.empty();
   }

@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.ProbePlan;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Sample;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Severity;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -151,7 +152,7 @@ final class LinkAssessment {
             new Finding(
                 "its link is slow: %d KiB take %d ms or more, against %.0f ms between other workers"
                     .formatted(worker.plan.getTransferBytes() >> 10, millis, typicalMillis),
-                false));
+                Severity.SLOW));
       }
     }
     for (ObservedWorker worker : workers) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.health;
 
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class LossAssessment {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
   private static final double MIN_LOST_SHARE = 0.02;
+  private static final double MAX_MILD_LOST_SHARE = 0.15;
   private static final double MIN_LOSS_RATIO = 5;
   private static final int MIN_LOST_COUNT = 3;
 
@@ -75,7 +77,7 @@ final class LossAssessment {
                 new Finding(
                     "its link loses packets: at least %.0f%% of its segments, against %.1f%% on other workers"
                         .formatted(100 * share, 100 * typicalShare),
-                    false));
+                    share < MAX_MILD_LOST_SHARE ? Severity.MILD : Severity.SLOW));
           }
         });
   }

@@ -14,12 +14,20 @@ final class ObservedWorker {
   record Sample(
       ObservedWorker peer, long timeMillis, long millis, boolean slow, boolean verySlow) {}
 
-  /**
-   * Why a worker should be excluded.
-   *
-   * @param failing whether it cannot work at all, and so is excluded before those that are slow
-   */
-  record Finding(String reason, boolean failing) {}
+  /** Why a worker should be excluded. */
+  record Finding(String reason, Severity severity) {
+    boolean isFailing() {
+      return severity == Severity.FAILING;
+    }
+  }
+
+  enum Severity {
+    /** Its drivers still work well enough to reach their next commit. */
+    MILD,
+    SLOW,
+    /** It cannot work at all, and so is excluded before the others. */
+    FAILING
+  }
 
   /** A link that carries this much is busy, and one that carries less while idle is slow. */
   static final long HEALTHY_BYTES_PER_SECOND = 20_000_000;

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.health;
 
 import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Finding;
+import com.bilwater.winnow.server.coordinator.health.ObservedWorker.Severity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -125,7 +126,8 @@ final class PathAssessment {
             findings.putIfAbsent(
                 worker,
                 new Finding(
-                    "%d of %d workers %s".formatted(failedCount, edges.size(), description), true));
+                    "%d of %d workers %s".formatted(failedCount, edges.size(), description),
+                    Severity.FAILING));
           }
         });
   }

@@ -180,14 +180,14 @@ final class DriverSupervisor {
   }
 
   /**
-   * A move discards the work since the last commit. So a driver on a host that is only slow moves
+   * A move discards the work since the last commit. So a driver on a host with a mild fault moves
    * at its next commit, unless that takes several times as long as the work that it would discard.
    */
   private boolean isMoveDue(WorkerInfo host, DriverState state) {
-    OptionalLong slowMillis = detector.getHealth().findSlowSinceMillis(host);
-    return slowMillis.isEmpty()
-        || environment.getTimeMillis() - slowMillis.getAsLong()
-            >= MOVE_DELAY_FACTOR * (slowMillis.getAsLong() - state.commitMillis);
+    OptionalLong faultMillis = detector.getHealth().findMildFaultMillis(host);
+    return faultMillis.isEmpty()
+        || environment.getTimeMillis() - faultMillis.getAsLong()
+            >= MOVE_DELAY_FACTOR * (faultMillis.getAsLong() - state.commitMillis);
   }
 
   /** Returns false if no driver slot is free. */

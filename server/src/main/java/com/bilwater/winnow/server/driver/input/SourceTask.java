@@ -153,11 +153,6 @@ public final class SourceTask extends Task {
   }
 
   @Override
-  protected boolean allowsRemoteReads() {
-    return stage.durable && !source.holders().isEmpty();
-  }
-
-  @Override
   protected TaskWork createWork(WorkerState worker) {
     return workFactory.apply(worker);
   }

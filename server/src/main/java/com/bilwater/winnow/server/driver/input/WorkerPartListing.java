@@ -177,10 +177,12 @@ final class WorkerPartListing {
     if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
       return late || !worker.isHealthy();
     }
-    // Without any copies, a worker that is up most likely has parts of its own.
+    // Without any copies, a worker that is up most likely has parts of its own. But a degraded one
+    // may hold the only other copy of a small input.
+    boolean likelyRedundant = table.hasCopies() || (worker.isDegraded() && !table.isEmpty());
     return purpose == ListingPurpose.LOAD
         && context.assignment.spec().minRecords() > 0
-        && (worker.isDown() || (late && table.hasCopies()));
+        && (worker.isDown() || (late && likelyRedundant));
   }
 
   private boolean isProvenRedundant(WorkerState worker) {

@@ -106,6 +106,10 @@ final class WorkerPartTable {
     return hasCopies;
   }
 
+  boolean isEmpty() {
+    return partsByKey.isEmpty();
+  }
+
   /** Returns a digest of the key and size of every part. */
   String getSha256() {
     if (cachedSha256 == null) {

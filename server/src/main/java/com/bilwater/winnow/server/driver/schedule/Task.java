@@ -126,11 +126,6 @@ public abstract class Task {
   /** Returns the only workers that can run the task, or an empty list if any can. */
   public abstract List<WorkerState> getRequiredWorkers();
 
-  /** Returns whether any worker can run it all the same, by reading from a required worker. */
-  protected boolean allowsRemoteReads() {
-    return false;
-  }
-
   /** Returns whether {@code worker} has shown that it cannot run the task. */
   protected boolean isExcluded(WorkerState worker) {
     return false;

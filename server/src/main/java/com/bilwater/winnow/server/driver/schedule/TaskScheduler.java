@@ -41,7 +41,6 @@ public final class TaskScheduler {
   private final SpeculationPolicy speculation;
   private final ShuffleReplication shuffleReplication;
   private final AttemptDispatcher dispatcher;
-  private final RemoteLoadPolicy remoteLoads;
   private final WorkerMap<WorkerLoad> loads = new WorkerMap<>(WorkerLoad::new);
   private final Set<Task> activeTasks = new LinkedHashSet<>();
   private final WaitingTasks waitingTasks = new WaitingTasks();
@@ -66,7 +65,6 @@ public final class TaskScheduler {
     shuffleReplication = new ShuffleReplication(context, storage);
     speculation =
         new SpeculationPolicy(context, workers, loads, selector, attempts, shuffleReplication);
-    remoteLoads = new RemoteLoadPolicy(workers, waitingTasks, startedTasks);
     dispatcher = new AttemptDispatcher(context, workers, storage, loads, this::applyStatus);
   }
 
@@ -187,7 +185,6 @@ public final class TaskScheduler {
     long now = context.getTimeMillis();
     attempts.expireAttempts(now);
     selector.startPass();
-    remoteLoads.startPass();
     speculation.checkInputs(startedTasks);
     blockedRecords = Long.MAX_VALUE;
     for (Task task : List.copyOf(startedTasks)) {
@@ -235,18 +232,11 @@ public final class TaskScheduler {
     } else if (!unrestricted
         || task.getResources(placement.getCap()).bufferedRecords() < blockedRecords) {
       List<WorkerState> freeWorkers = selector.findFreeWorkers(task, true);
-      boolean remote = freeWorkers.isEmpty() && remoteLoads.isRemoteLoadDue(task);
-      if (remote) {
-        freeWorkers = selector.findRemoteReaders(task);
-      }
       if (freeWorkers.isEmpty()) {
         blockedRecords =
             unrestricted ? task.getResources(placement.getCap()).bufferedRecords() : blockedRecords;
         reportMissingWorkers(task);
       } else if (attempts.launchAttempt(task, freeWorkers)) {
-        if (remote) {
-          remoteLoads.recordRemoteLoad(task);
-        }
         if (task.launched) {
           context.countRerun(false);
         } else {

@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -23,13 +22,6 @@ final class WaitingTasks {
         .computeIfAbsent(
             new QueueKey(task.stage, task.getRequiredWorkers()), _ -> new ArrayDeque<>(1))
         .add(task);
-  }
-
-  /** Passes on the first task and the length of each queue. */
-  void forEachQueue(ObjIntConsumer<Task> consumer) {
-    queues.values().stream()
-        .filter(queue -> !queue.isEmpty())
-        .forEach(queue -> consumer.accept(queue.getFirst(), queue.size()));
   }
 
   int countQueues() {

@@ -273,16 +273,6 @@ final class WorkerSelector {
     return scanWorkers(task, allowSuspect);
   }
 
-  /** Returns the best free workers that could read the input of {@code task} from its holders. */
-  List<WorkerState> findRemoteReaders(Task task) {
-    return findLeastLoadedWorkers(task).stream()
-        .filter(
-            worker ->
-                task.getRequiredWorkers().stream()
-                    .allMatch(holder -> workers.isReachable(worker, holder)))
-        .toList();
-  }
-
   private List<WorkerState> findLeastLoadedWorkers(Task task) {
     boolean prefetching = placement.canExtendPrefetch(task.cappedInputRecords);
     Queue<Candidate> freeCandidates =
