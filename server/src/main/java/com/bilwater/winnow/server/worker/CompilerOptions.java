@@ -19,6 +19,8 @@ final class CompilerOptions {
           "com.bilwater.winnow.core.codec.*",
           "java.util.concurrent.*",
           "java.util.stream.*",
+          "java.util.Spliterators*",
+          "java.util.TreeMap*",
           "java.lang.invoke.MethodType*",
           "sun.nio.ch.*",
           "org.bouncycastle.tls.*",
@@ -68,8 +70,8 @@ final class CompilerOptions {
           // Each notification matches the method against every CompileCommand.
           "-XX:Tier3InvokeNotifyFreqLog=13",
           "-XX:Tier4MinInvocationThreshold=2",
-          "-XX:Tier4InvocationThreshold=20000",
-          "-XX:Tier4CompileThreshold=20000",
+          "-XX:Tier4InvocationThreshold=40000",
+          "-XX:Tier4CompileThreshold=100000",
           "-XX:Tier4BackEdgeThreshold=4000000");
 
   /**
@@ -103,19 +105,28 @@ final class CompilerOptions {
   /** Callers of kernels. C2 takes 10 to 60 ms for each during a night, and saves less. */
   private static final List<String> C1_ONLY_METHODS =
       List.of(
-          "CenterGrid::findNearest",
-          "CenterRuns::readRuns",
+          "AssignTask::assignRows",
+          "CachedSearch::searchBatch",
+          "CandidatePositions::create",
+          "CellBounds::computeBounds",
           "CellTotals::writeShuffle",
+          "CenterGrid::findNearest",
+          "CenterIndex$Search::findNearest",
+          "CenterRuns::readRuns",
           "CentralCube::create",
           "DenseSearch::findNearest",
           "DenseSearch::searchMatrix",
           "ExactSum::computeSum",
           "InputStatisticsCollector::addBatch",
+          "LloydTask::runTask",
           "PageEncoder::encodePage",
           "PageEncoder::getMaxByteCount",
+          "PageFormat::isValidPage",
           "PointReader::collectRows",
+          "PointReader::readBatch",
           "RecordDigest::hashBatch",
-          "RecordScanner::scanRecords");
+          "RecordScanner::scanRecords",
+          "WindowCostModel::chooseSchedule");
 
   private static final double PER_MESSAGE_THRESHOLD_SCALE = 0.01;
 
