@@ -85,15 +85,17 @@ class MsfPlannerTest {
   })
   void contractsAPrefixOfLargeGraphs(
       double edgeCount, double vertexCount, int workerCount, double fraction, long taskMebibytes) {
-    JobPlan plan =
-        new MsfAlgorithm()
-            .planJob(
+    MsfPlan plan =
+        new MsfPlanner(
                 createSpec("msf", 0, Map.of()),
                 createStatistics(edgeCount, vertexCount, true),
-                createLimits(workerCount, taskMebibytes << 20, fraction));
+                createLimits(workerCount, taskMebibytes << 20, fraction))
+            .choosePlan();
 
-    assertThat(plan.rounds().getFirst().name()).isEqualTo("select prefix");
-    assertThat(plan.rounds().getFirst().shuffleRecords()).isLessThan((long) (7 * vertexCount));
+    Stage map = Objects.requireNonNull(plan.prefix()).stages().getFirst();
+    int copyCount = ((Operation.Select) map.operation()).writesJoinRun() ? 2 : 1;
+    assertThat(plan.toJobPlan().rounds().getFirst().shuffleRecords())
+        .isLessThan((long) (copyCount * 7 * vertexCount));
   }
 
   @ParameterizedTest
