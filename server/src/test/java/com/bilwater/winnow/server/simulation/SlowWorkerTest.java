@@ -77,6 +77,32 @@ class SlowWorkerTest extends ScriptedScenario {
   }
 
   @Test
+  void sendsNoInputReplicaToTheOtherHolderOfADegradedWorkersParts() {
+    startCluster(8, 1, LARGE_DISK_BYTES);
+    SimulatedHealth health = cluster.getWorker("worker-0").health;
+    WorkerFault.SLOW_LINK.injectInto(health);
+    loop.advanceTime(15_000);
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 80_000_000, 80, 8);
+    for (int index = 0; index < 80; index++) {
+      input.setHolders(index, List.of("worker-" + index % 4, "worker-" + (4 + index % 4)));
+    }
+    job = cluster.submitJob(new JobShape(1, 8, 1, 1, false, 8), input, 1, 0);
+    waitForAcceptance();
+
+    assertThat(sentMessages)
+        .filteredOn(
+            sent ->
+                sent.message() instanceof TaskMessage.StoreOutput
+                    && !sent.source().equals(sent.target()))
+        .extracting(SentMessage::target)
+        .contains("worker-5")
+        .doesNotContain("worker-0", "worker-4");
+    health.removeFaults();
+    assertJobSucceeds();
+  }
+
+  @Test
   void replacesRepairCopiesThatTheirTargetsNeverConfirm() {
     startCluster(8, 1, LARGE_DISK_BYTES);
     delayTasks(_ -> true, 50_000);

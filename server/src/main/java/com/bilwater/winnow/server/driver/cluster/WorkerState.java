@@ -31,6 +31,7 @@ public final class WorkerState {
   /** Whether it is degraded while the job can do without it. */
   private boolean excluded;
 
+  private boolean overloaded;
   private long lastHealthyMillis;
 
   /** When the unanswered attempt update was sent, or -1. */
@@ -135,6 +136,15 @@ public final class WorkerState {
   /** Returns whether a copy or fsync on it should not be relied on. */
   public boolean isStoringSlowly(long nowMillis) {
     return !isHealthy() || disk.isSlow(nowMillis);
+  }
+
+  /** Returns whether it loads far more of the job's input than the other workers. */
+  public boolean isOverloaded() {
+    return overloaded;
+  }
+
+  public void setOverloaded(boolean overloaded) {
+    this.overloaded = overloaded;
   }
 
   /** Records whether a call was answered. After a missed reply its blocks must be listed again. */

@@ -44,6 +44,8 @@ final class WorkerPartListing {
   /** The other holders of a skipped worker's parts load twice as much, which takes far longer. */
   private static final int COMPARISON_WAIT_FACTOR = 3;
 
+  private static final int DEGRADED_WAIT_DIVISOR = 4;
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
@@ -142,10 +144,9 @@ final class WorkerPartListing {
           Math.max(MIN_WAIT_MILLIS, 2 * elapsedMillis)
               * (comparison == null ? 1 : COMPARISON_WAIT_FACTOR);
     }
-    boolean overdue = elapsedMillis > stepTimeoutMillis;
     boolean skippable = true;
     for (Task task : pendingTasks) {
-      if (!canSkipWorker(task, overdue)) {
+      if (!canSkipWorker(task, elapsedMillis)) {
         reportPendingTask(task);
         skippable = false;
       }
@@ -166,14 +167,20 @@ final class WorkerPartListing {
     return true;
   }
 
-  private boolean canSkipWorker(Task task, boolean overdue) {
+  private boolean canSkipWorker(Task task, long elapsedMillis) {
     WorkerState worker = CopyComparison.getHolder(task);
     if (task.getFailure() != null && !SourceAccess.isAccessFailure(task.getFailure().code())) {
       return false;
     }
     // The copies of a healthy worker are alternative sources, so it is awaited for a while.
+    long degradedTimeoutMillis =
+        comparison == null ? stepTimeoutMillis / DEGRADED_WAIT_DIVISOR : -1;
     boolean late =
-        overdue || task.getFailure() != null || (comparison != null && worker.isDegraded());
+        task.getFailure() != null
+            || elapsedMillis
+                > (worker.isDegraded() && table.hasCopies()
+                    ? degradedTimeoutMillis
+                    : stepTimeoutMillis);
     if (isProvenRedundant(worker) || purpose == ListingPurpose.RELOAD) {
       return late || !worker.isHealthy();
     }

@@ -28,11 +28,12 @@ public final class Placement {
   /** About as many records as a reader's buffer holds. */
   private static final long MAX_PREFETCH_RECORDS = 1 << 18;
 
-  private static final int SAME_RACK_PENALTY = 1;
-  private static final int SLOW_PENALTY = 2;
-  private static final int FAILING_DISK_PENALTY = 4;
-  private static final int FULL_DISK_PENALTY = 5;
-  private static final int UNREACHABLE_PENALTY = 6;
+  private static final int OVERLOAD_PENALTY = 1;
+  private static final int SAME_RACK_PENALTY = 2;
+  private static final int SLOW_PENALTY = 4;
+  private static final int FAILING_DISK_PENALTY = 8;
+  private static final int FULL_DISK_PENALTY = 9;
+  private static final int UNREACHABLE_PENALTY = 10;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -232,6 +233,7 @@ public final class Placement {
       return worker.disk.isFull() ? FULL_DISK_PENALTY : FAILING_DISK_PENALTY;
     }
     return (worker.isStoringSlowly(context.getTimeMillis()) ? SLOW_PENALTY : 0)
+        + (worker.isOverloaded() ? OVERLOAD_PENALTY : 0)
         + (workers.hasSeveralRacks() && isOnlyRack(worker, replicas) ? SAME_RACK_PENALTY : 0);
   }
 

@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.InputReloader;
+import com.bilwater.winnow.server.driver.input.LoadBalance;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
 import com.bilwater.winnow.server.driver.input.Upload;
@@ -54,6 +55,7 @@ public final class LoadPhase implements Phase {
   private @Nullable SourceLocator completeLocator;
 
   private @Nullable Stage loadStage;
+  private @Nullable LoadBalance balance;
   private @Nullable InputStatisticsCollector collector;
   private @Nullable Acceptance acceptance;
   private @Nullable DiskReservation reservation;
@@ -115,6 +117,7 @@ public final class LoadPhase implements Phase {
     sideLoader = null;
     completeLocator = null;
     loadStage = null;
+    balance = null;
     acceptance = null;
     reservation = null;
     loadAdmitted = false;
@@ -214,6 +217,9 @@ public final class LoadPhase implements Phase {
       if (admitLoad() && prepared && prepareSideInput()) {
         startLoad();
       }
+      if (balance != null) {
+        balance.markOverloadedWorkers();
+      }
       return loadStage != null && loadStage.checkFinished() ? loadStage : null;
     } catch (WinnowException failure) {
       boolean sideSwitched = sideLoader != null && sideLoader.switchToUpload(failure.getCode());
@@ -224,6 +230,7 @@ public final class LoadPhase implements Phase {
         loadStage.tasks.forEach(scheduler::withdrawTask);
         loadStage.getBlocks(_ -> true).forEach(storage.blocks::retireBlock);
         loadStage = null;
+        balance = null;
       }
       return null;
     }
@@ -280,6 +287,7 @@ public final class LoadPhase implements Phase {
         mainLoader.getUpload() == null
             && inputBytes >= MIN_DEFERRED_BYTES_PER_SLOT * workers.getClusterLimits().slotCount());
     scheduler.setInputBytes(inputBytes);
+    balance = new LoadBalance(workers, stage);
     scheduler.submitStage(stage);
     loadStage = stage;
   }
