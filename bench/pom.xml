@@ -39,6 +39,7 @@
         <configuration>
           <!-- Each class runs its own cluster, so one per 8 cores. -->
           <forkCount>0.125C</forkCount>
+          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
         </configuration>
         <executions>
           <execution>
