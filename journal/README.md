@@ -50,6 +50,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [msf-kernels](msf-kernels.md) | Cache misses in the union-find kernels |
 | [msf-contraction](msf-contraction.md) | Contracting a weight prefix, and splitting the last merge |
 | [msf-parallel-merges](msf-parallel-merges.md) | Merges and the filter scan on all cores |
+| [msf-range-tasks](msf-range-tasks.md) | Profiles of the range tasks and the filter scan on real machines |
 
 ## Matchings
 

@@ -1,0 +1,63 @@
+# Forests: what the range tasks and the filter scan wait for
+
+## Problem
+
+In the production night the reduce stage of `select prefix` took 23 s and `filter` 9 s (production-night.md), and no profile of either existed.
+
+## Method
+
+Sixteen machines of 3 cores solved 3B edges on 125M vertices, with a forced prefix of 3n in 8 ranges. A range task and a filter scan then have their
+production size. Each machine selects and serves ten times as many prefix edges as in production, so the stage times are not production's.
+`perf record` sampled every machine, once, at 0bafcebe. Local figures are from a machine whose cores were oversubscribed, so only CPU times are quoted.
+
+## Roofline
+
+Nanoseconds per random access in a C++ loop that overlaps its misses, with huge pages, on the development machine:
+
+| Table | 4 MB | 16 MB | 64 MB | 512 MB |
+|---|---|---|---|---|
+| Load | 2.1 | 4.2-5.1 | 9-10 | 12-14 |
+| Load, then compare-and-set | 5-7 | 8-10 | 13-16 | 15-18 |
+
+On the 3-core machines a lookup in a bitmap of 16 MB took 14 to 19 ns, as long as one in the table. They share their last-level cache with other
+machines, so only a core's own cache is reliable. The highest range makes about 3.5n table accesses, 4n bitmap lookups and 1.2n atomic operations, which is
+about 16 CPU-s at these rates (derived). It used 22 CPU-s in user mode, and about 9 more for receiving 1.9 GB.
+
+## Findings and changes
+
+| Finding | Change | Its gain alone |
+|---|---|---|
+| Only large jobs ran `ConcurrentUnionFind`. It was deoptimized four times, and threads that share profiled code contend for its counters: 2,600 ns per edge instead of 110 | `ConcurrentLinker`: loops without data-dependent branches, which single threads use too | With the next row |
+| No warm-up job had a multithreaded task | `ParallelWarmUpAlgorithm` | The first 16M-vertex forest of a cluster computed for 1.5 s after its load, against 3.2-4.7 s in four earlier clusters. The second took 1.1 s |
+| Reservations took 14.8 of the lowest range's 27 CPU-s, or 87 ns each. A block's roots had left the TLB, and atomic operations do not overlap misses | Load 256 roots, then reserve them | 1,546 to 433 samples locally |
+| Bitmap lookups took 5.3-7.0 of a filter scan's 8-11 CPU-s | A summary of one bit per 8 ids | SUMMARY_GAIN |
+| Threads could not use the giant component's bitmap, so every edge read the table, and labelling searched a root for every vertex | A shared bitmap, refreshed in shared sweeps | Joining 3n edges on 125M vertices: 25.3 against 27.9 CPU-s side by side. Labels take 0.16 s |
+| The lowest range was the slowest: 3.1 s against 2.2-2.6 s on 16 one-core workers, because nearly all of its edges enter the forest | `RangeModel` charges links and other edges separately | On 2 workers of 8 cores: 1.04 and 0.80 s before, 0.72 and 0.83 s after |
+| 480 runs on 160 machines | One select task per worker | Not measured alone |
+| Bitmap words and labels shared pages of 32-bit values | A group with few other vertices lists them | 4.4 to 2.1 MiB of broadcast at 16M vertices |
+| For its first 8 s, a range task got a fifth of its machine. Replication of the input has a higher priority, and takes about 25 CPU-s | None here; see production-night.md | |
+
+`RangeModel`'s rates come from the four ranges on one-core workers: 226 ns to merge and write a link, 110 for another edge, 84 to join a link. Joining
+another edge takes 52 ns between n and 2n, and 30 to 35 after that.
+
+## What did not work
+
+- **Wrong guess: that the shared bitmap would cut the joins to a third.** It removes over half of the table accesses, but each bitmap lookup misses too,
+  and the first n edges, which form the giant component, take 60% of the time either way.
+- **Sweeping whenever the missed edges had cost as much as a sweep** tripled the scan of a grid with 50 copies of each edge, whose rejected edges lie in small
+  components. A sweep that adds few members now doubles the interval.
+- **Plain stores instead of compare-and-set,** as an upper bound for any scheme that verifies its links afterwards, saved 6 to 13% with 3 threads.
+- **Join runs sorted in buckets of 2M edges** instead of 65,536 halved the bitmap lookups of one endpoint, and changed the total by less than the noise.
+- **Batches of 64 or 128 edges** instead of 512 gained nothing.
+- **A prefix of 2n** shortened round 1 from 31.1 to 24.5 s and lengthened `filter` from 6.2 to 11.8 s on the 16 machines, in one run each, of which the second had
+  warmer code. On 160 machines its merges would read ten times as many edges.
+
+## Not built
+
+These are estimates from the rates above.
+
+- **A second prefix** from the edges that the select tasks already write, up to 5.25n. The filter's lookups would stay in the cache and one merge would follow,
+  which saves about 5 s, but its own broadcast, scan and merge cost about 3 s.
+- **Boruvka steps** need two rounds each, one to resolve the hooks and one to relabel. One round is free under the limit of 6, because the fallback takes four.
+- **More ranges.** With 160 runs, 8 ranges are within a tenth of the time that the highest needs for its joins alone, and each further one is another chance of a slow machine.
+- **Selecting during loading.** The ranges cannot start before the slowest machine has loaded, and their machines then have no idle core until the input is replicated.
