@@ -3,14 +3,12 @@ package com.bilwater.winnow.algorithms.msf;
 import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
 import com.bilwater.winnow.core.round.Run;
-import com.bilwater.winnow.core.round.TaskContext;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -20,14 +18,16 @@ import java.util.List;
  * warm-up compiles the multithreaded tasks. Threads that share uncompiled code contend for its
  * profile counters; see journal/msf-range-tasks.md. It is no job type of a cluster.
  */
-public final class ParallelWarmUpAlgorithm implements Algorithm {
+public final class ParallelWarmUpAlgorithm extends DelegatingAlgorithm {
   public static final String TYPE = "parallel-msf";
 
   private static final int THREAD_COUNT = 2;
   private static final int RANGE_COUNT = 2;
 
-  private final MsfAlgorithm forest =
-      new MsfAlgorithm(ParallelWarmUpAlgorithm::choosePlan, ParallelWarmUpAlgorithm::choosePass);
+  public ParallelWarmUpAlgorithm() {
+    super(
+        new MsfAlgorithm(ParallelWarmUpAlgorithm::choosePlan, ParallelWarmUpAlgorithm::choosePass));
+  }
 
   private static MsfPlan choosePlan(MsfPlanner planner) {
     MsfPlan plan =
@@ -73,23 +73,8 @@ public final class ParallelWarmUpAlgorithm implements Algorithm {
   }
 
   @Override
-  public int getVersion() {
-    return forest.getVersion();
-  }
-
-  @Override
-  public InputShape getInputShape() {
-    return forest.getInputShape();
-  }
-
-  @Override
-  public void validateSpec(JobSpec spec) {
-    forest.validateSpec(spec);
-  }
-
-  @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-    return forest.planJob(spec, statistics, addCores(limits));
+    return super.planJob(spec, statistics, addCores(limits));
   }
 
   @Override
@@ -99,11 +84,6 @@ public final class ParallelWarmUpAlgorithm implements Algorithm {
       ClusterLimits limits,
       List<Run> input,
       List<Run> sideInput) {
-    return forest.createProgram(spec, statistics, addCores(limits), input, sideInput);
-  }
-
-  @Override
-  public byte[] runTask(byte[] arguments, TaskContext context) {
-    return forest.runTask(arguments, context);
+    return super.createProgram(spec, statistics, addCores(limits), input, sideInput);
   }
 }

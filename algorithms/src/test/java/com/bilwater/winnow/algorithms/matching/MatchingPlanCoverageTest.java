@@ -18,14 +18,11 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
-import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.round.Algorithm;
-import com.bilwater.winnow.core.round.JobProgram;
-import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.EnumSet;
@@ -77,48 +74,14 @@ class MatchingPlanCoverageTest {
   }
 
   /** Records the features of each task, and checks the distinct edges that it reads. */
-  private final class ObservedAlgorithm implements Algorithm {
+  private final class ObservedAlgorithm extends DelegatingAlgorithm {
     private final ClusterLimits limits;
     private boolean speculated;
     private boolean abandoned;
 
     ObservedAlgorithm(ClusterLimits limits) {
+      super(ALGORITHM);
       this.limits = limits;
-    }
-
-    @Override
-    public String getType() {
-      return ALGORITHM.getType();
-    }
-
-    @Override
-    public int getVersion() {
-      return ALGORITHM.getVersion();
-    }
-
-    @Override
-    public InputShape getInputShape() {
-      return ALGORITHM.getInputShape();
-    }
-
-    @Override
-    public void validateSpec(JobSpec spec) {
-      ALGORITHM.validateSpec(spec);
-    }
-
-    @Override
-    public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits cluster) {
-      return ALGORITHM.planJob(spec, statistics, cluster);
-    }
-
-    @Override
-    public JobProgram createProgram(
-        JobSpec spec,
-        InputStatistics statistics,
-        ClusterLimits cluster,
-        List<Run> input,
-        List<Run> sideInput) {
-      return ALGORITHM.createProgram(spec, statistics, cluster, input, sideInput);
     }
 
     @Override

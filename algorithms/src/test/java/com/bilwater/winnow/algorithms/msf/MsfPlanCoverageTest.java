@@ -14,12 +14,10 @@ import com.bilwater.winnow.algorithms.testing.InProcessEngine;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
-import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.Algorithm;
-import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
@@ -49,40 +47,12 @@ class MsfPlanCoverageTest {
   private static final int JOB_COUNT = Integer.getInteger("winnow.msf.jobs", 48);
 
   /** Records the tasks that a job runs. */
-  private record RecordingAlgorithm(Algorithm algorithm, List<MsfTask> tasks) implements Algorithm {
-    @Override
-    public String getType() {
-      return algorithm.getType();
-    }
+  static final class RecordingAlgorithm extends DelegatingAlgorithm {
+    private final List<MsfTask> tasks;
 
-    @Override
-    public int getVersion() {
-      return algorithm.getVersion();
-    }
-
-    @Override
-    public InputShape getInputShape() {
-      return algorithm.getInputShape();
-    }
-
-    @Override
-    public void validateSpec(JobSpec spec) {
-      algorithm.validateSpec(spec);
-    }
-
-    @Override
-    public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-      return algorithm.planJob(spec, statistics, limits);
-    }
-
-    @Override
-    public JobProgram createProgram(
-        JobSpec spec,
-        InputStatistics statistics,
-        ClusterLimits limits,
-        List<Run> input,
-        List<Run> sideInput) {
-      return algorithm.createProgram(spec, statistics, limits, input, sideInput);
+    RecordingAlgorithm(Algorithm algorithm, List<MsfTask> tasks) {
+      super(algorithm);
+      this.tasks = tasks;
     }
 
     @Override
@@ -90,7 +60,7 @@ class MsfPlanCoverageTest {
       if (RecordCodec.decode(ForestJobTask.class, arguments) instanceof MsfTask task) {
         tasks.add(task);
       }
-      return algorithm.runTask(arguments, context);
+      return super.runTask(arguments, context);
     }
   }
 

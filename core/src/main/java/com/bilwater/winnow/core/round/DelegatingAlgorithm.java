@@ -1,0 +1,80 @@
+package com.bilwater.winnow.core.round;
+
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WeightLimits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An algorithm that passes every call to another, for subclasses that change a few of them. */
+public abstract class DelegatingAlgorithm implements Algorithm {
+  private final Algorithm delegate;
+
+  protected DelegatingAlgorithm(Algorithm delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public String getType() {
+    return delegate.getType();
+  }
+
+  @Override
+  public int getVersion() {
+    return delegate.getVersion();
+  }
+
+  @Override
+  public InputShape getInputShape() {
+    return delegate.getInputShape();
+  }
+
+  @Override
+  public List<Parameter> getParameters() {
+    return delegate.getParameters();
+  }
+
+  @Override
+  public List<String> listExtraTables(JobSpec spec) {
+    return delegate.listExtraTables(spec);
+  }
+
+  @Override
+  public boolean needsUnseededVertexCount() {
+    return delegate.needsUnseededVertexCount();
+  }
+
+  @Override
+  public @Nullable WeightLimits getWeightLimits(JobSpec spec, InputSchema schema) {
+    return delegate.getWeightLimits(spec, schema);
+  }
+
+  @Override
+  public void validateSpec(JobSpec spec) {
+    delegate.validateSpec(spec);
+  }
+
+  @Override
+  public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    return delegate.planJob(spec, statistics, limits);
+  }
+
+  @Override
+  public JobProgram createProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput) {
+    return delegate.createProgram(spec, statistics, limits, input, sideInput);
+  }
+
+  @Override
+  public byte[] runTask(byte[] arguments, TaskContext context) {
+    return delegate.runTask(arguments, context);
+  }
+}
