@@ -34,6 +34,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [input-detection](input-detection.md) | Detecting delimiters, headers and comments without dropping a record |
 | [column-roles](column-roles.md) | Assigning a role to a column only on positive evidence |
 | [invalid-rows](invalid-rows.md) | Skipping invalid rows in one filter after the readers |
+| [extra-tables](extra-tables.md) | Components beside the last merge, row ids, and declared parameters |
 | [csv-scanner](csv-scanner.md) | The speed of the CSV scanner, with exact rounding |
 | [input-libraries](input-libraries.md) | Parquet, compression and S3 within a 256 MiB worker |
 | [wide-parquet](wide-parquet.md) | Parquet files with many columns, on disks and on S3 |
