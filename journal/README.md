@@ -66,6 +66,8 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 |---|---|
 | [vertex-names](vertex-names.md) | Mapping names to 64-bit ids without merging two |
 | [string-ids-at-load](string-ids-at-load.md) | Converting IPv4 addresses and names to integers during loading |
+| [string-id-kernels](string-id-kernels.md) | Decoding, caching and formatting string ids in batches |
+| [input-paths](input-paths.md) | The time of each input format, of uploads and of both clients |
 
 ## k-means
 

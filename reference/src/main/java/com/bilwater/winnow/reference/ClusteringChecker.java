@@ -260,16 +260,36 @@ public final class ClusteringChecker implements Checker {
       Arrays.setAll(columns, batch::getDoubles);
       for (int firstRow = 0; firstRow < batch.getRowCount(); firstRow += PointBatch.CAPACITY) {
         points.size = Math.min(PointBatch.CAPACITY, batch.getRowCount() - firstRow);
-        for (int row = 0; row < points.size; row++) {
-          convertPoint(columns, firstRow + row, point);
+        if (schema.geographic()) {
+          convertLocations(firstRow);
+        } else {
           for (int axis = 0; axis < point.length; axis++) {
-            points.columns[axis][row] = point[axis];
+            System.arraycopy(columns[axis], firstRow, points.columns[axis], 0, points.size);
+            scaleValues(points.columns[axis], points.size);
           }
         }
         filter.findNearestCenters(points);
         assignPoints(firstRow);
       }
       recordCount += batch.getRowCount();
+    }
+
+    private void convertLocations(int firstRow) {
+      double[] latitudes = columns[0];
+      double[] longitudes = columns[1];
+      for (int row = 0; row < points.size; row++) {
+        EarthCoordinates.convertToCartesian(
+            latitudes[firstRow + row], longitudes[firstRow + row], point);
+        points.columns[0][row] = point[0];
+        points.columns[1][row] = point[1];
+        points.columns[2][row] = point[2];
+      }
+    }
+
+    private void scaleValues(double[] values, int count) {
+      for (int row = 0; row < count; row++) {
+        values[row] *= scale;
+      }
     }
 
     private void assignPoints(int firstRow) {
