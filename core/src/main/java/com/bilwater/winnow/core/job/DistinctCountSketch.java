@@ -3,6 +3,10 @@ package com.bilwater.winnow.core.job;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.hash.Hashing;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
 
 /**
  * A HyperLogLog sketch of 2^14 registers with Ertl's improved estimator, which needs no bias table.
@@ -15,7 +19,7 @@ import java.nio.ByteBuffer;
 final class DistinctCountSketch {
   private static final int INDEX_BITS = 14;
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
-  private static final int SPARSE_ENTRY_BYTES = Short.BYTES + 1;
+  private static final int MAX_SPARSE_REGISTERS = 512;
   private static final long HASH_PURPOSE = 2000;
   private static final long UNSEEDED_HASH_KEY = 0x5be0cd19137e2179L;
   private static final int HASH_GROUP_SIZE = 512;
@@ -78,38 +82,63 @@ final class DistinctCountSketch {
     }
   }
 
-  /** Encodes the count of nonzero registers, then those registers or, if shorter, all registers. */
+  /**
+   * Encodes the count of nonzero registers, then those registers if they are few, and otherwise all
+   * registers with a Huffman code, which takes about 3 bits each. A driver receives a state from
+   * every worker at once.
+   */
   byte[] encodeState() {
     int usedCount = 0;
     for (byte rank : registers) {
       usedCount += Integer.signum(rank);
     }
-    ByteBuffer state =
-        ByteBuffer.allocate(Short.BYTES + Math.min(REGISTER_COUNT, usedCount * SPARSE_ENTRY_BYTES));
-    state.putShort((short) usedCount);
-    if (isDense(usedCount)) {
-      return state.put(registers).array();
-    }
-    for (int index = 0; state.hasRemaining(); index++) {
-      if (registers[index] != 0) {
-        state.putShort((short) index).put(registers[index]);
+    ByteBuffer state = ByteBuffer.allocate(2 * REGISTER_COUNT).putShort((short) usedCount);
+    if (usedCount > MAX_SPARSE_REGISTERS) {
+      try (Deflater deflater = new Deflater()) {
+        deflater.setStrategy(Deflater.HUFFMAN_ONLY);
+        deflater.setInput(registers);
+        deflater.finish();
+        while (!deflater.finished()) {
+          deflater.deflate(state);
+        }
+      }
+    } else {
+      for (int index = 0; index < REGISTER_COUNT; index++) {
+        if (registers[index] != 0) {
+          state.putShort((short) index).put(registers[index]);
+        }
       }
     }
-    return state.array();
+    return Arrays.copyOf(state.array(), state.position());
   }
 
   void mergeState(ByteBuffer state) {
     int usedCount = state.getShort();
-    boolean dense = isDense(usedCount);
-    int entryCount = dense ? REGISTER_COUNT : usedCount;
-    for (int entry = 0; entry < entryCount; entry++) {
-      int index = dense ? entry : state.getShort();
-      registers[index] = (byte) Math.max(registers[index], state.get());
+    if (usedCount > MAX_SPARSE_REGISTERS) {
+      byte[] ranks = inflateRegisters(state);
+      for (int index = 0; index < REGISTER_COUNT; index++) {
+        registers[index] = (byte) Math.max(registers[index], ranks[index]);
+      }
+    } else {
+      for (int entry = 0; entry < usedCount; entry++) {
+        int index = state.getShort();
+        registers[index] = (byte) Math.max(registers[index], state.get());
+      }
     }
   }
 
-  private static boolean isDense(int usedCount) {
-    return usedCount * SPARSE_ENTRY_BYTES >= REGISTER_COUNT;
+  private static byte[] inflateRegisters(ByteBuffer state) {
+    // The spare byte lets one call consume the end of the stream too.
+    byte[] ranks = new byte[REGISTER_COUNT + 1];
+    try (Inflater inflater = new Inflater()) {
+      inflater.setInput(state);
+      if (inflater.inflate(ranks) != REGISTER_COUNT || !inflater.finished()) {
+        throw new DataFormatException("Expected " + REGISTER_COUNT + " registers");
+      }
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("The state of a sketch is malformed", e);
+    }
+    return ranks;
   }
 
   long getUpperBound() {

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects {@link InputStatistics}. Merging is commutative and associative, so the result is
- * independent of how the input was split. The state takes 16 KiB per sketch plus 16 bytes per
+ * independent of how the input was split. The state takes up to 7 KiB per sketch plus 16 bytes per
  * FLOAT64 column. Not thread-safe.
  */
 public final class InputStatisticsCollector {
-  private static final byte STATE_VERSION = 2;
+  private static final byte STATE_VERSION = 3;
 
   private final InputSchema schema;
 
