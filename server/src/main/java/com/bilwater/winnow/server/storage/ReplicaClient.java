@@ -34,7 +34,13 @@ final class ReplicaClient {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaClient.class);
   private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(500);
   private static final Duration NORMAL_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration FINAL_TIMEOUT = Duration.ofSeconds(8);
+
+  /** In a large cluster, a peer that stops during a call is suspect only after the third pass. */
+  private static final List<Duration> TIMEOUTS =
+      List.of(FAILOVER_TIMEOUT, NORMAL_TIMEOUT, NORMAL_TIMEOUT, Duration.ofSeconds(8));
+
+  /** The passes in which a suspect peer is tried. */
+  private static final int SUSPECT_PASS_COUNT = 2;
 
   private final RpcClient<Message> rpcClient;
   private final PeerHealth peerHealth;
@@ -76,10 +82,11 @@ final class ReplicaClient {
         recordFailure(key, address, lastFailure);
       }
     }
-    for (Duration timeout : List.of(FAILOVER_TIMEOUT, NORMAL_TIMEOUT, FINAL_TIMEOUT)) {
+    for (int pass = 0; pass < TIMEOUTS.size(); pass++) {
+      Duration timeout = TIMEOUTS.get(pass);
       for (String address : peerHealth.sortByPenalty(candidates)) {
-        if ((timeout.equals(FAILOVER_TIMEOUT) && candidates.size() == 1)
-            || (timeout.equals(FINAL_TIMEOUT) && peerHealth.isSuspect(address))) {
+        if ((pass == 0 && candidates.size() == 1)
+            || (pass >= SUSPECT_PASS_COUNT && peerHealth.isSuspect(address))) {
           continue;
         }
         try {
