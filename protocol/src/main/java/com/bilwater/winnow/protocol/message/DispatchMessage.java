@@ -12,12 +12,8 @@ public sealed interface DispatchMessage extends Message {
   /** Several requests to one worker. The reply is a batch of their replies, in the same order. */
   record Batch(List<byte[]> messages) implements DispatchMessage {}
 
-  /**
-   * How a worker reaches the drivers of a host.
-   *
-   * @param hedgeMillis the time without a reply after which a call is also sent directly
-   */
-  record Route(String hostAddress, String dispatcherAddress, long hedgeMillis) {}
+  /** How a worker reaches the drivers of a host. */
+  record Route(String hostAddress, String dispatcherAddress) {}
 
   /** In a batch from a host: the dispatcher sends {@code call} to {@code address}. */
   record StartCall(long callId, String address, long timeoutMillis, DispatchedCall call)
@@ -34,6 +30,9 @@ public sealed interface DispatchMessage extends Message {
 
   /** In a batch to a host: the outcome of a {@link StartCall}. */
   record EndCall(long callId, byte[] reply) implements DispatchMessage {}
+
+  /** In a batch from a host. The reply is an acknowledgement if the call is still in progress. */
+  record CheckCall(long callId) implements DispatchMessage {}
 
   /** From a worker: the dispatcher adds {@code request} to its next batch for the host. */
   record CallDriver(String hostAddress, byte[] request) implements DispatchMessage {}

@@ -10,7 +10,8 @@ package com.bilwater.winnow.server.driver.cluster;
 public record RequestLimits(int storeCount, int updateCount) {
   private static final int MIN_STORE_COUNT = 256;
   private static final int UPDATES_PER_CORE = 96;
-  private static final int DISPATCH_FACTOR = 6;
+  private static final int DISPATCHED_UPDATE_FACTOR = 6;
+  private static final int DISPATCHED_STORE_FACTOR = 2;
 
   /** The heap per pending request, which covers its connection and the host's other drivers. */
   private static final long HEAP_BYTES_PER_REQUEST = 160 << 10;
@@ -30,7 +31,8 @@ public record RequestLimits(int storeCount, int updateCount) {
   /** Returns the limits for a cluster. A request through a dispatcher needs no connection. */
   public RequestLimits scaleToCluster(int workerCount) {
     return requiresDispatchers(workerCount)
-        ? new RequestLimits(DISPATCH_FACTOR * storeCount, DISPATCH_FACTOR * updateCount)
+        ? new RequestLimits(
+            DISPATCHED_STORE_FACTOR * storeCount, DISPATCHED_UPDATE_FACTOR * updateCount)
         : this;
   }
 

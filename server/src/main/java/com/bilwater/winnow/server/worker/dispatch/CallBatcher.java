@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallBatcher {
   /** Bounds the heap of the batches that a host receives at once. A larger request goes alone. */
-  static final int MAX_BATCH_BYTES = 64 << 10;
+  private static final int MAX_BATCH_BYTES = 32 << 10;
+
+  /** A larger request would delay the others of a dispatcher, and is sent directly. */
+  static final int MAX_DISPATCHED_BYTES = 256 << 10;
 
   /** A timeout closes the connection, so a short one adds handshakes to an overloaded host. */
   static final Duration TIMEOUT = Duration.ofSeconds(10);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -29,13 +30,12 @@ import java.util.function.Predicate;
  * of to every worker. See journal/dispatchers.md. Thread-safe.
  */
 public final class DispatchService implements AutoCloseable {
-  private static final long MIN_HEDGE_MILLIS = 1000;
-  private static final int HEDGE_LATENCY_FACTOR = 4;
+  /**
+   * Each direct call takes a handshake and heap, and an overloaded host suspects all dispatchers.
+   */
+  private static final int DIRECT_CALLS_PER_INTERVAL = 32;
 
-  /** A request with a long timeout, as for an fsync, is hedged after this share of it. */
-  private static final int HEDGE_TIMEOUT_DIVISOR = 20;
-
-  private static final int AVERAGED_CALL_COUNT = 64;
+  private static final long DIRECT_CALL_INTERVAL_MILLIS = 250;
 
   /** Well below the time for which a worker remembers an attempt, and above usual clock errors. */
   private static final long CALL_LIFETIME_MILLIS = 60_000;
@@ -47,6 +47,9 @@ public final class DispatchService implements AutoCloseable {
   private final DispatcherSelector selector;
   private final Map<Long, CompletableFuture<Message>> repliesByCallId = new ConcurrentHashMap<>();
 
+  /** The calls of hosts that this dispatcher has yet to report. */
+  private final Set<Long> forwardedCallIds = ConcurrentHashMap.newKeySet();
+
   /** Starts at random, so that a reply for an earlier process matches no call. */
   private final AtomicLong nextCallId = new AtomicLong(new SecureRandom().nextLong(1L << 62));
 
@@ -55,7 +58,8 @@ public final class DispatchService implements AutoCloseable {
           1,
           Thread.ofPlatform().daemon().name("dispatch-timer").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
-  private volatile double meanLatencyMillis;
+  private long intervalEndMillis = Long.MIN_VALUE;
+  private int directCallCount;
 
   /** Creates the service of the worker at {@code address}. */
   public DispatchService(
@@ -80,36 +84,28 @@ public final class DispatchService implements AutoCloseable {
       ClusterView view, WorkerInfo worker, Message request, Duration timeout) {
     String dispatcher = selector.selectDispatcher(view, worker);
     byte[] bytes = Message.encodeMessage(request);
-    if (dispatcher == null || bytes.length > CallBatcher.MAX_BATCH_BYTES) {
+    if (dispatcher == null || bytes.length > CallBatcher.MAX_DISPATCHED_BYTES) {
       return client.callAsync(worker.address(), request, timeout);
     }
-    long hedgeMillis =
-        Math.max(MIN_HEDGE_MILLIS, (long) (HEDGE_LATENCY_FACTOR * meanLatencyMillis));
     long callId = nextCallId.incrementAndGet();
     CompletableFuture<Message> dispatchedCall = new CompletableFuture<>();
     repliesByCallId.put(callId, dispatchedCall);
-    if (timeout.compareTo(CallBatcher.TIMEOUT) <= 0) {
-      long startMillis = MonotonicClock.getTimeMillis();
-      var _ = dispatchedCall.thenRun(() -> recordLatency(startMillis));
-    }
     Message start =
         new DispatchMessage.StartCall(
             callId,
             worker.address(),
             timeout.toMillis(),
             new DispatchMessage.DispatchedCall(
-                new DispatchMessage.Route(address, dispatcher, hedgeMillis),
+                new DispatchMessage.Route(address, dispatcher),
                 System.currentTimeMillis() + CALL_LIFETIME_MILLIS,
                 bytes));
     CompletableFuture<Message> acknowledgement =
         batcher.sendRequest(dispatcher, Message.encodeMessage(start));
     var _ = acknowledgement.exceptionally(failure -> failCall(dispatchedCall, failure));
     CompletableFuture<Message> reply =
-        new HedgedCall(
-                Math.max(hedgeMillis, timeout.toMillis() / HEDGE_TIMEOUT_DIVISOR),
-                () -> client.callAsync(worker.address(), Message.decodeMessage(bytes), timeout),
-                () -> selector.recordFault(dispatcher))
-            .awaitReply(dispatchedCall, timer);
+        new FallbackCall(
+                new WorkerPaths(callId, dispatcher, worker.address(), bytes), timer, timeout)
+            .awaitReply(dispatchedCall);
     var _ =
         reply.whenComplete(
             (_, _) -> {
@@ -125,10 +121,49 @@ public final class DispatchService implements AutoCloseable {
     return new Message.Ack();
   }
 
-  /** Only slow dispatchers that still answer first can raise the hedge delay. */
-  private synchronized void recordLatency(long startMillis) {
-    long latencyMillis = Math.min(MonotonicClock.getTimeMillis() - startMillis, MIN_HEDGE_MILLIS);
-    meanLatencyMillis += (latencyMillis - meanLatencyMillis) / AVERAGED_CALL_COUNT;
+  private final class WorkerPaths implements FallbackCall.Paths {
+    private final long callId;
+    private final String dispatcherAddress;
+    private final String workerAddress;
+    private final byte[] request;
+
+    WorkerPaths(long callId, String dispatcherAddress, String workerAddress, byte[] request) {
+      this.callId = callId;
+      this.dispatcherAddress = dispatcherAddress;
+      this.workerAddress = workerAddress;
+      this.request = request;
+    }
+
+    @Override
+    public CompletableFuture<Message> probeDispatcher() {
+      return batcher.sendRequest(
+          dispatcherAddress, Message.encodeMessage(new DispatchMessage.CheckCall(callId)));
+    }
+
+    @Override
+    public long tryStartDirectCall() {
+      return countDirectCall();
+    }
+
+    @Override
+    public CompletableFuture<Message> callDirectly(Duration timeout) {
+      return client.callAsync(workerAddress, Message.decodeMessage(request), timeout);
+    }
+
+    @Override
+    public void recordDispatcherFault() {
+      selector.recordFault(dispatcherAddress);
+    }
+  }
+
+  /** Returns 0 if the current interval allows another direct call, and otherwise its rest. */
+  private synchronized long countDirectCall() {
+    long nowMillis = MonotonicClock.getTimeMillis();
+    if (nowMillis >= intervalEndMillis) {
+      intervalEndMillis = nowMillis + DIRECT_CALL_INTERVAL_MILLIS;
+      directCallCount = 0;
+    }
+    return directCallCount++ < DIRECT_CALLS_PER_INTERVAL ? 0 : intervalEndMillis - nowMillis;
   }
 
   /**
@@ -175,6 +210,11 @@ public final class DispatchService implements AutoCloseable {
       Message request, Function<Message, Future<Message>> localHandler) {
     switch (request) {
       case DispatchMessage.StartCall start -> forwardCall(start);
+      case DispatchMessage.CheckCall(long callId) -> {
+        if (!forwardedCallIds.contains(callId)) {
+          return CompletableFuture.completedFuture(new Message.Unreachable(false));
+        }
+      }
       case DispatchMessage.EndCall end -> {
         CompletableFuture<Message> reply = repliesByCallId.get(end.callId());
         if (reply != null) {
@@ -190,13 +230,15 @@ public final class DispatchService implements AutoCloseable {
 
   private void forwardCall(DispatchMessage.StartCall start) {
     String hostAddress = start.call().route().hostAddress();
+    forwardedCallIds.add(start.callId());
     var _ =
         client
             .callAsync(start.address(), start.call(), Duration.ofMillis(start.timeoutMillis()))
             .exceptionally(_ -> new Message.Unreachable(false))
             .thenApply(
                 reply -> new DispatchMessage.EndCall(start.callId(), Message.encodeMessage(reply)))
-            .thenCompose(end -> batcher.sendRequest(hostAddress, Message.encodeMessage(end)));
+            .thenCompose(end -> batcher.sendRequest(hostAddress, Message.encodeMessage(end)))
+            .whenComplete((_, _) -> forwardedCallIds.remove(start.callId()));
   }
 
   @Override

@@ -51,18 +51,46 @@ final class DriverClient implements RpcClient<Message> {
     byte[] bytes = Message.encodeMessage(request);
     DispatchMessage.Route route = routesByHost.get(address);
     if (route == null
-        || bytes.length > CallBatcher.MAX_BATCH_BYTES
+        || bytes.length > CallBatcher.MAX_DISPATCHED_BYTES
         || suspectFilter.test(route.dispatcherAddress())) {
       return callHost(address, bytes, timeout);
     }
-    return new HedgedCall(
-            route.hedgeMillis(),
-            () -> callHost(address, bytes, timeout),
-            () -> routesByHost.remove(address, route))
+    return new FallbackCall(new HostPaths(route, bytes), timer, timeout)
         .awaitReply(
             client.callAsync(
-                route.dispatcherAddress(), new DispatchMessage.CallDriver(address, bytes), timeout),
-            timer);
+                route.dispatcherAddress(),
+                new DispatchMessage.CallDriver(address, bytes),
+                timeout));
+  }
+
+  private final class HostPaths implements FallbackCall.Paths {
+    private final DispatchMessage.Route route;
+    private final byte[] request;
+
+    HostPaths(DispatchMessage.Route route, byte[] request) {
+      this.route = route;
+      this.request = request;
+    }
+
+    @Override
+    public CompletableFuture<Message> probeDispatcher() {
+      return client.callAsync(route.dispatcherAddress(), new Message.Probe(0), CallBatcher.TIMEOUT);
+    }
+
+    @Override
+    public long tryStartDirectCall() {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Message> callDirectly(Duration timeout) {
+      return callHost(route.hostAddress(), request, timeout);
+    }
+
+    @Override
+    public void recordDispatcherFault() {
+      routesByHost.remove(route.hostAddress(), route);
+    }
   }
 
   private CompletableFuture<Message> callHost(String address, byte[] request, Duration timeout) {

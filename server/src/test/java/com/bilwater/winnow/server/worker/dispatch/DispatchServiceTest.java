@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,7 @@ class DispatchServiceTest {
     final DispatchService service;
     final WorkerInfo info;
     final List<Message> receivedRequests = new CopyOnWriteArrayList<>();
+    final Semaphore probes = new Semaphore(0);
     volatile CompletableFuture<Boolean> resumed = CompletableFuture.completedFuture(true);
 
     Node(String id) throws IOException {
@@ -74,6 +76,10 @@ class DispatchServiceTest {
           (request, _) -> {
             receivedRequests.add(request);
             resumed.join();
+            if (request.equals(new Message.Probe(0))) {
+              probes.release();
+              return Reply.of(new Message.Ack());
+            }
             return Reply.of(service.handleRequest(request, CompletableFuture::completedFuture));
           });
     }
@@ -147,6 +153,21 @@ class DispatchServiceTest {
   }
 
   @Test
+  void keepsProbingItsDispatcherWhileTheHostIsSlow() throws InterruptedException {
+    Node member = getFirstGroup().getLast();
+    member.receiveCall().join();
+    host.pauseServer();
+
+    CompletableFuture<Message> reply = member.callDriver(Duration.ofSeconds(60));
+    // A call that falls back stops probing.
+    getFirstGroup().getFirst().probes.acquire(4);
+    host.resumed.complete(true);
+
+    assertThat(reply.join()).isEqualTo(DRIVER_REQUEST);
+    assertThat(host.server.getConnectionCount()).isEqualTo(1);
+  }
+
+  @Test
   void reportsTheFailureOfTheDirectCallToAStoppedWorker() {
     Node member = getFirstGroup().getLast();
     member.server.close();
@@ -166,7 +187,7 @@ class DispatchServiceTest {
 
   @Test
   void rejectsACallThatAPausedDispatcherHasDelayed() throws Exception {
-    DispatchMessage.Route route = new DispatchMessage.Route("host:1", "dispatcher:1", 1);
+    DispatchMessage.Route route = new DispatchMessage.Route("host:1", "dispatcher:1");
     Message call =
         new DispatchMessage.DispatchedCall(
             route, System.currentTimeMillis() - 1, Message.encodeMessage(WORKER_REQUEST));
