@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerTable {
   private static final long MIN_OVERDUE_MILLIS = 400;
   private static final long MAX_OVERDUE_MILLIS = 4000;
+  private static final int WORKERS_PER_CHEAP_PASS = 128;
+  private static final int SCANNED_WORKERS_PER_MILLI = 32;
   private static final int BUSY_SLOTS_PER_JOB = 4;
   private static final long BUSY_BYTES_PER_SLOT = 48 << 20;
 
@@ -34,6 +36,8 @@ public final class WorkerTable {
   private int degradedWorkerCount;
   private int degradationCount;
   private boolean severalRacks;
+  private boolean fullPass;
+  private long nextFullPassMillis;
   private double meanLatencyMillis;
 
   public WorkerTable(DriverContext context) {
@@ -46,6 +50,16 @@ public final class WorkerTable {
     spareWorkers.invalidateCount();
     ClusterView view = context.environment.getClusterView();
     boolean membershipChanged = view.workers() != membership;
+    fullPass = membershipChanged || context.getTimeMillis() >= nextFullPassMillis;
+    if (!fullPass) {
+      return;
+    }
+    nextFullPassMillis =
+        context.getTimeMillis()
+            + Math.clamp(
+                (ring.size() - WORKERS_PER_CHEAP_PASS) / SCANNED_WORKERS_PER_MILLI,
+                0,
+                DriverContext.TICK_MILLIS / 2);
     if (membershipChanged) {
       applyMembership(view.workers());
     }
@@ -75,6 +89,14 @@ public final class WorkerTable {
       degradedWorkerCount += worker.isDegraded() ? 1 : 0;
       degradationCount += worker.isDegraded() && !wasDegraded ? 1 : 0;
     }
+  }
+
+  /**
+   * Returns whether this pass has assessed every worker. In a large cluster most passes only react
+   * to their events, and leave timeouts and polls to the next such pass.
+   */
+  public boolean isFullPass() {
+    return fullPass;
   }
 
   private boolean isLate(ClusterView view, WorkerState worker) {

@@ -55,6 +55,9 @@ public final class Inventory {
   }
 
   public void sendRequests() {
+    if (!workers.isFullPass()) {
+      return;
+    }
     long requestCount =
         workers.getRing().stream()
             .filter(worker -> requests.getValue(worker).pending && worker.isHealthy())

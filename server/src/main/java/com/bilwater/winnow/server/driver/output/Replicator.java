@@ -122,6 +122,9 @@ public final class Replicator {
 
   public void sendRequests() {
     Set<Block> changedBlocks = blocks.getChangedBlocks();
+    if (!workers.isFullPass() && countUnderReplicatedBlocks() == 0) {
+      return;
+    }
     boolean workerLost = false;
     pendingRequestCount = 0;
     for (WorkerState worker : workers.getRing()) {

@@ -66,8 +66,7 @@ final class AttemptDispatcher {
     int activeWorkerCount = 0;
     int updateCount = 0;
     for (WorkerState worker : workers.getRing()) {
-      endRestartedAttempts(worker);
-      activeWorkerCount += isActive(worker) ? 1 : 0;
+      activeWorkerCount += workers.isFullPass() && isActive(worker) ? 1 : 0;
       if (worker.isUpdatePending() && worker.isHealthy()) {
         runCount += loads.getValue(worker).updateRunCount;
         updateCount++;
@@ -75,17 +74,21 @@ final class AttemptDispatcher {
     }
     List<WorkerState> dueWorkers = new ArrayList<>();
     for (WorkerState worker : workers.getRing()) {
+      WorkerLoad load = loads.getValue(worker);
+      if (!workers.isFullPass() && (!load.updateRequired || worker.isUpdatePending())) {
+        continue;
+      }
+      endRestartedAttempts(worker);
       boolean relevant =
           isActive(worker)
               || (worker.getHealth() == WorkerHealth.LATE && worker.disk.hasReplicas())
               || worker.isUnreadable(now);
       if (!relevant) {
-        loads.getValue(worker).lastPollMillis = now;
+        load.lastPollMillis = now;
       } else if (!worker.isDown()
           && !worker.isUpdatePending()
-          && (loads.getValue(worker).updateRequired
-              || now - loads.getValue(worker).lastPollMillis
-                  >= getPollMillis(worker, activeWorkerCount))
+          && (load.updateRequired
+              || now - load.lastPollMillis >= getPollMillis(worker, activeWorkerCount))
           && updateCount < limits.updateCount()) {
         dueWorkers.add(worker);
       }
