@@ -25,7 +25,7 @@ public record NetworkModel(int machineCount) {
   private static final double NEAR_ROUND_NANOS = 5e7;
   private static final double DISTANT_ROUND_NANOS = 2.5e8;
   private static final double NEAR_DISPATCH_NANOS = 2.5e5;
-  private static final double DISTANT_DISPATCH_NANOS = 1e6;
+  private static final double DISTANT_DISPATCH_NANOS = 5e5;
   private static final double HANDSHAKE_NANOS = 2e6;
 
   /** Returns the share of the machines that a worker has no connection to. */
