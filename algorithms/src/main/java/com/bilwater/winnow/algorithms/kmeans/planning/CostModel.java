@@ -59,7 +59,8 @@ public class CostModel {
 
   private int estimateMapTasks(int searchedCount, int outputCount) {
     double nanos = estimateScanNanos(searchedCount);
-    double overheadNanos = network.estimateDispatchNanos(1);
+    // The reducers connect to the worker of each task, in some of the rounds.
+    double overheadNanos = network.estimateDispatchNanos(1) + network.estimateHandshakeNanos(0.5);
     if (schedule.isDense()) {
       // Merging a task's wide totals can take longer than dispatching it.
       overheadNanos +=
