@@ -287,7 +287,8 @@ class PlanCoverageTest {
       Algorithm algorithm, JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     long bytes = limits.taskMemoryBytes();
     for (long step = bytes / 2; step > 0; step /= 2) {
-      if (Admission.isAccepted(algorithm, spec, statistics, limits.withTaskMemory(bytes - step))) {
+      if (Admission.findPlan(algorithm, spec, statistics, limits.withTaskMemory(bytes - step))
+          .isPresent()) {
         bytes -= step;
       }
     }

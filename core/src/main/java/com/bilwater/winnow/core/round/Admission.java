@@ -50,10 +50,10 @@ public final class Admission {
     }
   }
 
-  /** Returns whether the planner accepts a valid job under {@code limits}. */
-  public static boolean isAccepted(
+  /** Returns the plan of a valid job, unless the planner refuses it under {@code limits}. */
+  public static Optional<JobPlan> findPlan(
       Algorithm algorithm, JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
-    return new Admission(algorithm, statistics).isAccepted(spec, limits);
+    return new Admission(algorithm, statistics).findPlan(spec, limits);
   }
 
   private JobPlan planJob(JobSpec spec, ClusterLimits limits) {
@@ -72,12 +72,17 @@ public final class Admission {
     return plan;
   }
 
-  private boolean isAccepted(JobSpec spec, ClusterLimits limits) {
+  private Optional<JobPlan> findPlan(JobSpec spec, ClusterLimits limits) {
     try {
-      return planJob(spec, limits).rounds().size() <= spec.maxRounds();
+      return Optional.of(planJob(spec, limits))
+          .filter(plan -> plan.rounds().size() <= spec.maxRounds());
     } catch (WinnowException refusal) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  private boolean isAccepted(JobSpec spec, ClusterLimits limits) {
+    return findPlan(spec, limits).isPresent();
   }
 
   private String describeRemedies(JobSpec spec, ClusterLimits limits) {

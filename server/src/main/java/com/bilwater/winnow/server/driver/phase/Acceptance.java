@@ -29,6 +29,7 @@ import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
@@ -110,12 +111,18 @@ final class Acceptance implements CommitQueue.Commit {
     // The size of compressed files does not bound that of the blocks.
     InputStatistics loadedStatistics =
         collector.getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()));
-    limits =
-        candidates.stream()
-            .filter(candidate -> Admission.isAccepted(algorithm, spec, loadedStatistics, candidate))
-            .findFirst()
-            .orElse(candidates.getLast());
-    plan = Admission.admitJob(algorithm, spec, loadedStatistics, limits);
+    ClusterLimits candidate = candidates.getFirst();
+    Optional<JobPlan> found = Optional.empty();
+    for (int index = 0; found.isEmpty() && index < candidates.size(); index++) {
+      candidate = candidates.get(index);
+      found = Admission.findPlan(algorithm, spec, loadedStatistics, candidate);
+    }
+    limits = candidate;
+    // The refusal under the last candidate names the remedies.
+    plan =
+        found.isPresent()
+            ? found.get()
+            : Admission.admitJob(algorithm, spec, loadedStatistics, limits);
   }
 
   private long countLoadedBytes() {
