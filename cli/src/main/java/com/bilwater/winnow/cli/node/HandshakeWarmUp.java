@@ -20,14 +20,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs TLS handshakes on loopback so that the JIT compiles them. In a large cluster, a new driver
- * or leader has a thousand to do at once.
+ * Runs TLS handshakes on loopback so that the JIT compiles them. In a large cluster, a reduce task
+ * has a thousand to do at once.
  */
 final class HandshakeWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(HandshakeWarmUp.class);
 
   /** Half of these calls open a connection, and half reuse an idle one. */
-  private static final int NODE_CALL_COUNT = 2400;
+  private static final int NODE_CALL_COUNT = 1200;
 
   /** More than the transport's platform threads, so that virtual threads take the rest. */
   private static final int CONCURRENT_CALL_COUNT = 96;
@@ -39,12 +39,17 @@ final class HandshakeWarmUp {
 
   private HandshakeWarmUp() {}
 
-  /** A failure is logged, and does not stop the node. */
-  static void runHandshakes(Path credentialsDirectory) {
+  /**
+   * A failure is logged, and does not stop the node. A coordinator is serving already, and so
+   * leaves the node transport to its workers' connections.
+   */
+  static void runHandshakes(Path credentialsDirectory, NodeRole role) {
     try {
       ClusterCredentials credentials = ClusterCredentials.load(credentialsDirectory);
       runHttpsHandshakes(credentials.getSslContext());
-      runNodeHandshakes(credentials);
+      if (role == NodeRole.WORKER) {
+        runNodeHandshakes(credentials);
+      }
     } catch (IOException | CompletionException e) {
       LOG.warn("The handshake warm-up failed", e);
     }

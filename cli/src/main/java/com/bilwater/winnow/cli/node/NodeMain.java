@@ -61,7 +61,8 @@ public final class NodeMain {
           CoordinatorNode.start(
               configuration, Algorithms.createRegistry(), BatchManifest::parseEntry);
       if (configuration.tlsEnabled()) {
-        HandshakeWarmUp.runHandshakes(settings.getValue(NodeOption.CREDENTIALS, Path::of));
+        HandshakeWarmUp.runHandshakes(
+            settings.getValue(NodeOption.CREDENTIALS, Path::of), NodeRole.COORDINATOR);
       }
       node.awaitTermination();
     }

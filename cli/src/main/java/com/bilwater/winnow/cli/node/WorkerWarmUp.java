@@ -80,7 +80,7 @@ final class WorkerWarmUp {
               algorithms.withAlgorithm(new ParallelWarmUpAlgorithm()))) {
         WorkerWarmUp warmUp = new WorkerWarmUp(directory);
         if (configuration.tlsEnabled()) {
-          HandshakeWarmUp.runHandshakes(configuration.credentialsDirectory());
+          HandshakeWarmUp.runHandshakes(configuration.credentialsDirectory(), NodeRole.WORKER);
         }
         warmUp.runJobs(cluster, getDownloadCount(configuration), configuration.coreCount() > 1);
       } catch (TimeoutException e) {
