@@ -47,14 +47,19 @@ final class CompilerOptions {
           "org.apache.parquet.*",
           "shaded.parquet.*");
 
+  /** A reduce task calls a method with long loops only a few times, which C1 must still compile. */
+  private static final List<String> C1_THRESHOLDS =
+      List.of("-XX:Tier3MinInvocationThreshold=2", "-XX:Tier3BackEdgeThreshold=10000");
+
+  /** Keeps most code that runs only at start-up out of the code cache. */
+  private static final List<String> FAST_C1_OPTIONS = List.of("-XX:Tier3InvocationThreshold=600");
+
   /**
-   * A reduce task calls a method with long loops only a few times, which C1 must still compile.
-   * Other rare methods stay interpreted, and C1 inlines little, so that all code fits the cache.
+   * A third less code, for 5% to 10% more CPU time in a night. Otherwise TLS would overflow the
+   * code cache of a small worker. See journal/first-night.md.
    */
-  private static final List<String> C1_OPTIONS =
+  private static final List<String> COMPACT_C1_OPTIONS =
       List.of(
-          "-XX:Tier3MinInvocationThreshold=2",
-          "-XX:Tier3BackEdgeThreshold=10000",
           "-XX:Tier3InvocationThreshold=3000",
           "-XX:Tier3CompileThreshold=4000",
           "-XX:C1MaxInlineSize=12",
@@ -133,8 +138,9 @@ final class CompilerOptions {
   private CompilerOptions() {}
 
   /** Returns the options; of those that match a method, the last one applies. */
-  static List<String> listTierOptions() {
-    List<String> options = new ArrayList<>(C1_OPTIONS);
+  static List<String> listTierOptions(boolean reserveScarce) {
+    List<String> options = new ArrayList<>(C1_THRESHOLDS);
+    options.addAll(reserveScarce ? COMPACT_C1_OPTIONS : FAST_C1_OPTIONS);
     options.addAll(C2_THRESHOLDS);
     addLimits(options, PER_MESSAGE_CLASSES, PER_MESSAGE_THRESHOLD_SCALE);
     addLimits(options, PER_REQUEST_CLASSES, 1);

@@ -14,16 +14,15 @@ import java.util.stream.Stream;
  * @param heapBytes the Java heap: drivers, messages, connections and the batches of tasks
  * @param taskMemoryBytes the off-heap memory that tasks share, and so the largest reservation
  * @param shortLaneBytes off-heap memory that only short tasks may use
- * @param hugePagesEnabled whether the heap and the code cache use huge pages. They speed up message
- *     handlers, and take 4 MiB that the reserve of a budget under 512 MiB lacks with TLS; see
- *     journal/first-night.md
+ * @param reserveScarce whether the reserve lacks the 8 MiB that huge pages and faster C1 code take,
+ *     as it does with TLS under 512 MiB; see journal/first-night.md
  */
 public record MemoryBudget(
     int coreCount,
     long heapBytes,
     long taskMemoryBytes,
     long shortLaneBytes,
-    boolean hugePagesEnabled) {
+    boolean reserveScarce) {
   private static final long MEBIBYTE = 1 << 20;
   private static final long BASE_MEBIBYTES = 256;
   private static final long MIN_TASK_MEBIBYTES = 16;
@@ -58,7 +57,7 @@ public record MemoryBudget(
         heap * MEBIBYTE,
         taskMemory * MEBIBYTE,
         shortLane * MEBIBYTE,
-        !tlsEnabled || surplus >= BASE_MEBIBYTES);
+        tlsEnabled && surplus < BASE_MEBIBYTES);
   }
 
   /** Returns how many of {@code availableCoreCount} cores {@code memoryBytes} can keep busy. */
@@ -71,7 +70,7 @@ public record MemoryBudget(
     return Stream.of(
             listBudgetOptions(),
             listStackOptions(),
-            CompilerOptions.listTierOptions(),
+            CompilerOptions.listTierOptions(reserveScarce),
             CipherCompilerOptions.listOptions())
         .flatMap(List::stream)
         .toList();
@@ -95,7 +94,7 @@ public record MemoryBudget(
         coreCount > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:+UseCompactObjectHeaders",
-        "-XX:" + (hugePagesEnabled ? "+" : "-") + "UseTransparentHugePages",
+        "-XX:" + (reserveScarce ? "-" : "+") + "UseTransparentHugePages",
         // The JVM unloads cold code according to this size, so it bounds the resident code.
         "-XX:ReservedCodeCacheSize=" + Math.min(48, heapBytes / MEBIBYTE * 5 / 9) + "m",
         // By default, code that did not run for 3 s is unloaded, such as that of another job type.
