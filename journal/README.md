@@ -86,6 +86,8 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [round-engine](round-engine.md) | The data model of the algorithms, and how output survives failures |
 | [driver-packages](driver-packages.md) | Dividing the driver into packages without a dependency cycle |
 | [worker-quotas](worker-quotas.md) | Workers write under quotas and order their own replication |
+| [dispatchers](dispatchers.md) | Dispatchers between a driver and its workers, and the profile of a night on 1,000 workers |
+| [network-model](network-model.md) | One model of communication times for the planners and the driver |
 | [job-parallelism](job-parallelism.md) | How many cores a job uses, and the order of jobs |
 | [multithreaded-tasks](multithreaded-tasks.md) | Tasks that use several cores with deterministic output |
 | [stragglers](stragglers.md) | The slowest tasks of wide stages |
