@@ -12,6 +12,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [benchmark-method](benchmark-method.md) | How to compare with Spark and with earlier commits, and what distorts the timings |
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
 | [production-night](production-night.md) | Measurements of the production night |
+| [fault-recovery](fault-recovery.md) | Why one lost worker restarted every long merge |
 | [fleet-scaling](fleet-scaling.md) | Scaling from 16 workers on loopback to 1,000 on a network |
 | [fleet-regression](fleet-regression.md) | Overloaded driver hosts at 1,000 workers, a regression that came with quotas |
 | [deployment-trial](deployment-trial.md) | The first installation on separate machines |

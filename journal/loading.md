@@ -103,3 +103,31 @@ its single-copy parts.
 Three times the source was too much for files with unused columns, and too little for compressed ones. One task now parses 4 MiB of the largest file.
 In `InputSamplerTest` its estimate is within 5% for CSV, gzip and Parquet. The reservation is based on uncompressed records and not on encoded pages,
 because plans are: a job whose plan exceeds its reservation may have to discard its input. The production forest reserves 54 instead of about 80 bytes per edge.
+
+## Second pass: the load first, then the scan, then the copies
+
+These runs use a fifth of the production night on 32 machines, one run each. Times are from the submission.
+
+| Commit | Change | Slowest load ends | First scan: median, slowest | Acceptance |
+|---|---|---|---|---|
+| cb4699ce | | 11.6 s and 15.1 s | 2.0 s, 9.4 s | 29.8 s |
+| a27354e3, switched off | Copies also wait for the first scan | 12.5 s | 1.5 s, 2.6 s | 31.9 s |
+| a27354e3 | Small parts and driver-ordered copies wait too | 7.9 s | 1.4 s, 2.9 s | 32.7 s |
+
+- **The deferral had the wrong end.** It lasted as long as the worker's own load, so it ended first on the fastest machines, in the middle of their scan.
+  Copy threads outrank tasks, and such a scan took 9 s instead of 2 s. A worker now says what it does for the job: nothing, a task, or loading and
+  the first scan. That replaced the meter of runnable threads, which also took every other job's task for a reason to wait.
+- **The first 4 s loaded a quarter of what they could.** The 37 small jobs have parts under 1 MiB, which ran as short tasks before and above the
+  forest's. And the blocks of the first tasks had no successors, so the driver copied them at once. I changed both together, so their separate gains are unknown.
+- **The night did not get shorter on 32 machines** (36.5 s in both a27354e3 runs), because there the copies are the critical path: 1.7 GB out and
+  1.7 GB in take 2.3 of a machine's 3 cores at 145 MB/s. The slowest machine received a full share, and sent its last block 11 s after the median one.
+  A successor now reports its own backlog, and gets no copies from writers that are ahead of it (20751bfa).
+
+On 160 machines (75beec15) the night then took 78.8 s, worse than before. The driver's host was one of the slowest machines, and its own load ended at 30 s.
+
+- The cap follows the proven record count, which started at 16M of 30B. The first tasks had no quota, wrote small blocks, some to other machines, and
+  asked the late driver for each. The median load ended at 21 s in that run and at 12 s in the next, on the same machines. In a simulation of that load, with
+  messages to the driver delayed by 300 ms, there were 93 deferred requests and 148 remote writes. Every core now first counts 4M records, about 6% of the input, which leaves none of either.
+  Using `--min-records` as the bound would be free, but is no proof.
+- Eight tasks per core instead of 16 reduce the driver's messages from 27,000 to 20,000, and halve the sketches that it merges.
+- The limit of 256 deferred blocks was about the size of a machine's load, so the slowest machine started to send while it loaded. It is now 512.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -38,7 +39,7 @@ class LargeLoadTest extends ScriptedScenario {
             .filter(sent -> storesInput(sent) && !isLocal(sent))
             .collect(groupingBy(SentMessage::source, groupingBy(SentMessage::target, counting())));
     assertThat(copyCounts).hasSize(MACHINE_COUNT);
-    assertThat(copyCounts.values()).allMatch(counts -> counts.size() == 3);
+    assertThat(copyCounts.values()).allMatch(counts -> counts.size() >= 2);
     List<Attempt> loads =
         getStartedAttempts().stream()
             .filter(attempt -> attempt.work() instanceof TaskWork.LoadInput)
@@ -56,7 +57,8 @@ class LargeLoadTest extends ScriptedScenario {
             .map(SentMessage::message)
             .takeWhile(message -> !startsReduce(message))
             .toList();
-    assertThat(loads).anyMatch(load -> load.quota() == null);
+    assertThat(getMessages(DriverMessage.QuotaDeferred.class)).isEmpty();
+    assertThat(getMessages(BlockMessage.WritePages.class)).isEmpty();
     assertThat(getMessages(BlockMessage.StoreBlock.class))
         .anyMatch(BlockMessage.StoreBlock::durable);
     assertThat(beforeReduce)
@@ -66,7 +68,7 @@ class LargeLoadTest extends ScriptedScenario {
     TaskWork.Compute reduce =
         (TaskWork.Compute) getStartedAttempts(SyntheticTask::isReduceTask).getLast().work();
     assertThat(reduce.inputs().stream().flatMap(run -> run.slices().stream()))
-        .as("the shuffle is replicated although the cap was short at the start of the load")
+        .as("the shuffle is replicated")
         .isNotEmpty()
         .allMatch(slice -> slice.addresses().size() == 2);
   }

@@ -17,10 +17,13 @@ import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +45,18 @@ public final class SourceLoader {
    */
   private static final long MIN_READER_BYTES = 12 << 20;
 
-  private static final int MAX_TASKS_PER_SLOT = 16;
+  private static final int MAX_TASKS_PER_SLOT = 8;
   private static final int HEAP_BYTES_PER_TASK = 3000;
   private static final long COUNTED_VALUES = 3 << 18;
   private static final long COUNTED_BYTES = 512 << 10;
+
+  /**
+   * The cap per core that holds the quotas of its two attempts on four machines, and leaves room
+   * for buffers.
+   */
+  private static final long INITIAL_QUOTA_RECORDS_PER_SLOT = 80_000_000;
+
+  private static final long MIN_LONG_LOAD_BYTES_PER_SLOT = 512 << 20;
   private static final int MAX_COUNT_TASKS = 128;
   private static final double MIN_COUNTED_SHARE = 0.8;
 
@@ -119,6 +130,13 @@ public final class SourceLoader {
 
   public @Nullable Upload getUpload() {
     return sources == null ? null : sources.upload();
+  }
+
+  /** Returns whether every core will parse for seconds. */
+  public boolean isLongLoad() {
+    return getUpload() == null
+        && getSources().countBytes()
+            >= MIN_LONG_LOAD_BYTES_PER_SLOT * workers.getClusterLimits().slotCount();
   }
 
   public long getUploadBytes() {
@@ -262,22 +280,52 @@ public final class SourceLoader {
     }
     double fraction = context.assignment.maxInputFraction();
     if (mainLoader == null && fraction < 1) {
-      int taskCount =
-          (int) Math.min(Math.min(groups.size(), MAX_COUNT_TASKS), Math.ceil(8 / fraction));
-      for (List<SourceSet.FileRange> group : groups.subList(0, taskCount)) {
-        stage.tasks.add(
-            new SourceTask(
-                stage,
-                describeSource(group, COUNTED_BYTES),
-                worker ->
-                    new TaskWork.CountRecords(
-                        found,
-                        SourceSet.locateSplits(group, worker, getUpload()),
-                        COUNTED_VALUES / getSchema().columns().size()),
-                null));
-      }
+      addCountTasks(found, fraction, slotCount);
     }
     scheduler.submitStage(stage);
+  }
+
+  /**
+   * Every core counts the start of a long load. Its first tasks then have quotas and successors,
+   * and need not ask the driver for each block. See journal/loading.md.
+   */
+  private void addCountTasks(TaskWork.Inspection found, double fraction, int slotCount) {
+    boolean longLoad = isLongLoad();
+    long maxRecords =
+        longLoad
+            ? (long) (INITIAL_QUOTA_RECORDS_PER_SLOT / (fraction * workers.getUpMachineCount()))
+            : COUNTED_VALUES / getSchema().columns().size();
+    List<List<SourceSet.FileRange>> countedGroups =
+        longLoad
+            ? selectGroupsOfAllHolders(slotCount)
+            : groups.stream()
+                .limit((long) Math.min(MAX_COUNT_TASKS, Math.ceil(8 / fraction)))
+                .toList();
+    for (List<SourceSet.FileRange> group : countedGroups) {
+      stage.tasks.add(
+          new SourceTask(
+              stage,
+              describeSource(group, longLoad ? Long.MAX_VALUE : COUNTED_BYTES),
+              worker ->
+                  new TaskWork.CountRecords(
+                      found, SourceSet.locateSplits(group, worker, getUpload()), maxRecords),
+              null));
+    }
+  }
+
+  /** Returns about {@code groupCount} groups, equally many for each set of holders. */
+  private List<List<SourceSet.FileRange>> selectGroupsOfAllHolders(int groupCount) {
+    Collection<List<List<SourceSet.FileRange>>> groupsByHolders =
+        groups.stream()
+            .collect(
+                Collectors.groupingBy(
+                    group -> group.getFirst().part().holders(),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values();
+    return groupsByHolders.stream()
+        .flatMap(held -> held.stream().limit(Math.ceilDiv(groupCount, groupsByHolders.size())))
+        .toList();
   }
 
   /**

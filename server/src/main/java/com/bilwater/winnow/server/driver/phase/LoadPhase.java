@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the input, plans the job, and commits its acceptance. */
 public final class LoadPhase implements Phase {
-  /** The copies of a smaller input overlap its parsing, because little idle time follows it. */
-  private static final long MIN_DEFERRED_BYTES_PER_SLOT = 512 << 20;
-
   private final DriverContext context;
   private final WorkerTable workers;
   private final JobStorage storage;
@@ -283,9 +280,8 @@ public final class LoadPhase implements Phase {
       sideLoader.addLoadTasks(stage, sketch, _ -> {});
     }
     long inputBytes = mainLoader.getSources().countBytes();
-    storage.quotas.setInputDeferrable(
-        mainLoader.getUpload() == null
-            && inputBytes >= MIN_DEFERRED_BYTES_PER_SLOT * workers.getClusterLimits().slotCount());
+    // The copies of a smaller input overlap its parsing, because little idle time follows it.
+    storage.quotas.setInputDeferrable(mainLoader.isLongLoad());
     scheduler.setInputBytes(inputBytes);
     balance = new LoadBalance(workers, stage);
     scheduler.submitStage(stage);

@@ -14,8 +14,8 @@ import java.util.Map;
  * journal/loading.md.
  */
 final class CopyDeferral {
-  /** About 2 GiB. */
-  static final int MAX_DEFERRED_BLOCKS = 256;
+  /** Up to 4 GiB. */
+  static final int MAX_DEFERRED_BLOCKS = 512;
 
   /** One pair of machines carries only a part of a link's rate. */
   private static final int MIN_SUCCESSOR_COUNT = 2;

@@ -94,8 +94,8 @@ class CopyQueueTest implements ReplicationEnvironment {
   @Test
   void backlogIsLimitedInSize() {
     setActivity(JobActivity.READING_INPUT, WRITER);
-    writeBlocks(500, true, BLOCK_INTERVAL_MILLIS);
-    assertThat(copyAddresses).hasSize(500 - CopyDeferral.MAX_DEFERRED_BLOCKS);
+    writeBlocks(700, true, 50);
+    assertThat(copyAddresses).hasSize(700 - CopyDeferral.MAX_DEFERRED_BLOCKS);
   }
 
   @Test
