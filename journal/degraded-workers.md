@@ -86,3 +86,34 @@ In two healthy nights on 160 machines, one and three workers were excluded for t
 these were probably wrong findings. A worker that has carried 20 MB/s within 5 minutes is now judged only by transfers of 0.5 s; this too is tested only in the simulation.
 The first one sent about 10 MB/s while tasks waited for its blocks, so it may really have been slow.
 Its exclusion cost 13 s, because its blocks were then read over that link, and not scanned in place.
+
+## Where those nights lost their time
+
+Two further runs on 32 machines logged every attempt and every slow probe. Each figure is one night. [broken-paths](broken-paths.md) and [packet-loss](packet-loss.md) cover those two faults.
+
+| Observation | Cause | Change | By itself |
+|---|---|---|---|
+| A 100 Mbit/s link was found after 13 and 22 s, although 8 transfers had taken 0.6 to 2 s within 7 s | The saturated link delayed its heartbeats, and silence excused probes as if the process were paused. Its received bytes were counted at each header, so aborted reads looked like traffic | Only a stall that the worker measures itself excuses its transfers. Bytes count when they arrive, and only half the median traffic is an excuse | Found after 5.5 and 5.2 s |
+| Two scans waited 6 and 10 s for input that had already been recomputed | They began to read before the worker was degraded, and only a change to `DEGRADED` marked readers for a duplicate | Any rerun marks them | The two largest jobs ended after 19.7 s, not 27.9 s, together with the previous row |
+| Healthy nights skipped two healthy workers | Their checksums were 1 s late. Their parts' other holders then loaded twice as much, which took 2 to 3 s longer | A healthy worker gets three times as long for its checksums, and a degraded one none | No healthy worker was skipped |
+| A job whose only part had a copy on a hung worker waited until the fault ended | Without a second copy in the lists, the worker seemed to have parts of its own | A degraded worker is skipped all the same, if `--min-records` can prove that | 26 s before; tested in the simulation |
+
+### Moving drivers
+
+A move discards a load, so I let a driver stay until its next commit. That was wrong for a slow link. Tasks of a small job waited 13 s for their quotas, and the largest matching's driver was
+replaced as unresponsive 5 s later anyway, so it ended after 25 s. Only a slow disk and moderate loss now defer the move.
+
+### Loading the other holder's parts elsewhere
+
+The generator puts the two copies of each part on a fixed pair of machines. So the partner of a degraded worker loads twice its share, and the night waits for it, most of all when it is one of the slow machines.
+I estimated that sending a part costs half the CPU of loading it, and let up to four tasks per job and holder read from a holder that was far behind (commit b3759c09).
+
+| 54 MB tasks of the largest forest | On the holder | Remote |
+|---|---|---|
+| Two holders, without the policy | 0.6 to 1.2 s | |
+| The same two, each sending 9 of its 24 parts | 1.8 and 3.1 s | 3.0 and 3.8 s |
+
+The tunnel and TLS run at a higher priority than tasks, and took more from the holder than the remote tasks gained. Healthy nights took 15.9 and 16.7 s with the policy, and 15.8 and 14.2 s without.
+It is removed. A network card that costs no CPU might reverse this. The partner is now spared the replicas of other workers instead, which was not measured by itself.
+
+Not tried: letting a worker with a bad link load some of its own parts. At 100 Mbit/s that could take about a tenth of the pair's work, and it would saturate the link again.
