@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -55,6 +56,11 @@ final class ComponentProgram implements JobProgram {
     return extendStep(
         forest.planNextStep(forestMapOutput, forestReduceOutput),
         output.selectTasks(taskCount - mapTaskCount - reduceTaskCount, taskCount).runs());
+  }
+
+  @Override
+  public Optional<ResultTable> findContinuedTable() {
+    return forest.findContinuedTable();
   }
 
   private static StageOutput removeLastTasks(StageOutput output, int taskCount) {

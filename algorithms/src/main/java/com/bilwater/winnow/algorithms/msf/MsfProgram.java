@@ -18,6 +18,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -96,6 +97,13 @@ final class MsfProgram implements JobProgram {
               forest, weight, summary.vertexCount(), output.getRuns(OutputKind.ROUND_STATE));
     }
     return startPass(secondPass);
+  }
+
+  @Override
+  public Optional<ResultTable> findContinuedTable() {
+    return program.isPrefix() && program.isFinished()
+        ? Optional.of(createTable(List.of()))
+        : Optional.empty();
   }
 
   PassProgram getPass() {

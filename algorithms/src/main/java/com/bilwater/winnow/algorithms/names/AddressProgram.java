@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
 import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Runs a graph program whose ids are all IPv4 addresses. Only the column types of its result
@@ -27,6 +28,15 @@ record AddressProgram(JobProgram program) implements JobProgram {
     return convertStep(program.planNextStep(mapOutput, reduceOutput));
   }
 
+  @Override
+  public Optional<ResultTable> findContinuedTable() {
+    return program.findContinuedTable().map(AddressProgram::convertTable);
+  }
+
+  private static ResultTable convertTable(ResultTable table) {
+    return ResolveNamesTask.createNamedTable(table, table.runs());
+  }
+
   private static Step convertStep(Step step) {
     return switch (step) {
       case Step.Round round ->
@@ -41,8 +51,6 @@ record AddressProgram(JobProgram program) implements JobProgram {
   }
 
   private static List<ResultTable> convertTables(List<ResultTable> tables) {
-    return tables.stream()
-        .map(table -> ResolveNamesTask.createNamedTable(table, table.runs()))
-        .toList();
+    return tables.stream().map(AddressProgram::convertTable).toList();
   }
 }

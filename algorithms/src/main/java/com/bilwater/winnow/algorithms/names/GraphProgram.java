@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.core.round.JobProgram;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
@@ -8,6 +9,7 @@ import com.bilwater.winnow.core.round.TaskPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,11 @@ final class GraphProgram implements JobProgram {
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
     return wrapStep(program.planNextStep(mapOutput, reduceOutput));
+  }
+
+  @Override
+  public Optional<ResultTable> findContinuedTable() {
+    return program.findContinuedTable();
   }
 
   private Step wrapStep(Step step) {

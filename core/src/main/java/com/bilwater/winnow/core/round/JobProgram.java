@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.round;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The driver's side of an algorithm: it plans each stage from the metadata of the previous ones.
@@ -20,4 +21,13 @@ public interface JobProgram {
 
   /** Returns what follows the round that produced these outputs. */
   Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput);
+
+  /**
+   * Returns the start of a result table if the {@code ROUND_RECORDS} of the latest planned stage
+   * will probably follow it, in task order. The engine then hashes the output of the first tasks
+   * while the others run. A wrong expectation costs only that work.
+   */
+  default Optional<ResultTable> findContinuedTable() {
+    return Optional.empty();
+  }
 }

@@ -129,12 +129,17 @@ public sealed interface TaskWork {
    * Formats a table or one segment of it as CSV without storing it. The summary is a {@link
    * TableDigest}.
    *
-   * @param checkpointId unless 0, the worker keeps the hash state under this id, which is unique
-   *     within the job. A later task with this id has the same first runs, and skips them if its
-   *     worker still has that state.
+   * @param resumedCheckpointId unless 0, an earlier task has hashed the first of these runs. They
+   *     are skipped if the worker still has the state that it saved under this id.
+   * @param savedCheckpointId unless 0, the worker keeps the hash state under this id, which is
+   *     unique within the job
    */
   record DigestTable(
-      List<Column> columns, List<LocatedRun> runs, boolean hasHeader, long checkpointId)
+      List<Column> columns,
+      List<LocatedRun> runs,
+      boolean hasHeader,
+      long resumedCheckpointId,
+      long savedCheckpointId)
       implements TaskWork {}
 
   /** Applies {@code operation} to the object at {@code location}. */

@@ -2,25 +2,26 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** A job whose first round writes the start of its result, and whose second round is long. */
+/** Jobs that write the start of their result long before their end. */
 class ResultPrefixTest extends ScriptedScenario {
   private static final long DELAY_MILLIS = 10_000;
 
-  @BeforeEach
-  void startJob() {
+  private void startJob(Predicate<SyntheticTask> delayedTasks, JobShape shape) {
     startCluster(8, 1, LARGE_DISK_BYTES);
-    delayTasks(task -> task.roundIndex() == 1, DELAY_MILLIS);
-    submitJob(new JobShape(2, 2, 1, 50, true, 8), 2_000_000, 1);
+    delayTasks(delayedTasks, DELAY_MILLIS);
+    submitJob(shape, 2_000_000, 1);
     waitUntil("the prefix is being hashed", () -> !listDigestWorkers().isEmpty());
   }
 
   @Test
   void hashesAndReplicatesThePrefixDuringTheLastRound() {
+    startJob(task -> task.roundIndex() == 1, new JobShape(2, 2, 1, 50, true, 8));
     loop.advanceTime(DELAY_MILLIS / 2);
     TaskWork.DigestTable prefix = (TaskWork.DigestTable) getStartedAttempts().getLast().work();
     List<SimulatedBlock> blocks =
@@ -33,16 +34,48 @@ class ResultPrefixTest extends ScriptedScenario {
 
     assertJobSucceeds();
     TaskWork.DigestTable table = (TaskWork.DigestTable) getStartedAttempts().getLast().work();
-    assertThat(table.checkpointId()).isNotZero().isEqualTo(prefix.checkpointId());
+    assertThat(table.resumedCheckpointId()).isNotZero().isEqualTo(prefix.savedCheckpointId());
     assertThat(listDigestWorkers()).hasSize(2).containsOnly(listDigestWorkers().getFirst());
   }
 
   @Test
   void hashesTheTableElsewhereIfTheWorkerWithTheStateIsLost() {
+    startJob(task -> task.roundIndex() == 1, new JobShape(2, 2, 1, 50, true, 8));
     loop.advanceTime(DELAY_MILLIS / 2);
     faults.destroyWorker(cluster.getWorker(listDigestWorkers().getFirst()));
     assertJobSucceeds();
     assertThat(listDigestWorkers().getLast()).isNotEqualTo(listDigestWorkers().getFirst());
+  }
+
+  @Test
+  void hashesTheOutputOfTheFirstTasksWhileTheLastOneRuns() {
+    startJob(
+        task -> task.isReduceTask() && task.taskIndex() == 2, new JobShape(1, 2, 3, 100, true, 8));
+    loop.advanceTime(DELAY_MILLIS / 2);
+    TaskWork.DigestTable prefix = listDigests().getLast();
+    assertThat(prefix.runs()).extracting(run -> run.run().task()).containsExactly(0, 1);
+
+    assertJobSucceeds();
+    assertThat(listDigests().getLast().resumedCheckpointId()).isEqualTo(prefix.savedCheckpointId());
+    assertThat(listDigestWorkers()).containsOnly(listDigestWorkers().getFirst());
+  }
+
+  @Test
+  void resumesNoCheckpointOfRowsThatAreNotInTheResult() {
+    startJob(
+        task -> task.roundIndex() == 0 && task.isReduceTask() && task.taskIndex() == 1,
+        new JobShape(2, 2, 2, 100, false, 8));
+    long discardedId = listDigests().getFirst().savedCheckpointId();
+    assertJobSucceeds();
+    assertThat(listDigests()).noneMatch(digest -> digest.resumedCheckpointId() == discardedId);
+  }
+
+  private List<TaskWork.DigestTable> listDigests() {
+    return getStartedAttempts().stream()
+        .map(Attempt::work)
+        .filter(TaskWork.DigestTable.class::isInstance)
+        .map(TaskWork.DigestTable.class::cast)
+        .toList();
   }
 
   private List<String> listDigestWorkers() {

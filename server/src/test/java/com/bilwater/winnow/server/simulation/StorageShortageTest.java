@@ -205,7 +205,10 @@ class StorageShortageTest extends ScriptedScenario {
 
     waitUntil(
         "the result is hashed",
-        () -> getStartedAttempts().getLast().work() instanceof TaskWork.DigestTable);
+        () ->
+            getStartedAttempts().getLast().work() instanceof TaskWork.DigestTable table
+                // The digest of a prefix saves a checkpoint.
+                && table.savedCheckpointId() == 0);
     long digestId = getStartedAttempts().getLast().attemptId();
     waitUntil(
         "the digest is reported",

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Plans the rounds of a {@link JobShape}. The tasks depend on row numbers, never on placement. */
@@ -23,6 +24,7 @@ final class SyntheticProgram implements JobProgram {
   private final long maxBufferedRecords;
   private List<Run> output = List.of();
   private int roundIndex;
+  private boolean reducing;
 
   SyntheticProgram(JobShape shape, List<Run> input, long maxBufferedRecords) {
     this.shape = shape;
@@ -52,6 +54,14 @@ final class SyntheticProgram implements JobProgram {
     return new Step.Round("sample", tasks, broadcast, retained, createTables(retained));
   }
 
+  @Override
+  public Optional<ResultTable> findContinuedTable() {
+    // Without accumulation, the expectation is wrong for every round but the last.
+    return reducing
+        ? Optional.of(createTables(shape.accumulating() ? output : List.of()).getFirst())
+        : Optional.empty();
+  }
+
   private static List<ResultTable> createTables(List<Run> runs) {
     return List.of(new ResultTable(ResultTable.PRIMARY_NAME, WorkEvaluator.SCHEMA.columns(), runs));
   }
@@ -76,11 +86,13 @@ final class SyntheticProgram implements JobProgram {
 
   @Override
   public List<TaskPlan> planReduceTasks(StageOutput mapOutput) {
+    reducing = true;
     return planTasks(Runs.groupByPartition(mapOutput.runs()).values(), 0, 100);
   }
 
   @Override
   public Step planNextStep(StageOutput mapOutput, StageOutput reduceOutput) {
+    reducing = false;
     List<Run> runs = reduceOutput.getRuns(OutputKind.ROUND_RECORDS);
     output = shape.accumulating() ? Stream.concat(output.stream(), runs.stream()).toList() : runs;
     if (++roundIndex < shape.roundCount()) {

@@ -53,7 +53,7 @@ class TableDigesterTest extends StorageFixture {
     try (ReadSession session = openSession(node)) {
       return TableDigester.computeDigest(
           LEASE.jobId(),
-          new TaskWork.DigestTable(COLUMNS, List.of(runs), true, 1),
+          new TaskWork.DigestTable(COLUMNS, List.of(runs), true, runs.length - 1, runs.length),
           1 << 20,
           session,
           new StackMemory(allocateBuffer(memoryBytes)),

@@ -178,6 +178,12 @@ public final class ComputePhase implements Phase {
         round = null;
       }
     }
+    if (round != null) {
+      preparation.hashPrefixes(
+          ((Step.Round) step).resultPrefixes(),
+          program.findContinuedTable(),
+          round.getCurrentStage());
+    }
     if (round == null || roundCount > 1 || !round.isMapping()) {
       storage.quotas.setInputDeferrable(false);
     }
@@ -224,7 +230,9 @@ public final class ComputePhase implements Phase {
     storage.blocks.setDeletionDeferrable(hasCapacityForRound());
     round = new RoundExecution(context, workers, storage, lineage, roundCount++, plan);
     scheduler.submitStage(round.getCurrentStage());
-    plan.resultPrefixes().forEach(table -> preparation.preparePrefix(table, hasCapacityForRound()));
+    if (hasCapacityForRound()) {
+      preparation.replicatePrefixes(plan.resultPrefixes());
+    }
   }
 
   @Override

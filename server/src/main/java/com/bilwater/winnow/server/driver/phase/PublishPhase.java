@@ -13,6 +13,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.DigestTask;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class PublishPhase implements Phase {
   private final Step.Finish finish;
   private final ResultPreparation preparation;
   private final List<Run> resultRuns = new ArrayList<>();
-  private Stage currentStage = ResultPreparation.createStage();
+  private Stage currentStage = DigestTask.createStage();
   private boolean otherOutputsRetired;
 
   PublishPhase(

@@ -1,6 +1,8 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
@@ -11,10 +13,12 @@ import com.bilwater.winnow.server.driver.schedule.DigestTask;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,28 +27,18 @@ import org.jspecify.annotations.Nullable;
  * during its later rounds, so that only the remainder follows the last one.
  */
 final class ResultPreparation {
-  /** A shorter prefix is hashed in less time than a further task costs. */
-  private static final long MIN_PREFIX_ROW_COUNT = 1 << 18;
-
   /**
    * A longer extra table is hashed in segments, by one task each. This limit and the even division
    * are part of the definition of its digest.
    */
   private static final long MAX_SEGMENT_ROW_COUNT = 1 << 24;
 
-  private record Prefix(ResultTable table, long checkpointId, DigestTask task) {
-    boolean isPrefixOf(ResultTable other) {
-      return table.columns().equals(other.columns())
-          && Collections.indexOfSubList(other.runs(), table.runs()) == 0;
-    }
-  }
-
   private final DriverContext context;
   private final WorkerTable workers;
   private final JobStorage storage;
   private final TaskScheduler scheduler;
   private final Lineage lineage;
-  private final Map<String, Prefix> prefixesByTable = new HashMap<>();
+  private final Map<String, PrefixHasher> hashersByTable = new LinkedHashMap<>();
   private final Map<String, Stage> digestStagesByTable = new HashMap<>();
 
   ResultPreparation(
@@ -60,34 +54,44 @@ final class ResultPreparation {
     this.lineage = lineage;
   }
 
+  /** Starts the third replicas of the long ones of {@code prefixes}. */
+  void replicatePrefixes(List<ResultTable> prefixes) {
+    prefixes.stream()
+        .filter(prefix -> Runs.countRecords(prefix.runs()) >= PrefixHasher.MIN_ROW_COUNT)
+        .forEach(prefix -> requireFullReplication(lineage.getBlocks(prefix.runs())));
+  }
+
   /**
-   * Starts on {@code table}, unless it is short or an earlier round has declared a prefix of it.
+   * Hashes what is known of the tables while {@code stage} runs.
    *
-   * @param hasSpareCapacity whether the cap has room for third replicas beside the next round
+   * @param prefixes the final runs of earlier rounds
+   * @param continuedTable the start of the table that the output of {@code stage} follows
    */
-  void preparePrefix(ResultTable table, boolean hasSpareCapacity) {
-    if (Runs.countRecords(table.runs()) < MIN_PREFIX_ROW_COUNT
-        || prefixesByTable.containsKey(table.name())) {
-      return;
-    }
-    long checkpointId = context.createId();
-    DigestTask task =
-        new DigestTask(
-            createStage(), lineage, table, storage.placement.getCap(), checkpointId, null);
-    prefixesByTable.put(table.name(), new Prefix(table, checkpointId, task));
-    scheduler.submitBackgroundTask(task);
-    if (hasSpareCapacity) {
-      requireFullReplication(lineage.getBlocks(table.runs()));
-    }
+  void hashPrefixes(List<ResultTable> prefixes, Optional<ResultTable> continuedTable, Stage stage) {
+    Map<String, ResultTable> tables = new LinkedHashMap<>();
+    // A table that is no longer declared has no prefix.
+    hashersByTable
+        .keySet()
+        .forEach(name -> tables.put(name, new ResultTable(name, List.of(), List.of())));
+    prefixes.forEach(prefix -> tables.put(prefix.name(), prefix));
+    continuedTable.ifPresent(
+        table -> {
+          List<Run> runs = new ArrayList<>(table.runs());
+          runs.addAll(lineage.readPartialOutput(stage).getRuns(OutputKind.ROUND_RECORDS));
+          tables.put(table.name(), new ResultTable(table.name(), table.columns(), runs));
+        });
+    tables.values().forEach(table -> getHasher(table).hashPrefix(table));
+  }
+
+  private PrefixHasher getHasher(ResultTable table) {
+    return hashersByTable.computeIfAbsent(
+        table.name(),
+        _ -> new PrefixHasher(context, workers, storage.placement, scheduler, lineage));
   }
 
   void requireFullReplication(Set<Block> blocks) {
     blocks.forEach(
         block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
-  }
-
-  static Stage createStage() {
-    return new Stage("publishing", Stage.Output.NONE);
   }
 
   /**
@@ -96,28 +100,14 @@ final class ResultPreparation {
    */
   @Nullable Stage ensureDigestStage(ResultTable table) {
     Stage stage = digestStagesByTable.get(table.name());
-    Prefix prefix = prefixesByTable.get(table.name());
-    if (stage != null || (prefix != null && scheduler.promoteOrWithdrawTask(prefix.task()))) {
+    PrefixHasher hasher = getHasher(table);
+    if (stage != null || hasher.awaitsRunningTask(table)) {
       return stage;
     }
-    stage = createStage();
+    stage = DigestTask.createStage();
     for (ResultTable segment : divideTable(table)) {
-      boolean resumed =
-          stage.tasks.isEmpty()
-              && prefix != null
-              && prefix.task().isFinished()
-              && prefix.isPrefixOf(segment);
-      Prefix checkpoint = resumed ? prefix : null;
-      var _ =
-          new DigestTask(
-              stage,
-              lineage,
-              segment,
-              storage.placement.getCap(),
-              checkpoint == null ? 0 : checkpoint.checkpointId(),
-              checkpoint == null
-                  ? null
-                  : workers.findByIndex(checkpoint.task().getLocalityGroup()));
+      DigestTask.Checkpoint start = stage.tasks.isEmpty() ? hasher.findCheckpoint(segment) : null;
+      var _ = new DigestTask(stage, lineage, segment, storage.placement.getCap(), start, 0);
     }
     digestStagesByTable.put(table.name(), stage);
     scheduler.submitStage(stage);

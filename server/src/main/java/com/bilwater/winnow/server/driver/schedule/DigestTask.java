@@ -14,21 +14,24 @@ public final class DigestTask extends RunTask {
   /** Lets the task format several row ranges at once. */
   private static final long MAX_BUFFERED_RECORDS = 1 << 22;
 
-  private final @Nullable WorkerState checkpointHolder;
+  /** The hash state that {@code holder} has kept under {@code id}. */
+  public record Checkpoint(long id, WorkerState holder) {}
+
+  private final @Nullable Checkpoint start;
 
   /**
    * Creates the task and adds it to {@code stage}, whose first task hashes the header too.
    *
-   * @param checkpointId see {@link TaskWork.DigestTable}
-   * @param checkpointHolder the worker that has hashed the table's first runs under that id
+   * @param start the state after the table's first runs
+   * @param savedCheckpointId see {@link TaskWork.DigestTable}
    */
   public DigestTask(
       Stage stage,
       Lineage lineage,
       ResultTable table,
       RecordCap cap,
-      long checkpointId,
-      @Nullable WorkerState checkpointHolder) {
+      @Nullable Checkpoint start,
+      long savedCheckpointId) {
     super(
         stage,
         lineage,
@@ -36,24 +39,32 @@ public final class DigestTask extends RunTask {
         List.of(),
         Resources.createStreaming(
             cap, Math.clamp(Runs.countRecords(table.runs()), 1, MAX_BUFFERED_RECORDS)),
-        createWorkFactory(table.columns(), stage.tasks.isEmpty(), checkpointId));
-    this.checkpointHolder = checkpointHolder;
+        createWorkFactory(
+            table.columns(),
+            stage.tasks.isEmpty(),
+            start == null ? 0 : start.id(),
+            savedCheckpointId));
+    this.start = start;
     stage.tasks.add(this);
   }
 
+  public static Stage createStage() {
+    return new Stage("publishing", Stage.Output.NONE);
+  }
+
   private static WorkFactory createWorkFactory(
-      List<Column> columns, boolean hasHeader, long checkpointId) {
-    return (_, runs) -> new TaskWork.DigestTable(columns, runs, hasHeader, checkpointId);
+      List<Column> columns, boolean hasHeader, long resumedId, long savedId) {
+    return (_, runs) -> new TaskWork.DigestTable(columns, runs, hasHeader, resumedId, savedId);
   }
 
   /** Any worker can hash the whole table, so the holder is required only while it works well. */
   @Override
   public List<WorkerState> getRequiredWorkers() {
-    return checkpointHolder != null
-            && checkpointHolder.isHealthy()
-            && checkpointHolder.isUsable()
+    return start != null
+            && start.holder().isHealthy()
+            && start.holder().isUsable()
             && getFailedWorkers().isEmpty()
-        ? List.of(checkpointHolder)
+        ? List.of(start.holder())
         : List.of();
   }
 }

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps runs to the blocks that hold them now, and recomputes the ones that are lost.
@@ -42,6 +44,9 @@ public final class Lineage {
   private final InputRecovery reloader;
   private final List<Stage> stages = new ArrayList<>();
 
+  /** The stage that will be added next, once some of its runs are in use. */
+  private @Nullable Stage runningStage;
+
   private int lastRetiredStageIndex;
   private Supplier<Set<Block>> liveBlocks = Set::of;
 
@@ -63,6 +68,12 @@ public final class Lineage {
     stage.index = stages.size();
     stages.add(stage);
     return stage.createOutput();
+  }
+
+  /** Returns the output of the first tasks of the stage that will be added next. */
+  public StageOutput readPartialOutput(Stage stage) {
+    runningStage = stage;
+    return stage.createPartialOutput(stages.size());
   }
 
   public List<Stage> getStages() {
@@ -110,7 +121,11 @@ public final class Lineage {
   }
 
   private Task getProducer(Run run) {
-    return reloader.selectProducer(stages.get(run.stage()).tasks.get(run.task()));
+    Stage stage =
+        run.stage() < stages.size()
+            ? stages.get(run.stage())
+            : Objects.requireNonNull(runningStage);
+    return reloader.selectProducer(stage.tasks.get(run.task()));
   }
 
   public List<BlockRange> getRanges(Run run) {

@@ -127,6 +127,7 @@ final class SpeculationPolicy {
    */
   void duplicateOnWriter(Task task) {
     if (task.duplicatedOnWriter
+        || task.background
         || task.attempts.size() >= MAX_CONCURRENT_ATTEMPTS
         || task.getWorkBytes() < MIN_LOCAL_SCAN_BYTES
         || context.getTimeMillis() < nextSpeculationMillis) {

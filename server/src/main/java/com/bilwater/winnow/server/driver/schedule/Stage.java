@@ -127,6 +127,15 @@ public final class Stage {
 
   /** Returns the output of the finished stage. */
   public StageOutput createOutput() {
+    return createOutput(index, tasks);
+  }
+
+  /** Returns the output of the tasks before the first unfinished one, under {@code futureIndex}. */
+  StageOutput createPartialOutput(int futureIndex) {
+    return createOutput(futureIndex, tasks.stream().takeWhile(Task::isFinished).toList());
+  }
+
+  private static StageOutput createOutput(int index, List<Task> tasks) {
     List<Run> runs = new ArrayList<>();
     List<byte[]> summaries = new ArrayList<>();
     for (Task task : tasks) {

@@ -377,9 +377,12 @@ final class WorkerSelector {
     List<WorkerState> idleWorkers = findIdleWorkers(task);
     return !idleWorkers.isEmpty()
         ? idleWorkers
-        : findLeastLoadedWorkers(task).stream()
-            .filter(worker -> worker.getInfo().slotCount() >= MIN_BACKGROUND_SLOT_COUNT)
-            .toList();
+        : (task.getRequiredWorkers().isEmpty()
+                ? findLeastLoadedWorkers(task)
+                : scanWorkers(task, false))
+            .stream()
+                .filter(worker -> worker.getInfo().slotCount() >= MIN_BACKGROUND_SLOT_COUNT)
+                .toList();
   }
 
   /** Returns the best of {@code candidates}, which is not empty. Ties are broken at random. */

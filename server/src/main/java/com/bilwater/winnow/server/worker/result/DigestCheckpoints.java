@@ -24,9 +24,8 @@ public final class DigestCheckpoints {
     return checkpoints.get(key);
   }
 
-  /** Keeps the first checkpoint of each key, which every later task with that key can resume. */
   synchronized void saveCheckpoint(Key key, Checkpoint checkpoint) {
-    checkpoints.putIfAbsent(key, checkpoint);
+    checkpoints.put(key, checkpoint);
     if (checkpoints.size() > MAX_CHECKPOINT_COUNT) {
       checkpoints.pollFirstEntry();
     }

@@ -102,15 +102,17 @@ public final class TableDigester {
       DigestCheckpoints checkpoints) {
     TableRows rows =
         new TableRows(work.runs().stream().flatMap(run -> run.slices().stream()).toList());
-    DigestCheckpoints.Key key = new DigestCheckpoints.Key(jobId, work.checkpointId());
-    Checkpoint start = checkpoints.findCheckpoint(key);
+    Checkpoint start =
+        checkpoints.findCheckpoint(new DigestCheckpoints.Key(jobId, work.resumedCheckpointId()));
     if (start == null) {
       start = new Checkpoint(0, new DigestSink());
       start.digest().write(work.hasHeader() ? CsvWriter.encodeHeader(work.columns()) : new byte[0]);
     }
     DigestSink digest = hashRows(work.columns(), rows, start, bufferedRecords, session, memory);
-    if (work.checkpointId() != 0) {
-      checkpoints.saveCheckpoint(key, new Checkpoint(rows.getRowCount(), new DigestSink(digest)));
+    if (work.savedCheckpointId() != 0) {
+      checkpoints.saveCheckpoint(
+          new DigestCheckpoints.Key(jobId, work.savedCheckpointId()),
+          new Checkpoint(rows.getRowCount(), new DigestSink(digest)));
     }
     return new TaskWork.TableDigest(digest.finishDigest(), digest.getByteCount());
   }

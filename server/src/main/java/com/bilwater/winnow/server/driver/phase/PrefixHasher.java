@@ -1,0 +1,97 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.core.round.Runs;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.Placement;
+import com.bilwater.winnow.server.driver.schedule.DigestTask;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes the growing prefix of one table in the background. One task runs at a time, and continues
+ * from the checkpoint of the previous one.
+ */
+final class PrefixHasher {
+  /** Fewer further rows are hashed in less time than a further task costs. */
+  static final long MIN_ROW_COUNT = 1 << 18;
+
+  private record Prefix(ResultTable table, long checkpointId, DigestTask task) {
+    boolean isPrefixOf(ResultTable other) {
+      List<Run> runs = table.runs();
+      return table.columns().equals(other.columns())
+          && runs.size() <= other.runs().size()
+          && runs.equals(other.runs().subList(0, runs.size()));
+    }
+  }
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final Placement placement;
+  private final TaskScheduler scheduler;
+  private final Lineage lineage;
+  private @Nullable Prefix hashed;
+  private @Nullable Prefix running;
+
+  PrefixHasher(
+      DriverContext context,
+      WorkerTable workers,
+      Placement placement,
+      TaskScheduler scheduler,
+      Lineage lineage) {
+    this.context = context;
+    this.workers = workers;
+    this.placement = placement;
+    this.scheduler = scheduler;
+    this.lineage = lineage;
+  }
+
+  /** Starts on the rows of {@code prefix} that are not hashed yet, unless a task is running. */
+  void hashPrefix(ResultTable prefix) {
+    updateRunningTask(prefix);
+    DigestTask.Checkpoint start = findCheckpoint(prefix);
+    long hashedRowCount =
+        start == null ? 0 : Runs.countRecords(Objects.requireNonNull(hashed).table().runs());
+    if (running == null && Runs.countRecords(prefix.runs()) - hashedRowCount >= MIN_ROW_COUNT) {
+      long checkpointId = context.createId();
+      DigestTask task =
+          new DigestTask(
+              DigestTask.createStage(), lineage, prefix, placement.getCap(), start, checkpointId);
+      running = new Prefix(prefix, checkpointId, task);
+      scheduler.submitBackgroundTask(task);
+    }
+  }
+
+  /**
+   * Returns whether a task that has started on a prefix of the complete {@code table} is active.
+   */
+  boolean awaitsRunningTask(ResultTable table) {
+    updateRunningTask(table);
+    return running != null && scheduler.promoteOrWithdrawTask(running.task());
+  }
+
+  /** Returns the latest checkpoint, if it is that of a prefix of {@code table}. */
+  DigestTask.@Nullable Checkpoint findCheckpoint(ResultTable table) {
+    return hashed == null || !hashed.isPrefixOf(table)
+        ? null
+        : new DigestTask.Checkpoint(
+            hashed.checkpointId(),
+            Objects.requireNonNull(workers.findByIndex(hashed.task().getLocalityGroup())));
+  }
+
+  /** A task that reads other runs than those of {@code table} would have them recomputed. */
+  private void updateRunningTask(ResultTable table) {
+    if (running != null && running.task().isFinished()) {
+      hashed = running;
+      running = null;
+    } else if (running != null && !running.isPrefixOf(table)) {
+      scheduler.withdrawTask(running.task());
+      running = null;
+    }
+  }
+}
