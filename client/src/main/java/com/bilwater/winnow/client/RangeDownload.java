@@ -34,11 +34,12 @@ final class RangeDownload implements PartFetch.Source {
   }
 
   /** One connection may carry only a fraction of a link's rate, and is idle between requests. */
-  private static final int MAX_CONCURRENT_REQUESTS = 12;
+  private static final int MAX_CONCURRENT_REQUESTS = 24;
 
   /** The parts whose text may exist, starting with the next one to hash. */
   private static final int MAX_FORMATTED_PARTS = 8;
 
+  private static final int MAX_FETCHED_TEXT_PARTS = 12;
   private static final int MAX_UNCONSUMED_PARTS = 4;
 
   /**
@@ -141,7 +142,7 @@ final class RangeDownload implements PartFetch.Source {
   }
 
   private boolean canStartFetch(Deque<PartFetch> fetches) {
-    return fetches.size() < (usesPageStreams ? MAX_FETCHED_PAGE_PARTS : MAX_CONCURRENT_REQUESTS)
+    return fetches.size() < (usesPageStreams ? MAX_FETCHED_PAGE_PARTS : MAX_FETCHED_TEXT_PARTS)
         && fetches.stream().filter(fetch -> !fetch.isReceived()).count() < MAX_CONCURRENT_REQUESTS;
   }
 

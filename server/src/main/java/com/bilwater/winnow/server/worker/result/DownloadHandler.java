@@ -48,6 +48,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   private final MembershipAgent membership;
   private final StorageService storage;
   private final DownloadSlots slots;
+  private final ManifestCache manifests = new ManifestCache(this::requestResult, System::nanoTime);
   private final Semaphore downloadPermits =
       new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DOWNLOAD));
   private final Semaphore rangePermits = new Semaphore(MAX_BUFFERED_RANGES);
@@ -81,9 +82,11 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   private void sendTable(HttpCall call) throws IOException {
     long jobId = call.getLongPathParameter("job");
     ResultFormat format = parseFormat(call.getQueryParameter("format"));
-    Message reply = coordinators.callLeader(new CatalogMessage.GetResult(jobId));
+    // The client of a later range has already asked the leader, for the list of parts.
     CatalogMessage.PublishedResult result =
-        CoordinatorClient.requireReply(reply, CatalogMessage.PublishedResult.class);
+        call.getLongQueryParameter("first_row", 0) > 0
+            ? manifests.getResult(jobId)
+            : requestResult(jobId);
     ResultManifest.Table table = result.manifest().getTable(call.getQueryParameter("table"));
     long firstRow = getRowParameter(call, "first_row", 0, table.recordCount());
     long remainingRowCount = table.recordCount() - firstRow;
@@ -103,6 +106,11 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
         sendRange(response, limits, firstRow, rowCount, sendsPages);
       }
     }
+  }
+
+  private CatalogMessage.PublishedResult requestResult(long jobId) {
+    Message reply = coordinators.callLeader(new CatalogMessage.GetResult(jobId));
+    return CoordinatorClient.requireReply(reply, CatalogMessage.PublishedResult.class);
   }
 
   private void sendRange(
