@@ -68,7 +68,11 @@ public final class TaskAttempt {
     this.launchMillis = launchMillis;
     workerIncarnation = worker.getInfo().incarnation();
     this.resources = resources;
-    slotCount = Math.clamp(resources.maxThreadCount(), 1, worker.getInfo().slotCount());
+    // A background attempt must not keep a later scan from the worker that holds its input.
+    slotCount =
+        task.background
+            ? 0
+            : Math.clamp(resources.maxThreadCount(), 1, worker.getInfo().slotCount());
     progressMillis = launchMillis;
     output = new AttemptOutput(worker, task.stage.durable);
   }
