@@ -124,6 +124,7 @@ final class CompilerOptions {
           "ExactSum::computeSum",
           "InputStatisticsCollector::addBatch",
           "LloydTask::runTask",
+          "PageDecoder::decodeRows",
           "PageEncoder::encodePage",
           "PageEncoder::getMaxByteCount",
           "PageFormat::isValidPage",

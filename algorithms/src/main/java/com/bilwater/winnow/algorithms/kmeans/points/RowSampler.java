@@ -19,4 +19,9 @@ public record RowSampler(int rowStride, long hashKey) implements RowSelector {
     }
     return selectedCount;
   }
+
+  @Override
+  public boolean readsValues() {
+    return false;
+  }
 }
