@@ -4,11 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.RecordWriter;
-import com.bilwater.winnow.core.data.RowSample;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.core.round.DelegatingTaskContext;
 import com.bilwater.winnow.core.round.OutputKind;
@@ -231,25 +229,6 @@ public final class CheckedTaskContext implements TaskContext, AutoCloseable {
             totalRecords,
             plan.bufferedRecords());
       }
-    }
-
-    /** Overwrites the doubles of the other rows, so that a task cannot depend on them. */
-    @Override
-    public int readSample(RecordBatch batch, RowSample sample, int[] rows) {
-      int count = RecordReader.super.readSample(batch, sample, rows);
-      for (int column = 0; count >= 0 && column < batch.getTypes().size(); column++) {
-        if (batch.getTypes().get(column) == ColumnType.FLOAT64) {
-          double[] values = batch.getDoubles(column);
-          for (int row = 0, position = 0; row < batch.getRowCount(); row++) {
-            if (position < count && rows[position] == row) {
-              position++;
-            } else {
-              values[row] = Double.NaN;
-            }
-          }
-        }
-      }
-      return count;
     }
 
     @Override

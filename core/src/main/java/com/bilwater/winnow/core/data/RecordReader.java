@@ -13,16 +13,6 @@ public interface RecordReader extends AutoCloseable {
   boolean readBatch(RecordBatch batch);
 
   /**
-   * Reads a batch in which only the {@code rows} that {@code sample} selects need to be decoded.
-   * The values of the other rows are undefined.
-   *
-   * @return the number of selected rows, or -1 at the end of the stream
-   */
-  default int readSample(RecordBatch batch, RowSample sample, int[] rows) {
-    return readBatch(batch) ? sample.selectRows(getBatchOffset(), batch.getRowCount(), rows) : -1;
-  }
-
-  /**
    * Returns the stream offset of the first record of the last batch. For a job's input this is the
    * 0-based row number in the whole input.
    */

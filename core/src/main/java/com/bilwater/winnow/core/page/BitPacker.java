@@ -4,7 +4,6 @@ import static com.bilwater.winnow.core.page.PageFormat.INT64;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -24,9 +23,6 @@ final class BitPacker {
 
   /** The first planes are unpacked in one pass over the values. */
   private static final int FUSED_PLANE_COUNT = 3;
-
-  private static final ValueLayout.OfShort INT16 =
-      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -96,45 +92,6 @@ final class BitPacker {
       } else if (index == fusedCount - 1) {
         joinPlanes(planes[0], planes[1], planes[2], count, header.base(), header.shift(), values);
       }
-    }
-  }
-
-  /**
-   * Like {@link #unpackValues}, for the first {@code count} of {@code rows}, which count from
-   * {@code firstRow}. Here {@code source} starts with the column header, and the width must be
-   * below 64.
-   */
-  static void gatherValues(
-      ColumnHeader header,
-      MemorySegment source,
-      int totalCount,
-      int firstRow,
-      int[] rows,
-      int count,
-      long[] values) {
-    Arrays.fill(values, 0, count, header.base());
-    for (int bit = 0; bit < header.bitWidth(); bit += Byte.SIZE) {
-      int width = Math.min(Byte.SIZE, header.bitWidth() - bit);
-      long firstBit =
-          Byte.SIZE * ColumnHeader.BYTES + (long) totalCount * bit + (long) firstRow * width;
-      gatherPlane(source, firstBit, width, rows, count, header.shift() + bit, values);
-    }
-  }
-
-  private static void gatherPlane(
-      MemorySegment source,
-      long firstBit,
-      int width,
-      int[] rows,
-      int count,
-      int shift,
-      long[] values) {
-    long mask = (1L << width) - 1;
-    for (int index = 0; index < count; index++) {
-      long lastBit = firstBit + (rows[index] + 1L) * width - 1;
-      // The two bytes that end with the value; the column header precedes the first byte.
-      long bytes = source.get(INT16, (lastBit >>> 3) - 1);
-      values[index] += ((bytes >> (Byte.SIZE + 1 + (lastBit & 7) - width)) & mask) << shift;
     }
   }
 

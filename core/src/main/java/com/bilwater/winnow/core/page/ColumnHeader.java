@@ -48,14 +48,6 @@ record ColumnHeader(
     target.set(INT64, offset + 16, initialValue);
   }
 
-  /** Returns whether the column has decimals, each of which only its own packed value defines. */
-  boolean hasIndependentDecimals() {
-    return exponent != DecimalEncoding.NO_EXPONENT
-        && !delta
-        && extraBytes == 0
-        && bitWidth < Long.SIZE;
-  }
-
   /** Returns the offset of the extra bytes from the start of the column. */
   int getExtraOffset(int rowCount) {
     return BYTES + BitPacker.getPackedBytes(rowCount, bitWidth);

@@ -153,15 +153,6 @@ final class DecimalEncoding {
     }
   }
 
-  /** Decodes {@code count} significands into the {@code rows} of {@code values}. */
-  static void scatterValues(
-      long[] significands, int[] rows, int count, int exponent, double[] values) {
-    double scale = POWERS_OF_TEN[exponent];
-    for (int index = 0; index < count; index++) {
-      values[rows[index]] = (double) significands[index] / scale;
-    }
-  }
-
   /** Overwrites the exceptions among {@code count} decoded rows that start at {@code firstRow}. */
   static void applyExceptions(MemorySegment exceptions, int firstRow, int count, double[] values) {
     for (long position = 0; position < exceptions.byteSize(); position += EXCEPTION_BYTES) {

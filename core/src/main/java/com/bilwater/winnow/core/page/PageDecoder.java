@@ -14,10 +14,6 @@ import java.util.Objects;
  * <p>The state is one word per column, so a merge can keep thousands of decoders. Not thread-safe.
  */
 public final class PageDecoder {
-  /** A denser sample is decoded sooner by the vectorized loops over all rows. */
-  private static final int MIN_SAMPLE_STRIDE = 6;
-
-  private static final int[] NO_ROWS = {};
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(() -> new long[PageEncoder.MAX_ROW_COUNT]);
   private static final ThreadLocal<BitPacker> PACKER = ThreadLocal.withInitial(BitPacker::new);
@@ -49,11 +45,6 @@ public final class PageDecoder {
     return nextRow < endRow;
   }
 
-  /** Returns how many rows the next call decodes into {@code batch}. */
-  public int countNextRows(RecordBatch batch) {
-    return Math.min(batch.getCapacity(), endRow - nextRow);
-  }
-
   /**
    * Replaces the contents of {@code batch} with as many of the remaining rows as it holds. An INT64
    * column of the page that is a STRING column of the batch holds IPv4 addresses.
@@ -61,21 +52,13 @@ public final class PageDecoder {
    * @throws IllegalArgumentException if the column types of the batch and the page differ
    */
   public void decodeRows(RecordBatch batch) {
-    decodeSample(batch, NO_ROWS, Integer.MAX_VALUE);
-  }
-
-  /**
-   * Like {@link #decodeRows}, but only the first {@code selectedCount} of {@code rows} are certain
-   * to be decoded.
-   */
-  public void decodeSample(RecordBatch batch, int[] rows, int selectedCount) {
     List<ColumnType> types = batch.getTypes();
     if (types.size() != prefixSums.length) {
       throw new IllegalArgumentException(
           "The batch has types %s but the page has %d columns".formatted(types, prefixSums.length));
     }
     int pageRowCount = PageFormat.getRowCount(page, 0);
-    int count = countNextRows(batch);
+    int count = Math.min(batch.getCapacity(), endRow - nextRow);
     long[] scratch = SCRATCH.get();
     BitPacker packer = PACKER.get();
     long offset = PageFormat.HEADER_BYTES;
@@ -88,14 +71,6 @@ public final class PageDecoder {
         throw new IllegalArgumentException(
             "Column %d has type %s in the batch but %s in the page"
                 .formatted(column, type, ColumnType.values()[header.typeIndex()]));
-      }
-      if (selectedCount <= count / MIN_SAMPLE_STRIDE && header.hasIndependentDecimals()) {
-        BitPacker.gatherValues(
-            header, page.asSlice(offset), pageRowCount, nextRow, rows, selectedCount, scratch);
-        DecimalEncoding.scatterValues(
-            scratch, rows, selectedCount, header.exponent(), batch.getDoubles(column));
-        offset += header.getColumnBytes(pageRowCount);
-        continue;
       }
       MemorySegment packed = page.asSlice(offset + ColumnHeader.BYTES);
       if (nextRow == firstRow && (header.delta() || type == ColumnType.STRING)) {

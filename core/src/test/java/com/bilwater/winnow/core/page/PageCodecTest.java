@@ -2,7 +2,6 @@ package com.bilwater.winnow.core.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PageCodecTest {
@@ -71,42 +69,6 @@ class PageCodecTest {
           .as("seed %d", seed)
           .isEqualTo(listValues(batch, pageStart + firstRow, rowCount));
     }
-  }
-
-  @Test
-  void decodesTheSelectedRowsOfAnyPageExactly() {
-    for (int seed = 0; seed < 1500; seed++) {
-      SplittableRandom random = new SplittableRandom(seed);
-      RecordBatch batch = seed % 3 == 0 ? createRandomBatch(random) : createDecimalBatch(random);
-      int pageRows = PageEncoder.getPageRowCount(batch, 0, Long.MAX_VALUE);
-      int firstRow = random.nextInt(pageRows);
-      RecordBatch part = new RecordBatch(batch.getTypes(), random.nextInt(1, 600));
-      decoder.openPage(encodePage(batch, 0, pageRows), firstRow, pageRows - firstRow);
-      int stride = random.nextInt(1, 40);
-      for (int start = firstRow; decoder.hasRemainingRows(); start += part.getRowCount()) {
-        int[] rows =
-            IntStream.range(0, decoder.countNextRows(part))
-                .filter(_ -> random.nextInt(stride) == 0)
-                .toArray();
-        decoder.decodeSample(part, rows, rows.length);
-        for (int row : rows) {
-          assertEquals(listValues(batch, start + row, 1), listValues(part, row, 1), "seed " + seed);
-        }
-      }
-    }
-  }
-
-  /** Returns two columns whose significands have any width and any number of constant low bits. */
-  private static RecordBatch createDecimalBatch(SplittableRandom random) {
-    RecordBatch batch =
-        new RecordBatch(List.of(ColumnType.FLOAT64, ColumnType.FLOAT64), random.nextInt(1, 1000));
-    for (int column = 0; column < 2; column++) {
-      long bound = 1L << random.nextInt(44);
-      int shift = random.nextInt(4);
-      Arrays.setAll(batch.getDoubles(column), _ -> (random.nextLong(-bound, bound) << shift) / 1e3);
-    }
-    batch.setRowCount(batch.getCapacity());
-    return batch;
   }
 
   @Test

@@ -2,7 +2,6 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
-import com.bilwater.winnow.core.data.RowSample;
 import com.bilwater.winnow.core.page.PageDecoder;
 import com.bilwater.winnow.core.page.PageFormat;
 import java.lang.foreign.MemorySegment;
@@ -29,28 +28,13 @@ final class RunReader implements RecordReader {
       return false;
     }
     decoder.decodeRows(batch);
-    finishBatch(batch);
-    return true;
-  }
-
-  @Override
-  public int readSample(RecordBatch batch, RowSample sample, int[] rows) {
-    if (!decoder.hasRemainingRows() && !openNextPage()) {
-      return -1;
-    }
-    int selectedCount = sample.selectRows(nextOffset, decoder.countNextRows(batch), rows);
-    decoder.decodeSample(batch, rows, selectedCount);
-    finishBatch(batch);
-    return selectedCount;
-  }
-
-  private void finishBatch(RecordBatch batch) {
     batchOffset = nextOffset;
     nextOffset += batch.getRowCount();
     if (unopenedRecords == 0 && !decoder.hasRemainingRows()) {
       // A merge reads its other runs before this one again, which hides the next fetch.
       prefetcher.releaseOnlySlot();
     }
+    return true;
   }
 
   @Override

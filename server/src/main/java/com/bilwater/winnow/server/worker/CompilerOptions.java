@@ -124,7 +124,6 @@ final class CompilerOptions {
           "ExactSum::computeSum",
           "InputStatisticsCollector::addBatch",
           "LloydTask::runTask",
-          "PageDecoder::decodeRows",
           "PageEncoder::encodePage",
           "PageEncoder::getMaxByteCount",
           "PageFormat::isValidPage",

@@ -131,29 +131,13 @@ public final class PointReader implements AutoCloseable {
         int count = Math.min(end - start, rows.length - points.rowCount);
         points.appendRows(source, rows, start, count);
         start += count;
-      } else {
+      } else if (readSource()) {
         start = 0;
-        end = readSelectedRows(rowSelector);
-        exhausted = end < 0;
+        end = rowSelector.selectRows(source, reader.getBatchOffset(), rows);
+      } else {
+        exhausted = true;
       }
     }
-  }
-
-  /** Reads the next source batch; returns the number of selected rows, or -1 at the end. */
-  private int readSelectedRows(RowSelector rowSelector) {
-    if (rowSelector.readsValues()) {
-      return readSource() ? rowSelector.selectRows(source, reader.getBatchOffset(), rows) : -1;
-    }
-    int selectedCount =
-        reader.readSample(
-            records,
-            (firstRow, rowCount, selectedRows) -> {
-              source.rowCount = rowCount;
-              return rowSelector.selectRows(source, firstRow, selectedRows);
-            },
-            rows);
-    scaleSource();
-    return selectedCount;
   }
 
   private boolean readSource() {
@@ -161,15 +145,11 @@ public final class PointReader implements AutoCloseable {
       return false;
     }
     source.rowCount = records.getRowCount();
-    scaleSource();
-    return true;
-  }
-
-  private void scaleSource() {
     for (double[] column : source.positions) {
       scaleColumn(column, space.coordinateExponent());
     }
     scaleColumn(source.weights, weighted ? space.weightExponent() : 0);
+    return true;
   }
 
   private void scaleColumn(double[] column, int exponent) {

@@ -19,9 +19,4 @@ public record RowSampler(int rowStride, long hashKey) implements RowSelector {
     }
     return selectedCount;
   }
-
-  @Override
-  public boolean readsValues() {
-    return false;
-  }
 }

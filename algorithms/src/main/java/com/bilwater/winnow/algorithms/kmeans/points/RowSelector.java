@@ -9,7 +9,4 @@ public interface RowSelector {
    * @param firstRow the row number, in the whole input, of the first row of the batch
    */
   int selectRows(PointBatch batch, long firstRow, int[] rows);
-
-  /** Returns whether the selection depends on the positions or weights of the batch. */
-  boolean readsValues();
 }

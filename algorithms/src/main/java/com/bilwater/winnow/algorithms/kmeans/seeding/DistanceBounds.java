@@ -9,14 +9,14 @@ import java.util.function.Supplier;
 
 /** Upper bounds on the squared distance to the nearest candidate, which need no search. */
 public interface DistanceBounds {
-  /** Without candidates, every distance is 1. */
-  DistanceBounds UNIFORM = batch -> Arrays.fill(batch.squaredDistances, 1);
-
-  /** Returns a supplier of one thread's bounds that suit {@code space}. */
+  /**
+   * Returns a supplier of one thread's bounds that suit {@code space}. Without candidates, every
+   * distance is 1.
+   */
   static Supplier<DistanceBounds> createSupplier(
       PointSpace space, PointSet candidates, DistinctSample sample) {
     if (candidates.getCount() == 0) {
-      return () -> UNIFORM;
+      return () -> batch -> Arrays.fill(batch.squaredDistances, 1);
     }
     if (space.dimensionCount() > CenterGrid.MAX_DIMENSION_COUNT) {
       PivotBounds bounds = new PivotBounds(candidates);

@@ -49,11 +49,6 @@ public final class SampleFilter implements RowSelector {
     return selectAbove(batch, sample.getThreshold(), rows);
   }
 
-  @Override
-  public boolean readsValues() {
-    return weighted || !bounds.equals(DistanceBounds.UNIFORM);
-  }
-
   private void divideWeights(double[] weights, double rotation, int start, int end) {
     for (int row = start; row < end; row++) {
       double rotated = randomNumbers[row] + rotation;
