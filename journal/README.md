@@ -114,6 +114,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 |---|---|
 | [result-path](result-path.md) | Formatting, hashing and transferring a result |
 | [parallel-results](parallel-results.md) | Hashing and downloading a large result in parallel |
+| [early-digest](early-digest.md) | Hashing a result before its last round, and what limits its download |
 | [s3-output](s3-output.md) | Writing results to S3 from the workers |
 | [download-cap](download-cap.md) | Concurrent downloads under the input-fraction cap |
 | [slow-downloads](slow-downloads.md) | Preempting slow downloads so that they block no other client |

@@ -40,7 +40,7 @@ A cold `result` process now uses about 6.3 CPU-seconds in place of 4.0.
 
 On 160 real machines, one production night at 596541e took 5.0 s for the digest and 6.4 s for the download, against 17 s and 22 s before.
 
-Hashing the prefix's forest, which is 97% of the result, during the filter round could hide up to those 5 s. It is not built. It needs final runs
+Hashing the prefix's forest, which is 97% of the result, during the filter round could hide up to those 5 s. It was built later; see early-digest.md. I expected it to need final runs
 in `Step`, a stage beside the rounds, and a SHA-256 state that can move between tasks, as Bouncy Castle's can. The result's third replica is
 written in the same 5 s, so it would have to start early too.
 
