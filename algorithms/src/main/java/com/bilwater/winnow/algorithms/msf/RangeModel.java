@@ -19,9 +19,15 @@ record RangeModel(double recordCount, double vertexCount, double runCount) {
   private static final int BASE_RUN_COUNT = 16;
   private static final int BISECTION_STEPS = 16;
 
-  /** Returns the time of each of {@code rangeCount} ranges, relative to a merge of few runs. */
+  /**
+   * Returns the time of each of {@code rangeCount} ranges, relative to a merge of few runs. The
+   * planner calls this thousands of times, so it uses the closed form for the mean rates.
+   */
   double estimateTimeFraction(int rangeCount) {
-    return findRangeTime(rangeCount) / sumTimes(recordCount, 1, MERGE_TIME);
+    double joinTime = sumTimes(recordCount, LINK_JOIN_TIME, JOIN_TIME);
+    double mergedShare =
+        1 - StrictMath.pow(1 - joinTime / estimateMergeTime(recordCount), rangeCount);
+    return joinTime / mergedShare / sumTimes(recordCount, 1, MERGE_TIME);
   }
 
   /** Returns the edges before the end of each of {@code rangeCount} equally slow ranges. */
