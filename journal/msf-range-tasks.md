@@ -30,7 +30,7 @@ about 16 CPU-s at these rates (derived). It used 22 CPU-s in user mode, and abou
 | Only large jobs ran `ConcurrentUnionFind`. It was deoptimized four times, and threads that share profiled code contend for its counters: 2,600 ns per edge instead of 110 | `ConcurrentLinker`: loops without data-dependent branches, which single threads use too | With the next row |
 | No warm-up job had a multithreaded task | `ParallelWarmUpAlgorithm` | The first 16M-vertex forest of a cluster computed for 1.5 s after its load, against 3.2-4.7 s in four earlier clusters. The second took 1.1 s |
 | Reservations took 14.8 of the lowest range's 27 CPU-s, or 87 ns each. A block's roots had left the TLB, and atomic operations do not overlap misses | Load 256 roots, then reserve them | 1,546 to 433 samples locally |
-| Bitmap lookups took 5.3-7.0 of a filter scan's 8-11 CPU-s | A summary of one bit per 8 ids | SUMMARY_GAIN |
+| Bitmap lookups took 5.3-7.0 of a filter scan's 8-11 CPU-s | A summary of one bit per 8 ids | Not measured alone. The median scan on 160 machines fell from 4.9 to 2.35 s with all changes. A bitmap of 2 MB was slower with a summary, so it has none |
 | Threads could not use the giant component's bitmap, so every edge read the table, and labelling searched a root for every vertex | A shared bitmap, refreshed in shared sweeps | Joining 3n edges on 125M vertices: 25.3 against 27.9 CPU-s side by side. Labels take 0.16 s |
 | The lowest range was the slowest: 3.1 s against 2.2-2.6 s on 16 one-core workers, because nearly all of its edges enter the forest | `RangeModel` charges links and other edges separately | On 2 workers of 8 cores: 1.04 and 0.80 s before, 0.72 and 0.83 s after |
 | 480 runs on 160 machines | One select task per worker | Not measured alone |
@@ -40,8 +40,35 @@ about 16 CPU-s at these rates (derived). It used 22 CPU-s in user mode, and abou
 `RangeModel`'s rates come from the four ranges on one-core workers: 226 ns to merge and write a link, 110 for another edge, 84 to join a link. Joining
 another edge takes 52 ns between n and 2n, and 30 to 35 after that.
 
+## On 160 machines
+
+Seconds, in one night each, on different machines and with other changes in between. Replication still competed with the ranges in both.
+
+| Stage | 48acfb04 | 75beec15 |
+|---|---|---|
+| Prefix map | 4-5 | Median 1.8, slowest 6.3 |
+| Prefix reduce | Median 16.6, slowest 22.7 | Median 15.0, slowest 20.0 |
+| Filter scan | Median 4.9, slowest 8.4-9 | Median 2.35, slowest 3.8 |
+| The two merges after it | 1.5 and 1.2 | 1.5 and 0.75 |
+
+The reduce stage is bound by one machine's CPU: 31 CPU-s for a high range and up to 25 for replication are 19 s on 3 cores, and the range alone would take 10 s.
+
+## A fifth of the production forest
+
+6B edges on 25M vertices, seed 9377, on 32 machines. Each run had new processes and an empty page cache, and the commits alternated. All five digests are equal.
+
+| Commit | Seconds | Of those, until acceptance |
+|---|---|---|
+| 8a89c63 | 51.7, 47.2 | 31.4, 28.5 |
+| 0678ff8d | 28.1, 25.5, 24.8 | 24.2, 22.9, 20.6 |
+
+The ratio of the medians is 1.94, against a target of 2. The last round ends at most 1.3 s after acceptance, so loading and replication set the time.
+At about 45 CPU-s per machine they need 15 s (derived). Another 32 machines took 32.0 s for the same input at 0678ff8d; that run and the other sizes of `docs/capacity.md`
+shared one cluster, and their results were not verified separately.
+
 ## What did not work
 
+- **Solving `RangeModel` by bisection for every candidate plan** took 86% of the planner's time: 70 ms for a small job, twice, and 0.5 s in a new JVM. The ranking uses a closed form, and takes 8 ms.
 - **Wrong guess: that the shared bitmap would cut the joins to a third.** It removes over half of the table accesses, but each bitmap lookup misses too,
   and the first n edges, which form the giant component, take 60% of the time either way.
 - **Sweeping whenever the missed edges had cost as much as a sweep** tripled the scan of a grid with 50 copies of each edge, whose rejected edges lie in small
