@@ -23,7 +23,7 @@ one page per chunk in a row group of many millions of rows was streamed once bef
 
 ## S3
 
-The reader announces its next ranges, and the S3 source requests up to 16 of them concurrently and leaves the bodies in the sockets.
+The reader announces its next ranges, and the S3 source requests several of them concurrently and leaves the bodies in the sockets.
 Adjacent chunks are one range. PyArrow writes no page index by default, so the end of a window in each chunk is estimated from the
 share of the first column's bytes that the window took, plus 2%.
 
@@ -59,6 +59,28 @@ Steps on the way, for pandas at 1M x 32:
   they were reached, which cost two sequential requests per column and window: 387 instead of about 200 in one read. Only the first range is trimmed now.
 - A file with one row group is cut into several load tasks, of which one has all the work. It looked like a straggler and was
   duplicated, which doubled the bytes. The times of load tasks without records no longer count.
+
+## On an idle machine
+
+`bench/wide-parquet --seed 9412` runs the same job on 16 workers, with 20 ms per request, and verifies it. Each cell is the median of three runs on
+one cluster. The disk estimate, which came after the table above, had read the first window of every file of 64 MiB a second time.
+
+| File; 52a03bd5 → e7a41a7d | Bytes | Time, and its range at e7a41a7d |
+|---|---|---|
+| PyArrow, 1M x 32 | 1.24 → 1.02 | 1.37 → 1.38 (1.35-1.56) |
+| PyArrow, 200,000 x 50 | 2.16 → 1.04 | 1.88 → 1.23 (1.18-1.55) |
+| PyArrow, 40,000 x 128 | 1.03 | 1.53 (1.23-1.55) |
+| polars, 1M x 32 | 1.01 | 1.58 (1.18-1.59) |
+| polars, 4M x 32 | 1.00 | 1.22 (1.20-1.23) |
+| PyArrow, 200,000 x 128 | 3.36 → **2.73** | 2.62 → 1.61 (1.32-2.15) |
+| polars, 200,000 x 128 | **2.01** | 1.59 (1.57-1.59) |
+
+The whole gain in bytes comes from taking the estimate from the footer. The signature and the footer are now requested together, which saves a
+round trip in each of three stages, and 48 ranges are requested ahead instead of 16; those two were not timed alone.
+
+The last two files still miss 1.2 times the bytes. Their pages or dictionaries cover 100,000 rows or more, which in 128 columns is 100 to 134 MB,
+and a window holds 58 MB. So each is read two or three times, which is the least that the workspace allows with whole pages. A scratch file would put
+most of such an input on one machine, against the input-fraction cap.
 
 ## Types
 
