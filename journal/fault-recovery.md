@@ -25,7 +25,7 @@ A fifth of the night on 32 machines, one run each. The leader is killed during l
 
 | Commit | Healthy | With faults | Failed merge attempts |
 |---|---|---|---|
-| cb4699ce, in effect without copies | 37 s | 60.7 s | 9 |
+| cb4699ce, in effect without copies | 43.8 s, with 7 s for the first start of the client | 60.7 s | 9 |
 | a27354e3 | 36.5 s | 43.5 s | None but the killed one |
 
 The two runs differ in the rack's loss, which follows acceptance: it hit round 1 in the first and only the download in the second.
