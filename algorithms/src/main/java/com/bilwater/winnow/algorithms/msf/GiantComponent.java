@@ -1,6 +1,5 @@
 package com.bilwater.winnow.algorithms.msf;
 
-
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 import java.util.Map;
 import java.util.SplittableRandom;
