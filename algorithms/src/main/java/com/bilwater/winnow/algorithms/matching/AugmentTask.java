@@ -34,9 +34,7 @@ record AugmentTask(
   /** Returns the memory of a task besides its readers. */
   static long getStateBytes(VertexDomain domain) {
     long numberCount = VertexNumbering.countNumbers(domain);
-    return VertexNumbering.getRequiredBytes(domain)
-        + NeighborTable.getRequiredBytes(numberCount)
-        + PathSearch.getRequiredBytes(numberCount);
+    return VertexNumbering.getRequiredBytes(domain) + NeighborTable.getRequiredBytes(numberCount);
   }
 
   TaskPlan createPlan(List<Run> inputs) {
