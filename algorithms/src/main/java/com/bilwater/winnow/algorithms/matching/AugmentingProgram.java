@@ -8,7 +8,9 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
+import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
+import com.bilwater.winnow.core.round.TaskSplits;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +76,14 @@ final class AugmentingProgram implements JobProgram {
     if (greedyResult == null) {
       return greedy.planReduceTasks(removeCountTasks(mapOutput));
     }
-    List<Run> inputs = new ArrayList<>(mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS));
+    List<Run> inputs = new ArrayList<>();
+    TaskSplits splits =
+        TaskSplits.appendSplits(
+            mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS),
+            Math.min(
+                sizes.threadCount(),
+                sizes.scanBuffer().byteCount() / TaskContext.MIN_READ_BUFFER_BYTES),
+            inputs);
     List<Run> pairs = greedyResult.tables().getFirst().runs();
     double meanWeight =
         greedyResult.metrics().values().getOrDefault(MatchingProgram.TOTAL_WEIGHT, 0.0)
@@ -82,7 +91,7 @@ final class AugmentingProgram implements JobProgram {
     AugmentTask task =
         new AugmentTask(
             sizes.graph(),
-            inputs.size(),
+            splits,
             pairs.size(),
             meanWeight > 0 && Double.isFinite(meanWeight) ? meanWeight : 1,
             countUnmatchedVertices(greedyResult),
