@@ -44,10 +44,36 @@ The rank fraction comes from a sketch of the distinct edges, which extra tasks o
 instead, a grid whose links are probed 10 times would keep only a ninth of its edges. The sample's ranks are independent of
 the greedy order, in which the unmatched vertices have few early edges.
 
+## The time
+
+On an idle host the first version missed the target of 3 times. Its task merged the sample twice in rank order, only to be deterministic, and so
+visited the table at random. Each step below was timed in single tasks on a loaded host, on the generated grid.
+
+| Change | Step | Before | After |
+|---|---|---|---|
+| The table keeps the 3 greatest links in any order, so the runs are sorted by id and read without a merge | Fill the table | 1.0-1.2 s | 0.25-0.34 s |
+| The table also collects each pair's least weight, and one scan writes the pairs | Find and write the weights | 0.6-0.7 s | 0.2 s |
+| A search loop without branches | Search | 0.6-0.7 s | No gain |
+| Up to 64 trees grow as one forest, so that their cache misses overlap | Search | 0.80-0.85 s | 0.42-0.48 s |
+
+Wrong guess: that mispredicted branches limited the search. A level has 2 to 8 nodes and waits for two misses.
+Sparse ids now take one more pass, because their numbers must not depend on the order either.
+
+`bench/maximize-pairs --seed 4127` on an idle host with 16 workers of 256 MiB, in six runs that alternated between cf9165c5 and 99bf6bf2. The time is loading and
+computing, and every result was verified. The maximum is from LEMON's blossom algorithm.
+
+| 4M sites | Unmatched: greedy, option, maximum | Mean weight | Time before | Time after |
+|---|---|---|---|---|
+| 8 nearest neighbors | 239,684; 19,970; 0 | 1.19 | 2.9 (2.6-3.4) | 2.1 (2.0-2.5) |
+| Grid, latency weights | 375,182; 18,990; 0 | 0.97 | 3.6 (3.3-3.8) | 2.4 (2.2-2.6) |
+| Grid, uniform weights | 372,100; 30,980; 0 | 1.18 | 3.8 (3.0-4.1) | 2.7 (2.5-2.8) |
+
+The benchmark prints four digits. With 8 neighbors in Zipf-sized cities, greedy matching leaves 239,358 sites, the option 19,938 at 0.98 times the weight,
+and a maximum matching 2,326. LEMON takes 20 to 25 s for a neighbor graph.
+
 ## Remaining gaps
 
-- The task is mostly serial, and 40% of its profile is cache misses on the table. On a loaded host with 4 one-core workers,
-  loading and computing took about 2.4 times as long as greedy on the neighbor graph, and 3 to 4 times on the grid. An idle host was not measured.
+- The search is serial, so the ratio to greedy matching grows with the cores of a worker.
 - A uniform sample of a dense graph has few edges of the low-degree vertices. Preferring the edges of unmatched vertices needs
   their count after the greedy rounds, which would take one more round.
 - Sparse ids take 32 bytes per vertex, so 4M of them do not fit a 256 MiB worker.
