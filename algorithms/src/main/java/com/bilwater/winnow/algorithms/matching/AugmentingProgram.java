@@ -8,9 +8,7 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
-import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskPlan;
-import com.bilwater.winnow.core.round.TaskSplits;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,14 +74,7 @@ final class AugmentingProgram implements JobProgram {
     if (greedyResult == null) {
       return greedy.planReduceTasks(removeCountTasks(mapOutput));
     }
-    List<Run> inputs = new ArrayList<>();
-    TaskSplits splits =
-        TaskSplits.appendSplits(
-            mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS),
-            Math.min(
-                sizes.threadCount(),
-                sizes.scanBuffer().byteCount() / TaskContext.MIN_READ_BUFFER_BYTES),
-            inputs);
+    List<Run> inputs = new ArrayList<>(mapOutput.getRuns(OutputKind.SHUFFLE_RECORDS));
     List<Run> pairs = greedyResult.tables().getFirst().runs();
     double meanWeight =
         greedyResult.metrics().values().getOrDefault(MatchingProgram.TOTAL_WEIGHT, 0.0)
@@ -91,7 +82,7 @@ final class AugmentingProgram implements JobProgram {
     AugmentTask task =
         new AugmentTask(
             sizes.graph(),
-            splits,
+            inputs.size(),
             pairs.size(),
             meanWeight > 0 && Double.isFinite(meanWeight) ? meanWeight : 1,
             countUnmatchedVertices(greedyResult),

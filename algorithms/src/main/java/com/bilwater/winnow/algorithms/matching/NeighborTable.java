@@ -5,8 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.bilwater.winnow.core.round.TaskMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
 
 /**
  * The {@linkplain LinkCodec links} of each vertex to its mate and to up to {@value #NEIGHBOR_COUNT}
@@ -20,12 +18,6 @@ final class NeighborTable {
   private static final long RECORD_BYTES = Integer.BYTES * (1 + NEIGHBOR_COUNT);
 
   static final long NO_WEIGHT = Long.MAX_VALUE;
-
-  private static final VarHandle LINKS = ValueLayout.JAVA_INT.varHandle();
-  private static final VarHandle WEIGHTS = ValueLayout.JAVA_LONG.varHandle();
-
-  /** Set in a mate link while a thread changes the neighbors of its vertex. */
-  private static final int LOCK_BIT = Integer.MIN_VALUE;
 
   private final MemorySegment records;
   private final LinkCodec codec;
@@ -81,16 +73,15 @@ final class NeighborTable {
   /**
    * Offers {@code count} links to their {@code vertices}. Each keeps its greatest, and so cheapest,
    * links to distinct vertices besides its mate, in descending order. The outcome does not depend
-   * on the order of the offers or on duplicates. If {@code shared}, threads may call this at once.
+   * on the order of the offers or on duplicates. The loop has no branch.
    */
-  void addNeighbors(int[] vertices, int[] links, int count, boolean shared) {
+  void addNeighbors(int[] vertices, int[] links, int count) {
     MemorySegment table = records;
     int numberMask = codec.getNumber(-1);
     for (int index = 0; index < count; index++) {
       long offset = vertices[index] * RECORD_BYTES;
       int link = links[index];
-      int mateLink = shared ? lockRecord(table, offset) : table.get(JAVA_INT_UNALIGNED, offset);
-      link &= maskDifferent(link, mateLink, numberMask);
+      link &= maskDifferent(link, table.get(JAVA_INT_UNALIGNED, offset), numberMask);
       int first = table.get(JAVA_INT_UNALIGNED, offset + Integer.BYTES);
       int second = table.get(JAVA_INT_UNALIGNED, offset + 2 * Integer.BYTES);
       int third = table.get(JAVA_INT_UNALIGNED, offset + 3 * Integer.BYTES);
@@ -108,19 +99,7 @@ final class NeighborTable {
           JAVA_INT_UNALIGNED, offset + 2 * Integer.BYTES, Math.max(second, Math.min(first, link)));
       table.set(
           JAVA_INT_UNALIGNED, offset + 3 * Integer.BYTES, Math.max(third, Math.min(second, link)));
-      if (shared) {
-        LINKS.setRelease(table, offset, mateLink);
-      }
     }
-  }
-
-  /** Returns the mate link, which unlocks the record when it is stored again. */
-  private static int lockRecord(MemorySegment table, long offset) {
-    int mateLink = table.get(JAVA_INT_UNALIGNED, offset) & ~LOCK_BIT;
-    while (!LINKS.compareAndSet(table, offset, mateLink, mateLink | LOCK_BIT)) {
-      Thread.onSpinWait();
-    }
-    return mateLink;
   }
 
   /** Returns -1 if two links lead to different vertices, or else 0. */
@@ -140,13 +119,9 @@ final class NeighborTable {
     return records.get(JAVA_LONG_UNALIGNED, vertex * RECORD_BYTES + Long.BYTES);
   }
 
-  /** Threads may call this at once. */
   void offerWeight(int vertex, long key) {
-    long offset = vertex * RECORD_BYTES + Long.BYTES;
-    long stored = getWeight(vertex);
-    while (key < stored && !WEIGHTS.compareAndSet(records, offset, stored, key)) {
-      stored = getWeight(vertex);
-    }
+    records.set(
+        JAVA_LONG_UNALIGNED, vertex * RECORD_BYTES + Long.BYTES, Math.min(key, getWeight(vertex)));
   }
 
   /** Gives {@code vertex} a new mate. The previous one takes its slot, or else a free slot. */

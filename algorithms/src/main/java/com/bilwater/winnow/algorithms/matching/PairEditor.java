@@ -2,7 +2,7 @@ package com.bilwater.winnow.algorithms.matching;
 
 import com.bilwater.winnow.algorithms.graph.EdgeBatch;
 
-/** One thread's access to a {@link NeighborTable} through batches of edges. */
+/** Access to a {@link NeighborTable} through batches of edges. */
 final class PairEditor {
   /**
    * The records of a batch of this many edges stay in the TLB between their prefetch and their use.
@@ -12,7 +12,6 @@ final class PairEditor {
   private final VertexNumbering numbering;
   private final NeighborTable table;
   private final LinkCodec codec;
-  private final boolean shared;
   private final int[] lowerNumbers = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] higherNumbers = new int[EdgeBatch.MAX_CAPACITY];
   private final int[] links = new int[EdgeBatch.MAX_CAPACITY];
@@ -22,9 +21,7 @@ final class PairEditor {
   private final int[] lowerLinks = new int[BATCH_EDGES];
   private final int[] higherLinks = new int[BATCH_EDGES];
 
-  /** Creates an editor; if {@code shared}, other threads add neighbors at the same time. */
-  PairEditor(VertexNumbering numbering, NeighborTable table, boolean shared) {
-    this.shared = shared;
+  PairEditor(VertexNumbering numbering, NeighborTable table) {
     this.numbering = numbering;
     this.table = table;
     codec = table.getCodec();
@@ -64,7 +61,7 @@ final class PairEditor {
   private void offerLinks(int[] vertices, int[] offeredLinks, int count) {
     // Only fills the cache.
     table.readMateLinks(vertices, 0, count, links);
-    table.addNeighbors(vertices, offeredLinks, count, shared);
+    table.addNeighbors(vertices, offeredLinks, count);
   }
 
   void flagUnmatchedIds(long[] ids, int count, byte[] flags) {

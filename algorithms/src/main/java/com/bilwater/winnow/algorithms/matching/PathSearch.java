@@ -2,8 +2,11 @@ package com.bilwater.winnow.algorithms.matching;
 
 import static com.bilwater.winnow.algorithms.matching.NeighborTable.NEIGHBOR_COUNT;
 import static com.bilwater.winnow.algorithms.matching.NeighborTable.NONE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.bilwater.winnow.core.round.TaskContext;
+import com.bilwater.winnow.core.round.TaskMemory;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 
@@ -49,16 +52,12 @@ final class PathSearch {
   /** A forest covers so small a part of the vertices that its trees rarely block each other. */
   private static final int MIN_VERTICES_PER_NODE = 128;
 
-  /** Holds a forest, and the candidates for its next level. */
-  private static final int FOREST_CAPACITY = MAX_VISIT_LIMIT * (1 + NEIGHBOR_COUNT);
-
-  /** Set in the mate link of each vertex of the forest, whose record a visit loads anyway. */
-  private static final int VISITED_BIT = Integer.MIN_VALUE;
+  private static final int FOREST_CAPACITY = MAX_VISIT_LIMIT + MAX_TREE_COUNT * NEIGHBOR_COUNT;
 
   private final NeighborTable table;
   private final LinkCodec codec;
   private final int numberCount;
-
+  private final MemorySegment visitedBits;
   private final Runnable cancellationCheck;
 
   // The first nodes are the trees' roots, which are outer vertices. Every other node is a pair,
@@ -73,7 +72,6 @@ final class PathSearch {
   /** The cost that the path to a node's outer vertex adds, less the cost that it removes. */
   private final float[] pathCosts = new float[FOREST_CAPACITY];
 
-  private final int[] prefetchedLinks = new int[FOREST_CAPACITY];
   private final int[] nodeTrees = new int[FOREST_CAPACITY];
 
   /** By tree, how many nodes it may still add. */
@@ -92,6 +90,15 @@ final class PathSearch {
     this.numberCount = numberCount;
     codec = table.getCodec();
     cancellationCheck = context::checkCancellation;
+    visitedBits =
+        context
+            .getMemory()
+            .allocateBytes("visited vertices", getRequiredBytes(numberCount))
+            .fill((byte) 0);
+  }
+
+  static long getRequiredBytes(long numberCount) {
+    return TaskMemory.alignSize(Math.ceilDiv(numberCount, Byte.SIZE));
   }
 
   /** Enlarges a matching of {@code greedyPairCount} pairs, whose mean cost is 1. */
@@ -149,66 +156,50 @@ final class PathSearch {
 
   private void growForest(Phase phase) {
     nodeCount = treeCount;
-
+    // Vertex 0 stands for a missing or too costly link.
+    markVisited(0);
     for (int tree = 0; tree < treeCount; tree++) {
       markVisited(outerVertices[tree]);
     }
     for (int start = 0; start < nodeCount; ) {
       int end = nodeCount;
-      int candidateEnd = listCandidates(start, end, phase);
-      // Both of these only fill the cache.
-      table.readMateLinks(innerVertices, end, candidateEnd, outerLinks);
-      addChildren(candidateEnd);
-      table.readMateLinks(outerVertices, end, nodeCount, prefetchedLinks);
+      // Only fills the cache.
+      table.readMateLinks(outerVertices, start, end, outerLinks);
+      addChildren(start, end, phase);
+      table.readMateLinks(innerVertices, end, nodeCount, outerLinks);
       followMates(end);
       start = end;
     }
-    clearVisited(innerVertices);
-    clearVisited(outerVertices);
+    clearVisited();
   }
 
   /**
-   * Lists the affordable links of a level after the last node, and returns the end of that list.
+   * Adds the inner vertices of the next level. It may hold one pair in both directions, but no path
+   * has two nodes of one level.
    */
-  private int listCandidates(int start, int end, Phase phase) {
+  private void addChildren(int start, int end, Phase phase) {
     int count = nodeCount;
     for (int node = start; node < end; node++) {
-      if (remainingVisits[nodeTrees[node]] > 0) {
-        for (int slot = 0; slot < NEIGHBOR_COUNT; slot++) {
-          int link = table.getNeighborLink(outerVertices[node], slot);
-          float cost = pathCosts[node] + codec.getCost(link);
-          innerLinks[count] = link;
-          innerVertices[count] = codec.getNumber(link);
-          parents[count] = node;
-          pathCosts[count] = cost;
-          count += (-link & ~Float.floatToRawIntBits(phase.costLimit() - cost)) >>> 31;
-        }
+      int tree = nodeTrees[node];
+      if (remainingVisits[tree] <= 0) {
+        continue;
       }
-    }
-    return count;
-  }
-
-  /**
-   * Makes the unvisited candidates the next level. It may hold one pair in both directions, but no
-   * path has two nodes of one level.
-   */
-  private void addChildren(int candidateEnd) {
-    int count = nodeCount;
-    for (int candidate = nodeCount; candidate < candidateEnd; candidate++) {
-      int vertex = innerVertices[candidate];
-      int tree = nodeTrees[parents[candidate]];
-      int mateLink = table.getMateLink(vertex);
-      int addedBit = ~mateLink & -remainingVisits[tree] & VISITED_BIT;
-      table.setMateLink(vertex, mateLink | addedBit);
-      innerVertices[count] = vertex;
-      innerLinks[count] = innerLinks[candidate];
-      outerVertices[count] = codec.getNumber(mateLink);
-      outerLinks[count] = mateLink;
-      parents[count] = parents[candidate];
-      pathCosts[count] = pathCosts[candidate];
-      nodeTrees[count] = tree;
-      remainingVisits[tree] -= addedBit >>> 31;
-      count += addedBit >>> 31;
+      int firstChild = count;
+      int outerVertex = outerVertices[node];
+      float pathCost = pathCosts[node];
+      for (int slot = 0; slot < NEIGHBOR_COUNT; slot++) {
+        int link = table.getNeighborLink(outerVertex, slot);
+        float cost = pathCost + codec.getCost(link);
+        int vertex =
+            codec.getNumber(link) & ~(Float.floatToRawIntBits(phase.costLimit() - cost) >> 31);
+        innerLinks[count] = link;
+        innerVertices[count] = vertex;
+        parents[count] = node;
+        pathCosts[count] = cost;
+        nodeTrees[count] = tree;
+        count += markVisited(vertex);
+      }
+      remainingVisits[tree] -= count - firstChild;
     }
     nodeCount = count;
   }
@@ -216,7 +207,7 @@ final class PathSearch {
   /** Completes the nodes from {@code start} on. A tree ends at its cheapest node without a mate. */
   private void followMates(int start) {
     for (int node = start; node < nodeCount; node++) {
-
+      outerVertices[node] = codec.getNumber(outerLinks[node]);
       pathCosts[node] -= codec.getCost(outerLinks[node]);
       markVisited(outerVertices[node]);
       int tree = nodeTrees[node];
@@ -260,13 +251,22 @@ final class PathSearch {
     }
   }
 
-  private void markVisited(int vertex) {
-    table.setMateLink(vertex, table.getMateLink(vertex) | VISITED_BIT);
+  /** Returns 1 if {@code vertex} was not yet visited, or else 0. */
+  private int markVisited(int vertex) {
+    long cell = visitedBits.get(JAVA_LONG_UNALIGNED, getCellOffset(vertex));
+    visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(vertex), cell | (1L << vertex));
+    return (int) (~cell >>> vertex) & 1;
   }
 
-  private void clearVisited(int[] vertices) {
+  /** Clears every cell that has a vertex of the forest. */
+  private void clearVisited() {
     for (int node = 0; node < nodeCount; node++) {
-      table.setMateLink(vertices[node], table.getMateLink(vertices[node]) & ~VISITED_BIT);
+      visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(innerVertices[node]), 0);
+      visitedBits.set(JAVA_LONG_UNALIGNED, getCellOffset(outerVertices[node]), 0);
     }
+  }
+
+  private static long getCellOffset(int vertex) {
+    return Integer.toUnsignedLong(vertex) / Long.SIZE * Long.BYTES;
   }
 }

@@ -87,7 +87,6 @@ final class CompilerOptions {
       List.of(
           "algorithms.graph.EdgeBatch::copyEdge",
           "algorithms.matching.DenseVertexSet::setBits",
-          "algorithms.matching.PathSearch::markVisited",
           "algorithms.matching.ProbeBatch::findCell",
           "algorithms.kmeans.search.ListScanner::scanList",
           "algorithms.kmeans.search.SpherePatch::compute*",
