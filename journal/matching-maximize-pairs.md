@@ -71,9 +71,19 @@ computing, and every result was verified. The maximum is from LEMON's blossom al
 The benchmark prints four digits. With 8 neighbors in Zipf-sized cities, greedy matching leaves 239,358 sites, the option 19,938 at 0.98 times the weight,
 and a maximum matching 2,326. LEMON takes 20 to 25 s for a neighbor graph.
 
+Greedy matching uses all cores of a worker. These are the ratios of nine runs on 4 workers of 2 GiB and 4 cores, on the idle host:
+
+| Version | Neighbors | Latency grid | Uniform grid |
+|---|---|---|---|
+| **One thread** | 2.4 (2.1-2.7) | 2.6 (2.4-3.0) | 2.8 (2.6-3.0) |
+| Visited bits in the table (35b4cc9c), and both passes on all cores with a lock per vertex (9e49dbf0) | 2.3 (2.0-3.4) | 2.5 (2.3-3.0) | 2.6 (2.2-4.5) |
+
+Both changes were reverted: the medians are within the ranges, and the worst runs are slower. The warm-up does not reach the locks, which is the likely cause.
+The visited bits alone showed no gain on a loaded host, although the bitmap had 40% of the search's profile.
+
 ## Remaining gaps
 
-- The search is serial, so the ratio to greedy matching grows with the cores of a worker.
+- The task is serial, so the ratio may exceed 3 on workers of more than 4 cores. The worst run on 4 cores was 3.01.
 - A uniform sample of a dense graph has few edges of the low-degree vertices. Preferring the edges of unmatched vertices needs
   their count after the greedy rounds, which would take one more round.
 - Sparse ids take 32 bytes per vertex, so 4M of them do not fit a 256 MiB worker.
