@@ -117,3 +117,27 @@ The tunnel and TLS run at a higher priority than tasks, and took more from the h
 It is removed. A network card that costs no CPU might reverse this. The partner is now spared the replicas of other workers instead, which was not measured by itself.
 
 Not tried: letting a worker with a bad link load some of its own parts. At 100 Mbit/s that could take about a tenth of the pair's work, and it would saturate the link again.
+
+## The whole table
+
+Commit 00ea8abc, with the night and the machines as above, on three independent clusters of 32 machines that each ran every row once. A fault in the middle starts 3 s after `winnow batch`,
+and the next night runs with it still in place. Ratios are to the median of that cluster's six healthy nights in between: 14.6, 15.0 and 16.4 s, of 12.7 to 16.7 s. All 68 nights had 40 successful jobs,
+and each cluster's digests were identical. Hangs and read errors came from a preloaded library, for the data directory and the input.
+
+| Fault | Before, in seconds | Worst | In the middle | Worst | Target | Longest time to the verdict |
+|---|---|---|---|---|---|---|
+| A 5 MiB/s disk | 16.1, 16.1, 15.9 | 1.10 | 16.7, 17.3, 16.7 | 1.15 | 1.25 | 4.7 s |
+| A 100 Mbit/s link | 14.3, 15.7, 15.5 | 1.05 | 18.1, 17.9, 16.2 | 1.23 | 1.25 | 7.6 s |
+| 10% loss | 14.3, 17.9, 15.2 | 1.20 | 14.7, 15.5, 15.0 | 1.03 | 1.25 | 9.5 s |
+| Those three at once | 16.7, 16.7, 18.0 | 1.15 | 21.0, 18.5, 17.6 | 1.44 | 1.25; 1.5 in the middle | As above |
+| Two racks cut | 15.9, 16.0, 16.3 | 1.09 | 14.5, 16.1, 16.4 | 1.08 | 1.5 | 4.9 s |
+| A hung disk | 14.9, 18.4, 16.0 | 1.23 | 14.5, 18.6, 14.5 | 1.24 | 1.25 | 4.4 s |
+| Read errors | 13.4, 14.2, 15.0 | 0.95 | 16.1, 15.8, 18.3 | 1.11 | 1.25 | 2.5 s |
+
+Every ratio meets its target, several by less than the spread of the healthy nights. A degraded worker whose partner is one of the slowest machines could miss it.
+A slow link was named as lossy in 3 of 6 cases, because its full queue drops a third of the packets before three transfers have ended.
+
+No healthy worker was excluded, in the 42 nights with faults or in the 26 healthy ones. Two of those ran beside a busy loop on every core, at the tasks' priority, and took 20.6 and 21.6 s.
+
+Healthy nights are not shown to be as fast as at 8a89c63. After a restart, two of the clusters took 18.1 and 22.7 s for their first night with that commit, and 13.9 and 15.2 s for the second.
+With 00ea8abc they had taken 19.0 and 22.2 s, then 15.1 and 15.9 s. The likely cause is not the probes: loading now waits 1.5 to 3 s for the checksums of both copies of each part, which 8a89c63 did not compare.
