@@ -11,6 +11,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [baseline](baseline.md) | The first timed night, which later changes are compared with |
 | [benchmark-method](benchmark-method.md) | How to compare with Spark and with earlier commits, and what distorts the timings |
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
+| [first-night](first-night.md) | JVM options and the warm-up, for the first night of a cluster |
 | [production-night](production-night.md) | Measurements of the production night |
 | [fault-recovery](fault-recovery.md) | Why one lost worker restarted every long merge |
 | [fleet-scaling](fleet-scaling.md) | Scaling from 16 workers on loopback to 1,000 on a network |
@@ -79,6 +80,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [kmeans-search](kmeans-search.md) | Exact nearest-center search |
 | [kmeans-fleet](kmeans-fleet.md) | Seeding output and shuffles that grew with the task count |
 | [kmeans-threads](kmeans-threads.md) | One multithreaded task per worker |
+| [kmeans-scans](kmeans-scans.md) | Cheaper scans, and the comparison with native code |
 
 ## Drivers and scheduling
 

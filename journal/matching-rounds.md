@@ -137,3 +137,16 @@ The gain in time was not measured on an idle host.
 - On one-core workers the greedy tasks are serial: 0.3 to 0.4 s of the dense job. On 250 machines the first takes 1.6 to 2.9 s, during which it
   connects to every worker and fetches 29 MB. Matching first within random vertex groups would be parallel. It was not built, because
   it changes the result, and I have no survivor or load bound for it that holds for every graph.
+
+## Against native code
+
+100M edges on 4M sites take 1.12 (1.11-1.22) s on 2 workers of 8 GiB, against 0.39 (0.34-0.41) s for the native solver: **3.2 times** as long
+(2.8-3.2), with a target of 2. That is commit 915eaee1 and the new seed 6421, on 16 idle cores, with the result verified. Writing and fsyncing
+1.1 GB in 16 files, an estimate of the two replicas' size, took 0.32 s there, so the disk is not the limit.
+
+The job takes 9 core-seconds, which is 0.56 s on 16 cores, and 2 times the native time is 0.77 s. The two rounds take 0.37 and 0.26 s. Their longest
+tasks take 0.19 s each, and publishing and downloading 0.12 s. The greedy task decodes, prunes and sorts on all cores of one worker,
+but it has only two runs to decode, and the other worker is idle. The native solver matches in file order while it parses, so it neither stores, ranks nor sorts an edge.
+
+The largest kernel, the bitmap lookup, is 8% of the job's CPU time. I estimated a gain of 10 ms from one run per split instead of one per task, and did not build it.
+No change to the matching was made for this target.
