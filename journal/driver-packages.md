@@ -14,7 +14,7 @@ There are six packages in one order, and `ArchitectureTest` checks the order, th
 | `WorkerState` held attempts, request flags and disk usage | `WorkerLoad`, `WorkerDisk` and private per-worker tables, each in the package that writes it |
 | `Lineage` called the input's reloader, which schedules tasks | The interface `InputRecovery` |
 | The allocator cancelled attempts | It returns null, and `AttemptTable` cancels |
-| Each phase constructed the next | `ComputePhase.Factory`; loading resets itself instead of creating a new phase |
+| Each phase constructed the next | A phase constructs only later phases, from the shared `JobServices`; loading resets itself instead of creating a new phase |
 
 Constructors name their dependencies, which gives two of them seven collaborators. A smaller locator per layer would have shortened them, and
 hidden the same coupling again. `JobStorage` does group the parts of the block layer, since nearly every user needs several.

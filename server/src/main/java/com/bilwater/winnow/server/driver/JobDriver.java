@@ -14,21 +14,15 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import com.bilwater.winnow.server.driver.commit.CommitQueue;
-import com.bilwater.winnow.server.driver.input.InputReloader;
 import com.bilwater.winnow.server.driver.input.Upload;
-import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.phase.CapacityReclaimer;
-import com.bilwater.winnow.server.driver.phase.ComputePhase;
 import com.bilwater.winnow.server.driver.phase.ExportPhase;
+import com.bilwater.winnow.server.driver.phase.JobServices;
 import com.bilwater.winnow.server.driver.phase.LoadPhase;
 import com.bilwater.winnow.server.driver.phase.OutputCheckPhase;
 import com.bilwater.winnow.server.driver.phase.Phase;
 import com.bilwater.winnow.server.driver.phase.RecoveryPhase;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -53,14 +47,8 @@ public final class JobDriver {
 
   private static final long MAX_ISOLATED_WAIT_MILLIS = 15_000;
 
-  private final DriverContext context;
+  private final JobServices job;
   private final AlgorithmRegistry algorithms;
-  private final WorkerTable workers;
-  private final JobStorage storage;
-  private final TaskScheduler scheduler;
-  private final InputReloader reloader;
-  private final Lineage lineage;
-  private final CommitQueue commits;
   private final CapacityReclaimer reclaimer;
   private @Nullable Phase phase;
   private boolean uploadReported;
@@ -81,31 +69,25 @@ public final class JobDriver {
       DriverSettings settings) {
     this.algorithms = algorithms;
     offer = Objects.requireNonNullElse(assignment.upload(), UploadOffer.EMPTY);
-    context =
-        new DriverContext(assignment.withoutUpload(), environment, settings, this::advanceJob);
-    workers = new WorkerTable(context);
-    storage = new JobStorage(context, workers);
-    scheduler = new TaskScheduler(context, workers, storage);
-    reloader = new InputReloader(context, workers, storage, scheduler);
-    lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
-    commits =
-        new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
-    reclaimer =
-        new CapacityReclaimer(context, workers, storage, scheduler, lineage, commits, reloader);
+    job =
+        new JobServices(
+            new DriverContext(assignment.withoutUpload(), environment, settings, this::advanceJob));
+    reclaimer = new CapacityReclaimer(job);
   }
 
   /** Starts the job. Like every other method, it must be called on the driver's thread. */
   public void start() {
-    context.runAction(this::runTick);
+    job.context.runAction(this::runTick);
   }
 
   private void runTick() {
-    if (context.getWaitMillis() > MAX_ISOLATED_WAIT_MILLIS && workers.isMajorityUnreachable()) {
-      context.stopDriver("losing contact with most healthy workers");
+    if (job.context.getWaitMillis() > MAX_ISOLATED_WAIT_MILLIS
+        && job.workers.isMajorityUnreachable()) {
+      job.context.stopDriver("losing contact with most healthy workers");
       return;
     }
-    context.scheduleAction(DriverContext.TICK_MILLIS, this::runTick);
-    context.requestAdvance();
+    job.context.scheduleAction(DriverContext.TICK_MILLIS, this::runTick);
+    job.context.requestAdvance();
     reportProgress();
   }
 
@@ -113,29 +95,29 @@ public final class JobDriver {
     uploadReported = isUploadRequired();
     Stage stage =
         phase == null ? new Stage("starting", Stage.Output.NONE) : phase.getCurrentStage();
-    context.environment.reportProgress(
+    job.context.environment.reportProgress(
         new DriverProgress(
-            context.lease,
+            job.context.lease,
             stage.name,
             stage.countFinishedTasks(),
             stage.tasks.size(),
-            context.getWaitSubject() == null && scheduler.isWaitingForCore()
+            job.context.getWaitSubject() == null && job.scheduler.isWaitingForCore()
                 ? "a free core"
-                : context.getWaitSubject(),
+                : job.context.getWaitSubject(),
             uploadReported,
-            storage.replicator.countUnderReplicatedBlocks(),
-            context.getCounters(),
-            context.getInputBytes()));
+            job.storage.replicator.countUnderReplicatedBlocks(),
+            job.context.getCounters(),
+            job.context.getInputBytes()));
   }
 
   private void advanceJob() {
-    workers.refreshWorkers();
-    context.setAdvanceDelayMillis(
+    job.workers.refreshWorkers();
+    job.context.setAdvanceDelayMillis(
         Math.min(
             MAX_ADVANCE_DELAY_MILLIS,
-            (workers.getRing().size()
-                    + storage.blocks.getChangedBlocks().size()
-                    + scheduler.countScannedTasks())
+            (job.workers.getRing().size()
+                    + job.storage.blocks.getChangedBlocks().size()
+                    + job.scheduler.countScannedTasks())
                 / SCANNED_ENTRIES_PER_MILLI));
     Phase next = phase == null ? createFirstPhase() : phase;
     if (next == null) {
@@ -151,7 +133,7 @@ public final class JobDriver {
       reportProgress();
     }
     boolean replicaTargetsKnown = next.hasReplicaTargets();
-    context.runAction(() -> sendRequests(replicaTargetsKnown));
+    job.context.runAction(() -> sendRequests(replicaTargetsKnown));
   }
 
   /**
@@ -159,83 +141,55 @@ public final class JobDriver {
    * replicaTargetsKnown}.
    */
   private void sendRequests(boolean replicaTargetsKnown) {
-    commits.advanceCommits();
-    storage.inventory.sendRequests();
-    storage.quotas.checkWriters();
-    reloader.checkReloads();
-    scheduler.launchAttempts(reclaimer.getMaxLaunchStageIndex());
-    storage.replicator.sendRequests();
+    job.commits.advanceCommits();
+    job.storage.inventory.sendRequests();
+    job.storage.quotas.checkWriters();
+    job.reloader.checkReloads();
+    job.scheduler.launchAttempts(reclaimer.getMaxLaunchStageIndex());
+    job.storage.replicator.sendRequests();
     if (replicaTargetsKnown) {
       reclaimer.reclaimDiskSpace();
-      if (scheduler.pollDeferral() || storage.replicator.isShortOfCapacity()) {
+      if (job.scheduler.pollDeferral() || job.storage.replicator.isShortOfCapacity()) {
         reclaimer.reclaimCapacity();
       }
     }
-    storage.blocks.sendDeletions();
+    job.storage.blocks.sendDeletions();
   }
 
   private @Nullable Phase createFirstPhase() {
-    JobAssignment job = context.assignment;
-    if (job.export() != null) {
-      return new ExportPhase(context, storage, scheduler, job.export().result());
+    JobAssignment assignment = job.context.assignment;
+    if (assignment.export() != null) {
+      return new ExportPhase(job, assignment.export().result());
     }
-    if (workers.getUpMachineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
-      context.reportWait(
+    if (job.workers.getUpMachineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
+      job.context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
-          "workers on at least 2 machines; " + workers.getUpMachineCount() + " are up");
+          "workers on at least 2 machines; " + job.workers.getUpMachineCount() + " are up");
       return null;
     }
 
-    Algorithm algorithm = algorithms.getAlgorithm(job.spec().type());
-    if (algorithm.getVersion() < job.algorithmVersion()) {
+    Algorithm algorithm = algorithms.getAlgorithm(assignment.spec().type());
+    if (algorithm.getVersion() < assignment.algorithmVersion()) {
       throw new WinnowException(
           ErrorCode.INCOMPATIBLE_VERSION,
           "The job is pinned to version %d of %s, but worker %s has version %d; upgrade that worker"
               .formatted(
-                  job.algorithmVersion(),
+                  assignment.algorithmVersion(),
                   algorithm.getType(),
-                  context.environment.getHost().id(),
+                  job.context.environment.getHost().id(),
                   algorithm.getVersion()));
     }
-    if (job.manifests().isEmpty()
-        && !context.ensureVersionPinned(algorithm.getVersion(), () -> null)) {
+    if (assignment.manifests().isEmpty()
+        && !job.context.ensureVersionPinned(algorithm.getVersion(), () -> null)) {
       return null;
     }
-    ComputePhase.Factory computeFactory =
-        (loadStage, statistics, limits, plan) ->
-            new ComputePhase(
-                context,
-                workers,
-                storage,
-                scheduler,
-                lineage,
-                commits,
-                algorithm,
-                loadStage,
-                statistics,
-                limits,
-                plan);
-    if (!job.manifests().isEmpty()) {
-      return new RecoveryPhase(context, workers, storage, reloader, algorithm, computeFactory);
+    if (!assignment.manifests().isEmpty()) {
+      return new RecoveryPhase(job, algorithm);
     }
     UploadOffer loadOffer = offer;
-    Supplier<Phase> loadPhase =
-        () ->
-            new LoadPhase(
-                context,
-                workers,
-                storage,
-                scheduler,
-                lineage,
-                commits,
-                reloader,
-                algorithm,
-                computeFactory,
-                loadOffer);
-    String output = job.spec().output();
-    return output == null
-        ? loadPhase.get()
-        : new OutputCheckPhase(context, scheduler, output, loadPhase);
+    Supplier<Phase> loadPhase = () -> new LoadPhase(job, algorithm, loadOffer);
+    String output = assignment.spec().output();
+    return output == null ? loadPhase.get() : new OutputCheckPhase(job, output, loadPhase);
   }
 
   private boolean isUploadRequired() {
@@ -248,21 +202,21 @@ public final class JobDriver {
 
   /** Asks for the status of an attempt whose notification the host has dropped. */
   public void pollAttempt(long attemptId) {
-    scheduler.pollAttempt(attemptId);
-    context.requestAdvance();
+    job.scheduler.pollAttempt(attemptId);
+    job.context.requestAdvance();
   }
 
   /** Returns the reply to a request that carries this driver's lease. */
   public Message handleRequest(DriverMessage.Request request) {
-    context.requestAdvance();
+    job.context.requestAdvance();
     return switch (request) {
-      case DriverMessage.RequestQuota quotaRequest -> scheduler.requestQuota(quotaRequest);
+      case DriverMessage.RequestQuota quotaRequest -> job.scheduler.requestQuota(quotaRequest);
       case DriverMessage.QuotaReplicated report -> {
-        context.runAction(() -> storage.quotas.applyReport(report));
+        job.context.runAction(() -> job.storage.quotas.applyReport(report));
         yield new Message.Ack();
       }
       case DriverMessage.AttemptFinished finished -> {
-        context.runAction(() -> scheduler.applyNotification(finished));
+        job.context.runAction(() -> job.scheduler.applyNotification(finished));
         yield new Message.Ack();
       }
       case DriverMessage.ListUploads listing ->

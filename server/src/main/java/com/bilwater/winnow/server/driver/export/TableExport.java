@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * most repeat what its successor does, with the same bytes.
  */
 public final class TableExport {
-  private static final String STAGE_NAME = "exporting";
+  public static final String STAGE_NAME = "exporting";
 
   /** Opening the upload again tells whether it was completed, aborted or overtaken. */
   private static final int MAX_OPEN_COUNT = 4;

@@ -12,20 +12,15 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.Manifest;
-import com.bilwater.winnow.server.driver.input.InputReloader;
 import com.bilwater.winnow.server.driver.input.LoadedSource;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceTask;
 import com.bilwater.winnow.server.driver.output.Block;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,11 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
 final class Acceptance implements CommitQueue.Commit {
-  private final DriverContext context;
-  private final TaskScheduler scheduler;
-  private final Lineage lineage;
-  private final InputReloader reloader;
-
+  private final JobServices job;
   private final Stage loadStage;
   private final List<LoadedSource> sources;
   private final int fileCount;
@@ -55,21 +46,13 @@ final class Acceptance implements CommitQueue.Commit {
    * @throws WinnowException if the job is refused
    */
   Acceptance(
-      DriverContext context,
-      WorkerTable workers,
-      TaskScheduler scheduler,
-      Lineage lineage,
-      InputReloader reloader,
+      JobServices job,
       Algorithm algorithm,
       Stage loadStage,
       List<SourceLoader> loaders,
       InputStatisticsCollector collector,
       int machineCount) {
-    this.context = context;
-    this.scheduler = scheduler;
-    this.lineage = lineage;
-    this.reloader = reloader;
-
+    this.job = job;
     this.loadStage = loadStage;
     SourceLoader loader = loaders.getFirst();
     sources = loaders.stream().map(SourceLoader::describeLoad).toList();
@@ -77,7 +60,7 @@ final class Acceptance implements CommitQueue.Commit {
     fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
     statistics = collector.getStatistics(loader.getSources().countBytes());
-    JobSpec spec = context.assignment.spec();
+    JobSpec spec = job.context.assignment.spec();
     if (statistics.countSourceRows() < spec.minRecords()) {
       throw new WinnowException(
           ErrorCode.INPUT_INCOMPLETE,
@@ -89,14 +72,13 @@ final class Acceptance implements CommitQueue.Commit {
             spec.input(),
             Objects.requireNonNull(statistics.omittedRows()).skippedCount(),
             statistics.countSourceRows());
-    context.logEvent("loaded " + statistics.recordCount() + " records");
-    // Worker parts are loaded where they are; with fewer tasks, each round would read them
-    // remotely.
+    job.context.logEvent("loaded " + statistics.recordCount() + " records");
+    // Worker parts are loaded where they are. Fewer tasks would read them remotely in each round.
     int writerCount =
         (int) loadStage.tasks.stream().mapToInt(Task::getLocalityGroup).distinct().count();
     int maxSlotCount = Math.max(writerCount, loader.getMaxSlotCount());
     List<ClusterLimits> candidates = new ArrayList<>();
-    for (ClusterLimits tier : workers.listMemoryTiers()) {
+    for (ClusterLimits tier : job.workers.listMemoryTiers()) {
       ClusterLimits fullLimits =
           new ClusterLimits(
               tier.workerCount(),
@@ -135,17 +117,17 @@ final class Acceptance implements CommitQueue.Commit {
         plan.diskBytes(), uploadBytes + ReplicaCounts.MIN_DURABLE_REPLICAS * countLoadedBytes());
   }
 
-  Phase createComputePhase(ComputePhase.Factory factory) {
-    return factory.createPhase(loadStage, statistics, limits, plan);
+  Phase createComputePhase(Algorithm algorithm) {
+    return new ComputePhase(job, algorithm, loadStage, statistics, limits, plan);
   }
 
   @Override
   public @Nullable Manifest prepareManifest() {
-    if (!lineage.ensureReplicated(loadStage)) {
+    if (!job.lineage.ensureReplicated(loadStage)) {
       return null;
     }
     for (Task task : loadStage.tasks) {
-      scheduler.withdrawTask(task);
+      job.scheduler.withdrawTask(task);
       task.forbidReruns();
     }
     return new Manifest.Input(statistics, limits, loadStage.createRecords(), sources);
@@ -161,7 +143,12 @@ final class Acceptance implements CommitQueue.Commit {
             statistics.countSourceRows(),
             statistics.schema().getMetricName());
     return new CatalogMessage.AcceptJob(
-        context.lease, manifest, report, plan, limits.taskMemoryBytes(), context.getCounters());
+        job.context.lease,
+        manifest,
+        report,
+        plan,
+        limits.taskMemoryBytes(),
+        job.context.getCounters());
   }
 
   @Override
@@ -169,8 +156,8 @@ final class Acceptance implements CommitQueue.Commit {
     loadStage.discardRunTables();
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
     loadStage.tasks.forEach(task -> ((SourceTask) task).discardSource());
-    context.environment.getListingBudget().releaseReservation(context.lease);
-    reloader.enableReloads(sources);
+    job.context.environment.getListingBudget().releaseReservation(job.context.lease);
+    job.reloader.enableReloads(sources);
   }
 
   @Override

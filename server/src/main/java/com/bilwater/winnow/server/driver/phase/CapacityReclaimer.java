@@ -5,14 +5,8 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerDisk;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import com.bilwater.winnow.server.driver.commit.CommitQueue;
-import com.bilwater.winnow.server.driver.input.InputReloader;
 import com.bilwater.winnow.server.driver.output.Block;
-import com.bilwater.winnow.server.driver.output.JobStorage;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
 
 /**
@@ -28,33 +22,13 @@ public final class CapacityReclaimer {
   private static final long STALL_MILLIS = 5000;
   private static final int MIN_DISK_FAILURES = 16;
 
-  private final DriverContext context;
-  private final WorkerTable workers;
-  private final JobStorage storage;
-  private final TaskScheduler scheduler;
-  private final Lineage lineage;
-  private final CommitQueue commits;
-  private final InputReloader reloader;
-
+  private final JobServices job;
   private long nextReclaimMillis;
   private long nextDiskCheckMillis;
   private boolean sequential;
 
-  public CapacityReclaimer(
-      DriverContext context,
-      WorkerTable workers,
-      JobStorage storage,
-      TaskScheduler scheduler,
-      Lineage lineage,
-      CommitQueue commits,
-      InputReloader reloader) {
-    this.context = context;
-    this.workers = workers;
-    this.storage = storage;
-    this.scheduler = scheduler;
-    this.lineage = lineage;
-    this.commits = commits;
-    this.reloader = reloader;
+  public CapacityReclaimer(JobServices job) {
+    this.job = job;
   }
 
   /** Returns the index of the last stage whose tasks may start. */
@@ -64,17 +38,17 @@ public final class CapacityReclaimer {
 
   /** Frees disk space while writes fail or most disks are full. */
   public void reclaimDiskSpace() {
-    storage.diskRebalancer.finishMoves();
+    job.storage.diskRebalancer.finishMoves();
     checkFreeDiskSpace();
-    if (!context.hasRecentDiskFailure()) {
+    if (!job.context.hasRecentDiskFailure()) {
       return;
     }
-    storage.blocks.setDeletionDeferrable(false);
-    storage.diskRebalancer.startMoves();
-    if (context.pollDiskFailures(MIN_DISK_FAILURES + workers.getRing().size() / 16)) {
+    job.storage.blocks.setDeletionDeferrable(false);
+    job.storage.diskRebalancer.startMoves();
+    if (job.context.pollDiskFailures(MIN_DISK_FAILURES + job.workers.getRing().size() / 16)) {
       reduceReplication();
       deleteUnplannedBlocks();
-      if (context.getDiskStallMillis() > STALL_MILLIS) {
+      if (job.context.getDiskStallMillis() > STALL_MILLIS) {
         discardLaterStages();
       }
     }
@@ -84,53 +58,53 @@ public final class CapacityReclaimer {
    * Deletes unreserved replicas even if no write of this job fails: other jobs may need the space.
    */
   private void checkFreeDiskSpace() {
-    long now = context.getTimeMillis();
+    long now = job.context.getTimeMillis();
     if (now < nextDiskCheckMillis) {
       return;
     }
     nextDiskCheckMillis = now + WorkerDisk.FAILURE_BACKOFF_MILLIS;
-    List<WorkerState> ring = workers.getRing();
+    List<WorkerState> ring = job.workers.getRing();
     if (2 * ring.stream().filter(worker -> worker.disk.isFull()).count() > ring.size()) {
       reduceReplication();
-      storage.replicaRebalancer.deleteSurplusReplicas();
+      job.storage.replicaRebalancer.deleteSurplusReplicas();
     }
   }
 
   public void reclaimCapacity() {
-    long now = context.getTimeMillis();
+    long now = job.context.getTimeMillis();
     if (now < nextReclaimMillis) {
       return;
     }
     nextReclaimMillis = now + DriverContext.TICK_MILLIS;
-    storage.placement.reportShortage();
+    job.storage.placement.reportShortage();
     deleteUnplannedBlocks();
-    if (!storage.placement.isAtCap()) {
+    if (!job.storage.placement.isAtCap()) {
       return;
     }
-    if (storage.replicator.isIdle()) {
-      storage.replicaRebalancer.rebalanceReplicas();
+    if (job.storage.replicator.isIdle()) {
+      job.storage.replicaRebalancer.rebalanceReplicas();
     }
-    if (context.getWaitMillis() > STALL_MILLIS) {
+    if (job.context.getWaitMillis() > STALL_MILLIS) {
       discardLaterStages();
     }
   }
 
   private void deleteUnplannedBlocks() {
-    scheduler.releaseUnplannedCapacity();
-    lineage.retireRecomputedOutputs();
-    storage.replicaRebalancer.deleteSurplusReplicas();
+    job.scheduler.releaseUnplannedCapacity();
+    job.lineage.retireRecomputedOutputs();
+    job.storage.replicaRebalancer.deleteSurplusReplicas();
   }
 
   private void discardLaterStages() {
     int stageIndex = findFirstIncompleteStageIndex();
     if (!sequential) {
       sequential = true;
-      context.logEvent("is stalled for lack of storage, and runs one stage at a time");
+      job.context.logEvent("is stalled for lack of storage, and runs one stage at a time");
     }
-    scheduler.discardTasksAfter(stageIndex);
-    for (Stage stage : lineage.getStages()) {
+    job.scheduler.discardTasksAfter(stageIndex);
+    for (Stage stage : job.lineage.getStages()) {
       if (stage.getIndex() > stageIndex) {
-        stage.getBlocks(OutputKind::isCapped).forEach(storage.blocks::retireBlock);
+        stage.getBlocks(OutputKind::isCapped).forEach(job.storage.blocks::retireBlock);
       }
     }
     reduceReplication();
@@ -141,17 +115,17 @@ public final class CapacityReclaimer {
    * its shuffle is retired.
    */
   private void reduceReplication() {
-    reloader.disableReloads();
+    job.reloader.disableReloads();
     boolean shuffleRetained =
-        !commits.isEmpty()
-            || scheduler.getActiveTasks().stream()
+        !job.commits.isEmpty()
+            || job.scheduler.getActiveTasks().stream()
                 .anyMatch(task -> task.isFinished() || task.stage.writesBlocks);
-    for (Stage stage : lineage.getStages()) {
+    for (Stage stage : job.lineage.getStages()) {
       if (stage.getIndex() == 0 || shuffleRetained) {
         stage.getBlocks(_ -> true).forEach(CapacityReclaimer::dropThirdReplica);
       }
     }
-    storage.blocks.getBlocks().stream()
+    job.storage.blocks.getBlocks().stream()
         .filter(Block::isRaw)
         .forEach(CapacityReclaimer::dropThirdReplica);
   }
@@ -162,10 +136,10 @@ public final class CapacityReclaimer {
 
   private int findFirstIncompleteStageIndex() {
     int stageIndex =
-        scheduler.getActiveTasks().stream()
+        job.scheduler.getActiveTasks().stream()
             .mapToInt(task -> task.stage.getIndex())
-            .reduce(lineage.findUncommittedStageIndex(), Math::min);
-    for (Stage stage : lineage.getStages()) {
+            .reduce(job.lineage.findUncommittedStageIndex(), Math::min);
+    for (Stage stage : job.lineage.getStages()) {
       if (stage.getIndex() < stageIndex
           && stage.getBlocks(kind -> !kind.isShuffle()).stream()
               .anyMatch(

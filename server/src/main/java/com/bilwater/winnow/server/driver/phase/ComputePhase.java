@@ -14,39 +14,22 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultMetrics;
 import com.bilwater.winnow.core.round.StageOutput;
 import com.bilwater.winnow.core.round.Step;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.Manifest;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.output.Block;
-import com.bilwater.winnow.server.driver.output.JobStorage;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the job's program round by round. */
-public final class ComputePhase implements Phase {
+final class ComputePhase implements Phase {
   private static final long MAX_SMALL_RESULT_RECORDS = 1 << 16;
 
-  /** Creates the phase of a job whose {@code loadStage} has finished. */
-  public interface Factory {
-    ComputePhase createPhase(
-        Stage loadStage, InputStatistics statistics, ClusterLimits limits, JobPlan plan);
-  }
-
-  private final DriverContext context;
-  private final WorkerTable workers;
-  private final JobStorage storage;
-  private final TaskScheduler scheduler;
-  private final Lineage lineage;
-  private final CommitQueue commits;
+  private final JobServices job;
   private final ResultPreparation preparation;
   private final Stage loadStage;
   private final JobProgram program;
@@ -67,37 +50,27 @@ public final class ComputePhase implements Phase {
   private @Nullable RoundExecution round;
 
   /** Creates the program for the finished {@code loadStage}. */
-  public ComputePhase(
-      DriverContext context,
-      WorkerTable workers,
-      JobStorage storage,
-      TaskScheduler scheduler,
-      Lineage lineage,
-      CommitQueue commits,
+  ComputePhase(
+      JobServices job,
       Algorithm algorithm,
       Stage loadStage,
       InputStatistics statistics,
       ClusterLimits limits,
       JobPlan plan) {
-    this.context = context;
-    this.workers = workers;
-    this.storage = storage;
-    this.scheduler = scheduler;
-    this.lineage = lineage;
-    this.commits = commits;
+    this.job = job;
     this.loadStage = loadStage;
-    preparation = new ResultPreparation(context, workers, storage, scheduler, lineage);
+    preparation = new ResultPreparation(job);
     omittedRows = statistics.omittedRows();
     lastRound = plan.rounds().getLast();
-    startMillis = context.getTimeMillis();
+    startMillis = job.context.getTimeMillis();
     cap = limits.getRecordCap(statistics.recordCount());
-    scheduler.setInputBytes(statistics.byteCount());
+    job.scheduler.setInputBytes(statistics.byteCount());
     assignRowNumbers(OutputKind.ROUND_RECORDS);
     assignRowNumbers(OutputKind.ROUND_STATE);
-    StageOutput input = lineage.addStage(loadStage);
+    StageOutput input = job.lineage.addStage(loadStage);
     program =
         algorithm.createProgram(
-            context.assignment.spec(),
+            job.context.assignment.spec(),
             statistics,
             limits,
             input.getRuns(OutputKind.ROUND_RECORDS),
@@ -136,11 +109,10 @@ public final class ComputePhase implements Phase {
 
   /** Replays a round that an earlier driver committed, and returns the blocks that outlive it. */
   Set<Block> replayRound(Manifest.Round manifest) {
-    RoundExecution replayed =
-        new RoundExecution(context, workers, storage, lineage, roundCount++, (Step.Round) step);
-    replayed.getCurrentStage().restoreOutputs(manifest.mapTasks(), storage.blocks);
+    RoundExecution replayed = new RoundExecution(job, roundCount++, (Step.Round) step);
+    replayed.getCurrentStage().restoreOutputs(manifest.mapTasks(), job.storage.blocks);
     replayed.finishMapStage(program);
-    replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), storage.blocks);
+    replayed.getCurrentStage().restoreOutputs(manifest.reduceTasks(), job.storage.blocks);
     step = replayed.finishReduceStage(program);
     writtenRecords += replayed.countCappedReplicaRecords();
     replayed.retireOutputs();
@@ -149,32 +121,33 @@ public final class ComputePhase implements Phase {
 
   @Override
   public Phase advancePhase() {
-    storage.placement.setCap(cap);
+    job.storage.placement.setCap(cap);
     if (thirdReplicaPending
-        && commits.isEmpty()
-        && context.getTimeMillis() - startMillis > context.settings.thirdReplicaDelayMillis()) {
+        && job.commits.isEmpty()
+        && job.context.getTimeMillis() - startMillis
+            > job.context.settings.thirdReplicaDelayMillis()) {
       thirdReplicaPending = false;
       loadStage
           .getBlocks(_ -> true)
           .forEach(
-              block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+              block ->
+                  job.storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
     }
     while (round == null
-        ? (hasCapacityForRound() && hasHeapForRound()) || commits.isEmpty()
+        ? (hasCapacityForRound() && hasHeapForRound()) || job.commits.isEmpty()
         : round.getCurrentStage().checkFinished()) {
       if (round == null) {
         if (step instanceof Step.Finish finish) {
-          return new PublishPhase(
-              context, storage, preparation, lineage, commits, addRowCounts(finish));
+          return new PublishPhase(job, preparation, addRowCounts(finish));
         }
         startRound((Step.Round) step);
       } else if (round.isMapping()) {
         round.finishMapStage(program);
-        scheduler.submitStage(round.getCurrentStage());
+        job.scheduler.submitStage(round.getCurrentStage());
       } else {
         step = round.finishReduceStage(program);
         writtenRecords += round.countCappedReplicaRecords();
-        commits.addCommit(round);
+        job.commits.addCommit(round);
         round = null;
       }
     }
@@ -185,7 +158,7 @@ public final class ComputePhase implements Phase {
           round.getCurrentStage());
     }
     if (round == null || roundCount > 1 || !round.isMapping()) {
-      storage.quotas.setInputDeferrable(false);
+      job.storage.quotas.setInputDeferrable(false);
     }
     return this;
   }
@@ -216,7 +189,7 @@ public final class ComputePhase implements Phase {
   }
 
   private void startRound(Step.Round plan) {
-    int maxRounds = context.assignment.spec().maxRounds();
+    int maxRounds = job.context.assignment.spec().maxRounds();
     if (roundCount == maxRounds) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED,
@@ -225,11 +198,11 @@ public final class ComputePhase implements Phase {
     if (plan.name().equals(lastRound.name())
         && lastRound.outputRecords() <= MAX_SMALL_RESULT_RECORDS) {
       // Almost no serial work follows, so this round can wait for cores that other jobs leave idle.
-      scheduler.setInputBytes(0);
+      job.scheduler.setInputBytes(0);
     }
-    storage.blocks.setDeletionDeferrable(hasCapacityForRound());
-    round = new RoundExecution(context, workers, storage, lineage, roundCount++, plan);
-    scheduler.submitStage(round.getCurrentStage());
+    job.storage.blocks.setDeletionDeferrable(hasCapacityForRound());
+    round = new RoundExecution(job, roundCount++, plan);
+    job.scheduler.submitStage(round.getCurrentStage());
     if (hasCapacityForRound()) {
       preparation.replicatePrefixes(plan.resultPrefixes());
     }
@@ -237,6 +210,6 @@ public final class ComputePhase implements Phase {
 
   @Override
   public Stage getCurrentStage() {
-    return round == null ? lineage.getStages().getLast() : round.getCurrentStage();
+    return round == null ? job.lineage.getStages().getLast() : round.getCurrentStage();
   }
 }

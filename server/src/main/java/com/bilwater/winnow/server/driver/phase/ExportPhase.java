@@ -3,11 +3,8 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.export.TableExport;
-import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +14,16 @@ import org.jspecify.annotations.Nullable;
  * blocks that the workers' inventories report, and neither copies nor deletes any.
  */
 public final class ExportPhase implements Phase {
-  private final DriverContext context;
-  private final JobStorage storage;
-  private final TaskScheduler scheduler;
+  private final JobServices job;
   private final Deque<ResultManifest.Table> remainingTables;
   private @Nullable TableExport export;
 
-  public ExportPhase(
-      DriverContext context,
-      JobStorage storage,
-      TaskScheduler scheduler,
-      CatalogMessage.PublishedResult result) {
-    this.context = context;
-    this.storage = storage;
-    this.scheduler = scheduler;
+  public ExportPhase(JobServices job, CatalogMessage.PublishedResult result) {
+    this.job = job;
     remainingTables = new ArrayDeque<>(result.manifest().tables());
     long storedRecords = result.manifest().maxStoredRecords();
     // Downloads keep the other half of the buffers.
-    storage.placement.setCap(
+    job.storage.placement.setCap(
         result.capRecords() == Long.MAX_VALUE
             ? RecordCap.UNLIMITED
             : new RecordCap((result.capRecords() - storedRecords) / 2, 0, storedRecords, 0, 0));
@@ -47,11 +36,12 @@ public final class ExportPhase implements Phase {
       remainingTables.removeLast();
     }
     if (remainingTables.isEmpty()) {
-      context.endJob(
-          new CatalogMessage.FinishExport(context.lease, context.getCounters()), () -> {});
-    } else if (export == null && storage.inventory.isComplete()) {
+      job.context.endJob(
+          new CatalogMessage.FinishExport(job.context.lease, job.context.getCounters()), () -> {});
+    } else if (export == null && job.storage.inventory.isComplete()) {
       export =
-          TableExport.startExport(context, scheduler, storage.blocks, remainingTables.getLast());
+          TableExport.startExport(
+              job.context, job.scheduler, job.storage.blocks, remainingTables.getLast());
     }
     return this;
   }
@@ -63,6 +53,8 @@ public final class ExportPhase implements Phase {
 
   @Override
   public Stage getCurrentStage() {
-    return export == null ? new Stage("exporting", Stage.Output.NONE) : export.getCurrentStage();
+    return export == null
+        ? new Stage(TableExport.STAGE_NAME, Stage.Output.NONE)
+        : export.getCurrentStage();
   }
 }

@@ -3,44 +3,28 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RecordCap;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.input.UploadCap;
-import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskAttempt;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a load within the input-fraction cap, and refuses one that cannot fit the cap or the disks.
  */
 final class LoadCapacity {
-  private final DriverContext context;
-  private final WorkerTable workers;
-  private final JobStorage storage;
-  private final TaskScheduler scheduler;
+  private final JobServices job;
   private final SourceLoader loader;
   private final int machineCount;
   private long provenRecordCount;
   private long loadedBytes;
 
-  LoadCapacity(
-      DriverContext context,
-      WorkerTable workers,
-      JobStorage storage,
-      TaskScheduler scheduler,
-      SourceLoader loader,
-      int machineCount) {
-    this.context = context;
-    this.workers = workers;
-    this.storage = storage;
-    this.scheduler = scheduler;
+  LoadCapacity(JobServices job, SourceLoader loader, int machineCount) {
+    this.job = job;
     this.loader = loader;
     this.machineCount = machineCount;
   }
@@ -52,7 +36,7 @@ final class LoadCapacity {
   void updateCap(@Nullable Stage loadStage) {
     long loadedCount = loadStage == null ? 0 : loadStage.getRoundRecordCount();
     loadedBytes = loadStage == null ? 0 : loadStage.getRoundByteCount();
-    for (Task task : scheduler.getStartedTasks()) {
+    for (Task task : job.scheduler.getStartedTasks()) {
       if (task.stage.equals(loadStage) && !task.isFinished()) {
         long recordCount = 0;
         long byteCount = 0;
@@ -67,9 +51,11 @@ final class LoadCapacity {
     provenRecordCount =
         Math.max(provenRecordCount, Math.max(loadedCount, loader.getCountedRecords()));
     RecordCap cap =
-        RecordCap.create(context.assignment.maxInputFraction(), provenRecordCount, machineCount);
+        RecordCap.create(
+            job.context.assignment.maxInputFraction(), provenRecordCount, machineCount);
     Upload upload = loader.getUpload();
-    storage.placement.setCap(upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
+    job.storage.placement.setCap(
+        upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
   }
 
   /**
@@ -77,14 +63,14 @@ final class LoadCapacity {
    * that can finish is left to admission, which names the exact remedy.
    */
   void checkCap() {
-    RecordCap cap = storage.placement.getCap();
+    RecordCap cap = job.storage.placement.getCap();
     boolean uploaded = loader.getUpload() != null;
     // Uploaded chunks reduce storedRecords only.
     boolean fits =
         uploaded
             ? UploadCap.holdsInput(cap.storedRecords(), machineCount, provenRecordCount)
             : ReplicaCounts.MIN_DURABLE_REPLICAS * provenRecordCount <= cap.clusterStoredRecords();
-    if (context.getWaitMillis() > 0 && !fits) {
+    if (job.context.getWaitMillis() > 0 && !fits) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
           ("%d machines cannot store %d replicas of the input%s at input fraction %s."
@@ -93,15 +79,15 @@ final class LoadCapacity {
                   machineCount,
                   ReplicaCounts.MIN_DURABLE_REPLICAS,
                   uploaded ? " and its uploaded files" : "",
-                  context.assignment.maxInputFraction()));
+                  job.context.assignment.maxInputFraction()));
     }
   }
 
   /** Refuses a blocked job whose upload and loaded part already need more than all disks. */
   void checkDiskSpace() {
-    if (loadedBytes > 0 && context.getWaitMillis() > 0) {
+    if (loadedBytes > 0 && job.context.getWaitMillis() > 0) {
       DiskReservation.requireCapacity(
-          workers.getRing(),
+          job.workers.getRing(),
           loader.getUploadBytes() + ReplicaCounts.MIN_DURABLE_REPLICAS * loadedBytes);
     }
   }

@@ -6,20 +6,13 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.UploadOffer;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.DiskReservation;
-import com.bilwater.winnow.server.driver.input.InputReloader;
 import com.bilwater.winnow.server.driver.input.LoadBalance;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
 import com.bilwater.winnow.server.driver.input.Upload;
-import com.bilwater.winnow.server.driver.output.JobStorage;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,17 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the input, plans the job, and commits its acceptance. */
 public final class LoadPhase implements Phase {
-  private final DriverContext context;
-  private final WorkerTable workers;
-  private final JobStorage storage;
-  private final TaskScheduler scheduler;
-  private final Lineage lineage;
-  private final CommitQueue commits;
-  private final InputReloader reloader;
+  private final JobServices job;
   private final Algorithm algorithm;
   private final JobSpec spec;
   private final UploadOffer offer;
-  private final ComputePhase.Factory computeFactory;
   private int machineCount;
 
   /** The disk space that must be reserved before loading starts. */
@@ -59,28 +45,11 @@ public final class LoadPhase implements Phase {
   private @Nullable Phase computePhase;
   private boolean loadAdmitted;
 
-  public LoadPhase(
-      DriverContext context,
-      WorkerTable workers,
-      JobStorage storage,
-      TaskScheduler scheduler,
-      Lineage lineage,
-      CommitQueue commits,
-      InputReloader reloader,
-      Algorithm algorithm,
-      ComputePhase.Factory computeFactory,
-      UploadOffer offer) {
-    this.context = context;
-    this.workers = workers;
-    this.storage = storage;
-    this.scheduler = scheduler;
-    this.lineage = lineage;
-    this.commits = commits;
-    this.reloader = reloader;
+  public LoadPhase(JobServices job, Algorithm algorithm, UploadOffer offer) {
+    this.job = job;
     this.algorithm = algorithm;
-    this.computeFactory = computeFactory;
     this.offer = offer;
-    spec = context.assignment.spec();
+    spec = job.context.assignment.spec();
     algorithm.validateSpec(spec);
     resetLoad(null);
   }
@@ -89,28 +58,28 @@ public final class LoadPhase implements Phase {
    * Discards what has been loaded, and starts from {@code finishedLocator} or from a new listing.
    */
   private void resetLoad(@Nullable SourceLocator finishedLocator) {
-    machineCount = workers.getClusterLimits().machineCount();
-    storage.inventory.retainOnly(Set.of());
+    machineCount = job.workers.getClusterLimits().machineCount();
+    job.storage.inventory.retainOnly(Set.of());
     mainLoader =
         new SourceLoader(
-            context,
-            workers,
-            scheduler,
-            lineage,
+            job.context,
+            job.workers,
+            job.scheduler,
+            job.lineage,
             algorithm.getInputShape(),
             finishedLocator != null
                 ? finishedLocator
                 : new SourceLocator(
-                    context,
-                    workers,
-                    storage,
-                    scheduler,
+                    job.context,
+                    job.workers,
+                    job.storage,
+                    job.scheduler,
                     spec.input(),
                     offer.files(),
                     offer.forced(),
                     ListingPurpose.LOAD),
             null);
-    capacity = new LoadCapacity(context, workers, storage, scheduler, mainLoader, machineCount);
+    capacity = new LoadCapacity(job, mainLoader, machineCount);
     sideLoader = null;
     completeLocator = null;
     loadStage = null;
@@ -118,12 +87,12 @@ public final class LoadPhase implements Phase {
     acceptance = null;
     reservation = null;
     loadAdmitted = false;
-    context.requestAdvance();
+    job.context.requestAdvance();
   }
 
   /** Returns the uploads that the job still reads from. */
   public List<Upload> getActiveUploads() {
-    boolean accepted = computePhase != null && commits.isEmpty();
+    boolean accepted = computePhase != null && job.commits.isEmpty();
     return loadAdmitted && !accepted ? getUploads() : List.of();
   }
 
@@ -148,36 +117,37 @@ public final class LoadPhase implements Phase {
         if (completeLocator == null) {
           completeLocator =
               new SourceLocator(
-                  context, workers, storage, scheduler, spec.input(), ListingPurpose.LOAD_COMPLETE);
+                  job.context,
+                  job.workers,
+                  job.storage,
+                  job.scheduler,
+                  spec.input(),
+                  ListingPurpose.LOAD_COMPLETE);
         }
         if (completeLocator.findSources() == null) {
           return this;
         }
         if (!completeLocator.hasSameParts(mainLoader.getLocator())) {
-          context.logEvent("loads again with the parts of the skipped workers");
+          job.context.logEvent("loads again with the parts of the skipped workers");
           resetLoad(completeLocator);
           return this;
         }
       }
       acceptance =
           new Acceptance(
-              context,
-              workers,
-              scheduler,
-              lineage,
-              reloader,
+              job,
               algorithm,
               loaded,
               sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader),
               Objects.requireNonNull(collector),
               machineCount);
       long plannedBytes = acceptance.getPlannedDiskBytes();
-      reservation = new DiskReservation(context, workers, plannedBytes, plannedBytes);
+      reservation = new DiskReservation(job.context, job.workers, plannedBytes, plannedBytes);
     }
     if (computePhase == null) {
       DiskReservation planned = Objects.requireNonNull(reservation);
       if (planned.isQueued()) {
-        context.logEvent("discards its input until its planned disk space is free");
+        job.context.logEvent("discards its input until its planned disk space is free");
         minDiskBytes = acceptance.getPlannedDiskBytes();
         resetLoad(null);
         return this;
@@ -185,14 +155,14 @@ public final class LoadPhase implements Phase {
       if (!planned.ensureGranted()) {
         return this;
       }
-      computePhase = acceptance.createComputePhase(computeFactory);
-      commits.addCommit(acceptance);
+      computePhase = acceptance.createComputePhase(algorithm);
+      job.commits.addCommit(acceptance);
     }
     // Uploaded chunks use part of the cap, so the rounds wait until they are gone.
     List<Upload> uploads = getUploads();
     if (!uploads.isEmpty()
-        && !(commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
-      if (!commits.isEmpty()) {
+        && !(job.commits.isEmpty() && uploads.stream().allMatch(Upload::deleteChunks))) {
+      if (!job.commits.isEmpty()) {
         capacity.checkCap();
       }
       return this;
@@ -224,8 +194,8 @@ public final class LoadPhase implements Phase {
         throw failure;
       }
       if (loadStage != null) {
-        loadStage.tasks.forEach(scheduler::withdrawTask);
-        loadStage.getBlocks(_ -> true).forEach(storage.blocks::retireBlock);
+        loadStage.tasks.forEach(job.scheduler::withdrawTask);
+        loadStage.getBlocks(_ -> true).forEach(job.storage.blocks::retireBlock);
         loadStage = null;
         balance = null;
       }
@@ -239,8 +209,8 @@ public final class LoadPhase implements Phase {
       long estimatedBytes = mainLoader.estimateDiskBytes().orElseThrow();
       reservation =
           new DiskReservation(
-              context,
-              workers,
+              job.context,
+              job.workers,
               Math.max(minDiskBytes, mainLoader.getUploadBytes()),
               Math.max(minDiskBytes, estimatedBytes));
     }
@@ -252,17 +222,23 @@ public final class LoadPhase implements Phase {
     if (sideLoader == null && spec.sideInput() != null) {
       SourceLocator locator =
           new SourceLocator(
-              context,
-              workers,
-              storage,
-              scheduler,
+              job.context,
+              job.workers,
+              job.storage,
+              job.scheduler,
               spec.sideInput(),
               offer.sideFiles(),
               offer.forced(),
               ListingPurpose.LOAD_COMPLETE);
       sideLoader =
           new SourceLoader(
-              context, workers, scheduler, lineage, algorithm.getInputShape(), locator, mainLoader);
+              job.context,
+              job.workers,
+              job.scheduler,
+              job.lineage,
+              algorithm.getInputShape(),
+              locator,
+              mainLoader);
     }
     return sideLoader == null || sideLoader.prepareLoad();
   }
@@ -281,10 +257,10 @@ public final class LoadPhase implements Phase {
     }
     long inputBytes = mainLoader.getSources().countBytes();
     // The copies of a smaller input overlap its parsing, because little idle time follows it.
-    storage.quotas.setInputDeferrable(mainLoader.isLongLoad());
-    scheduler.setInputBytes(inputBytes);
-    balance = new LoadBalance(workers, stage);
-    scheduler.submitStage(stage);
+    job.storage.quotas.setInputDeferrable(mainLoader.isLongLoad());
+    job.scheduler.setInputBytes(inputBytes);
+    balance = new LoadBalance(job.workers, stage);
+    job.scheduler.submitStage(stage);
     loadStage = stage;
   }
 

@@ -1,10 +1,8 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.protocol.message.ObjectOperation;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.export.ObjectTask;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.function.Supplier;
 
 /** Refuses a job whose output cannot be written, before it loads anything. */
@@ -12,13 +10,12 @@ public final class OutputCheckPhase implements Phase {
   private final Stage stage;
   private final Supplier<Phase> nextPhase;
 
-  public OutputCheckPhase(
-      DriverContext context, TaskScheduler scheduler, String output, Supplier<Phase> nextPhase) {
+  public OutputCheckPhase(JobServices job, String output, Supplier<Phase> nextPhase) {
     this.nextPhase = nextPhase;
     stage =
         ObjectTask.createStage(
-            "checking output", context, output, new ObjectOperation.CheckAccess());
-    scheduler.submitStage(stage);
+            "checking output", job.context, output, new ObjectOperation.CheckAccess());
+    job.scheduler.submitStage(stage);
   }
 
   @Override

@@ -3,12 +3,7 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import com.bilwater.winnow.server.driver.output.Placement;
 import com.bilwater.winnow.server.driver.schedule.DigestTask;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,25 +25,12 @@ final class PrefixHasher {
     }
   }
 
-  private final DriverContext context;
-  private final WorkerTable workers;
-  private final Placement placement;
-  private final TaskScheduler scheduler;
-  private final Lineage lineage;
+  private final JobServices job;
   private @Nullable Prefix hashed;
   private @Nullable Prefix running;
 
-  PrefixHasher(
-      DriverContext context,
-      WorkerTable workers,
-      Placement placement,
-      TaskScheduler scheduler,
-      Lineage lineage) {
-    this.context = context;
-    this.workers = workers;
-    this.placement = placement;
-    this.scheduler = scheduler;
-    this.lineage = lineage;
+  PrefixHasher(JobServices job) {
+    this.job = job;
   }
 
   /** Starts on the rows of {@code prefix} that are not hashed yet, unless a task is running. */
@@ -58,12 +40,17 @@ final class PrefixHasher {
     long hashedRowCount =
         start == null ? 0 : Runs.countRecords(Objects.requireNonNull(hashed).table().runs());
     if (running == null && Runs.countRecords(prefix.runs()) - hashedRowCount >= MIN_ROW_COUNT) {
-      long checkpointId = context.createId();
+      long checkpointId = job.context.createId();
       DigestTask task =
           new DigestTask(
-              DigestTask.createStage(), lineage, prefix, placement.getCap(), start, checkpointId);
+              DigestTask.createStage(),
+              job.lineage,
+              prefix,
+              job.storage.placement.getCap(),
+              start,
+              checkpointId);
       running = new Prefix(prefix, checkpointId, task);
-      scheduler.submitBackgroundTask(task);
+      job.scheduler.submitBackgroundTask(task);
     }
   }
 
@@ -72,7 +59,7 @@ final class PrefixHasher {
    */
   boolean awaitsRunningTask(ResultTable table) {
     updateRunningTask(table);
-    return running != null && scheduler.promoteOrWithdrawTask(running.task());
+    return running != null && job.scheduler.promoteOrWithdrawTask(running.task());
   }
 
   /** Returns the latest checkpoint, if it is that of a prefix of {@code table}. */
@@ -81,7 +68,7 @@ final class PrefixHasher {
         ? null
         : new DigestTask.Checkpoint(
             hashed.checkpointId(),
-            Objects.requireNonNull(workers.findByIndex(hashed.task().getLocalityGroup())));
+            Objects.requireNonNull(job.workers.findByIndex(hashed.task().getLocalityGroup())));
   }
 
   /** A task that reads other runs than those of {@code table} would have them recomputed. */
@@ -90,7 +77,7 @@ final class PrefixHasher {
       hashed = running;
       running = null;
     } else if (running != null && !running.isPrefixOf(table)) {
-      scheduler.withdrawTask(running.task());
+      job.scheduler.withdrawTask(running.task());
       running = null;
     }
   }

@@ -9,12 +9,8 @@ import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.output.Block;
-import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.DigestTask;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,57 +22,44 @@ final class PublishPhase implements Phase {
   /** A larger result waits for the rounds' commits, because it may need a whole log entry. */
   private static final int MAX_BATCHED_RUNS_AND_BLOCKS = 2048;
 
-  private final DriverContext context;
-  private final JobStorage storage;
-
-  private final Lineage lineage;
-  private final CommitQueue commits;
+  private final JobServices job;
   private final Step.Finish finish;
   private final ResultPreparation preparation;
   private final List<Run> resultRuns = new ArrayList<>();
   private Stage currentStage = DigestTask.createStage();
   private boolean otherOutputsRetired;
 
-  PublishPhase(
-      DriverContext context,
-      JobStorage storage,
-      ResultPreparation preparation,
-      Lineage lineage,
-      CommitQueue commits,
-      Step.Finish finish) {
-    this.context = context;
-    this.storage = storage;
-
-    this.lineage = lineage;
-    this.commits = commits;
+  PublishPhase(JobServices job, ResultPreparation preparation, Step.Finish finish) {
+    this.job = job;
     this.finish = finish;
     this.preparation = preparation;
     finish.tables().forEach(table -> resultRuns.addAll(table.runs()));
-    context.logEvent("prepares its result");
-    preparation.requireFullReplication(lineage.getBlocks(resultRuns));
+    job.context.logEvent("prepares its result");
+    preparation.requireFullReplication(job.lineage.getBlocks(resultRuns));
   }
 
   @Override
   public Phase advancePhase() {
-    if (!otherOutputsRetired && commits.isEmpty()) {
+    if (!otherOutputsRetired && job.commits.isEmpty()) {
       otherOutputsRetired = true;
-      lineage.retireOutputs(lineage.getStages().size() - 1, () -> lineage.getBlocks(resultRuns));
+      job.lineage.retireOutputs(
+          job.lineage.getStages().size() - 1, () -> job.lineage.getBlocks(resultRuns));
     }
     if (!advanceDigests()) {
       return this;
     }
     // Reruns may have replaced some blocks.
-    Set<Block> resultBlocks = lineage.getBlocks(resultRuns);
+    Set<Block> resultBlocks = job.lineage.getBlocks(resultRuns);
     boolean batchable = resultRuns.size() + resultBlocks.size() <= MAX_BATCHED_RUNS_AND_BLOCKS;
-    if (!(batchable ? commits.prepareCommits() : commits.isEmpty())) {
+    if (!(batchable ? job.commits.prepareCommits() : job.commits.isEmpty())) {
       return this;
     }
     // The plan has no room for third replicas beside the inputs of a rerun.
-    if (!lineage.ensureAvailable(resultRuns)) {
+    if (!job.lineage.ensureAvailable(resultRuns)) {
       return this;
     }
     preparation.requireFullReplication(resultBlocks);
-    if (resultBlocks.stream().allMatch(storage.replicator::isReplicated)) {
+    if (resultBlocks.stream().allMatch(job.storage.replicator::isReplicated)) {
       List<ResultManifest.Table> tables = finish.tables().stream().map(this::createTable).toList();
       publishResult(tables, resultBlocks);
     }
@@ -103,7 +86,7 @@ final class PublishPhase implements Phase {
             .toList();
     List<BlockSlice> slices =
         table.runs().stream()
-            .flatMap(run -> lineage.getRanges(run).stream())
+            .flatMap(run -> job.lineage.getRanges(run).stream())
             .map(range -> range.toSlice(List.of()))
             .toList();
     return new ResultManifest.Table(
@@ -124,7 +107,6 @@ final class PublishPhase implements Phase {
     List<ResultManifest.Replicas> replicas = new ArrayList<>();
     for (Block block : blocks) {
       // The catalog counts the listed workers to decide whether a new machine prompts a repair.
-
       replicas.add(
           new ResultManifest.Replicas(
               block.getInfo(),
@@ -132,10 +114,10 @@ final class PublishPhase implements Phase {
     }
     ResultManifest manifest =
         new ResultManifest(
-            tables, replicas, finish.metrics(), storage.placement.getCap().storedRecords());
-    context.logEvent("publishes its result");
-    commits.commitPublication(
-        new CatalogMessage.PublishResult(context.lease, manifest, context.getCounters()));
+            tables, replicas, finish.metrics(), job.storage.placement.getCap().storedRecords());
+    job.context.logEvent("publishes its result");
+    job.commits.commitPublication(
+        new CatalogMessage.PublishResult(job.context.lease, manifest, job.context.getCounters()));
   }
 
   @Override

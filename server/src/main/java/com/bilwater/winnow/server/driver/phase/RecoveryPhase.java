@@ -11,12 +11,9 @@ import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.Manifest;
-import com.bilwater.winnow.server.driver.input.InputReloader;
 import com.bilwater.winnow.server.driver.input.SourceTask;
 import com.bilwater.winnow.server.driver.output.Block;
-import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -30,12 +27,8 @@ import java.util.Set;
 public final class RecoveryPhase implements Phase {
   private static final long READ_TIMEOUT_MILLIS = 5000;
 
-  private final DriverContext context;
-  private final WorkerTable workers;
-  private final JobStorage storage;
-  private final InputReloader reloader;
+  private final JobServices job;
   private final Algorithm algorithm;
-  private final ComputePhase.Factory computeFactory;
   private final Stage stage = new Stage("recovering", Stage.Output.NONE);
   private final List<byte[]> manifests = new ArrayList<>();
   private final Set<Block> referencedBlocks = new HashSet<>();
@@ -43,29 +36,19 @@ public final class RecoveryPhase implements Phase {
   private int readPartCount;
   private boolean readPending;
 
-  public RecoveryPhase(
-      DriverContext context,
-      WorkerTable workers,
-      JobStorage storage,
-      InputReloader reloader,
-      Algorithm algorithm,
-      ComputePhase.Factory computeFactory) {
-    this.computeFactory = computeFactory;
-    this.context = context;
-    this.workers = workers;
-    this.storage = storage;
-    this.reloader = reloader;
+  public RecoveryPhase(JobServices job, Algorithm algorithm) {
+    this.job = job;
     this.algorithm = algorithm;
   }
 
   @Override
   public Phase advancePhase() {
-    JobAssignment job = context.assignment;
+    JobAssignment assignment = job.context.assignment;
     // The rounds of an earlier algorithm version cannot be replayed, so only the input is kept.
     List<ManifestPointer> pointers =
-        job.algorithmVersion() == algorithm.getVersion()
-            ? job.manifests()
-            : job.manifests().subList(0, 1);
+        assignment.algorithmVersion() == algorithm.getVersion()
+            ? assignment.manifests()
+            : assignment.manifests().subList(0, 1);
     while (manifests.size() < pointers.size()) {
       switch (pointers.get(manifests.size())) {
         case ManifestPointer.Inline inline -> manifests.add(inline.bytes());
@@ -80,8 +63,8 @@ public final class RecoveryPhase implements Phase {
         }
       }
     }
-    return context.ensureVersionPinned(algorithm.getVersion(), this::planJob)
-            && storage.inventory.isComplete()
+    return job.context.ensureVersionPinned(algorithm.getVersion(), this::planJob)
+            && job.storage.inventory.isComplete()
         ? replayManifests()
         : this;
   }
@@ -92,20 +75,20 @@ public final class RecoveryPhase implements Phase {
 
   private JobPlan planJob() {
     Manifest.Input input = decodeInput();
-    return algorithm.planJob(context.assignment.spec(), input.statistics(), input.limits());
+    return algorithm.planJob(job.context.assignment.spec(), input.statistics(), input.limits());
   }
 
   private void readManifestPart(long blockId) {
-    Block block = storage.blocks.findBlock(blockId);
+    Block block = job.storage.blocks.findBlock(blockId);
     if (block == null || !block.isAvailable()) {
-      context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
+      job.context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
     } else if (!readPending) {
       readPending = true;
-      long requestId = context.createId();
+      long requestId = job.context.createId();
       WorkerState holder =
           block.getHolders().stream().filter(WorkerState::isResponsive).findFirst().orElseThrow();
-      Message request = new BlockMessage.GetRawBlock(context.lease.jobId(), blockId);
-      context.callWorker(
+      Message request = new BlockMessage.GetRawBlock(job.context.lease.jobId(), blockId);
+      job.context.callWorker(
           holder,
           request,
           READ_TIMEOUT_MILLIS,
@@ -117,12 +100,12 @@ public final class RecoveryPhase implements Phase {
               referencedBlocks.add(block);
             } else {
               boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);
-              storage
+              job.storage
                   .blocks
                   .applyReplicaFailures(
                       List.of(new ReplicaFailure(blockId, holder.getInfo().address(), missing)),
                       requestId)
-                  .forEach(workers::markUnreadable);
+                  .forEach(job.workers::markUnreadable);
             }
           });
     }
@@ -131,17 +114,18 @@ public final class RecoveryPhase implements Phase {
   private Phase replayManifests() {
     referencedBlocks.stream()
         .sorted(Comparator.comparingLong(Block::getId))
-        .forEach(block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+        .forEach(
+            block -> job.storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
     Manifest.Input input = decodeInput();
     Stage loadStage = new Stage("loading", Stage.Output.DURABLE);
     for (int index = 0; index < input.tasks().size(); index++) {
       loadStage.tasks.add(SourceTask.createAccepted(loadStage));
     }
-    loadStage.restoreOutputs(input.tasks(), storage.blocks);
-    reloader.enableReloads(input.sources());
+    loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
+    job.reloader.enableReloads(input.sources());
 
     ComputePhase compute =
-        computeFactory.createPhase(loadStage, input.statistics(), input.limits(), planJob());
+        new ComputePhase(job, algorithm, loadStage, input.statistics(), input.limits(), planJob());
     Set<Block> roundBlocks = Set.of();
     for (byte[] manifest : manifests.subList(1, manifests.size())) {
       roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));
@@ -149,15 +133,15 @@ public final class RecoveryPhase implements Phase {
     retainBlocks(loadStage.getBlocks(_ -> true), true);
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
     retainBlocks(roundBlocks, false);
-    storage.inventory.retainOnly(referencedBlocks);
-    context.logEvent("resumes after round " + (manifests.size() - 1));
+    job.storage.inventory.retainOnly(referencedBlocks);
+    job.context.logEvent("resumes after round " + (manifests.size() - 1));
     return compute;
   }
 
   private void retainBlocks(Collection<Block> blocks, boolean durable) {
     blocks.forEach(
         block ->
-            storage.blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, durable));
+            job.storage.blocks.requireReplicas(block, ReplicaCounts.MIN_DURABLE_REPLICAS, durable));
     referencedBlocks.addAll(blocks);
   }
 

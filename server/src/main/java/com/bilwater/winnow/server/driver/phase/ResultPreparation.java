@@ -4,15 +4,10 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.Runs;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.Block;
-import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.DigestTask;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,32 +28,19 @@ final class ResultPreparation {
    */
   private static final long MAX_SEGMENT_ROW_COUNT = 1 << 24;
 
-  private final DriverContext context;
-  private final WorkerTable workers;
-  private final JobStorage storage;
-  private final TaskScheduler scheduler;
-  private final Lineage lineage;
+  private final JobServices job;
   private final Map<String, PrefixHasher> hashersByTable = new LinkedHashMap<>();
   private final Map<String, Stage> digestStagesByTable = new HashMap<>();
 
-  ResultPreparation(
-      DriverContext context,
-      WorkerTable workers,
-      JobStorage storage,
-      TaskScheduler scheduler,
-      Lineage lineage) {
-    this.context = context;
-    this.workers = workers;
-    this.storage = storage;
-    this.scheduler = scheduler;
-    this.lineage = lineage;
+  ResultPreparation(JobServices job) {
+    this.job = job;
   }
 
   /** Starts the third replicas of the long ones of {@code prefixes}. */
   void replicatePrefixes(List<ResultTable> prefixes) {
     prefixes.stream()
         .filter(prefix -> Runs.countRecords(prefix.runs()) >= PrefixHasher.MIN_ROW_COUNT)
-        .forEach(prefix -> requireFullReplication(lineage.getBlocks(prefix.runs())));
+        .forEach(prefix -> requireFullReplication(job.lineage.getBlocks(prefix.runs())));
   }
 
   /**
@@ -77,21 +59,19 @@ final class ResultPreparation {
     continuedTable.ifPresent(
         table -> {
           List<Run> runs = new ArrayList<>(table.runs());
-          runs.addAll(lineage.readPartialOutput(stage).getRuns(OutputKind.ROUND_RECORDS));
+          runs.addAll(job.lineage.readPartialOutput(stage).getRuns(OutputKind.ROUND_RECORDS));
           tables.put(table.name(), new ResultTable(table.name(), table.columns(), runs));
         });
     tables.values().forEach(table -> getHasher(table).hashPrefix(table));
   }
 
   private PrefixHasher getHasher(ResultTable table) {
-    return hashersByTable.computeIfAbsent(
-        table.name(),
-        _ -> new PrefixHasher(context, workers, storage.placement, scheduler, lineage));
+    return hashersByTable.computeIfAbsent(table.name(), _ -> new PrefixHasher(job));
   }
 
   void requireFullReplication(Set<Block> blocks) {
     blocks.forEach(
-        block -> storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
+        block -> job.storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
   }
 
   /**
@@ -107,10 +87,10 @@ final class ResultPreparation {
     stage = DigestTask.createStage();
     for (ResultTable segment : divideTable(table)) {
       DigestTask.Checkpoint start = stage.tasks.isEmpty() ? hasher.findCheckpoint(segment) : null;
-      var _ = new DigestTask(stage, lineage, segment, storage.placement.getCap(), start, 0);
+      var _ = new DigestTask(stage, job.lineage, segment, job.storage.placement.getCap(), start, 0);
     }
     digestStagesByTable.put(table.name(), stage);
-    scheduler.submitStage(stage);
+    job.scheduler.submitStage(stage);
     return stage;
   }
 

@@ -11,16 +11,12 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
-import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
 import com.bilwater.winnow.server.driver.commit.Manifest;
 import com.bilwater.winnow.server.driver.output.Block;
-import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.BroadcastTree;
-import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.RunTask;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
@@ -31,10 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The two stages of one round, and its commit. */
 final class RoundExecution implements CommitQueue.Commit {
-  private final DriverContext context;
-
-  private final JobStorage storage;
-  private final Lineage lineage;
+  private final JobServices job;
   private final int roundIndex;
   private final String name;
   private final List<Run> broadcast;
@@ -50,17 +43,8 @@ final class RoundExecution implements CommitQueue.Commit {
   private long maxTaskRecords;
   private long maxTaskMemoryBytes;
 
-  RoundExecution(
-      DriverContext context,
-      WorkerTable workers,
-      JobStorage storage,
-      Lineage lineage,
-      int roundIndex,
-      Step.Round plan) {
-    this.context = context;
-
-    this.storage = storage;
-    this.lineage = lineage;
+  RoundExecution(JobServices job, int roundIndex, Step.Round plan) {
+    this.job = job;
     this.roundIndex = roundIndex;
     name = plan.name();
     broadcast = plan.broadcast();
@@ -70,9 +54,10 @@ final class RoundExecution implements CommitQueue.Commit {
     String label = "round " + (roundIndex + 1) + ": " + name;
     mapStage = new Stage(label + " (map)", Stage.Output.RECOMPUTABLE);
     reduceStage = new Stage(label + " (reduce)", Stage.Output.RECOMPUTABLE);
-    broadcastBytes = lineage.estimateBytes(plan.broadcast());
-    broadcastTree = new BroadcastTree(broadcastBytes, plan.mapTasks().size(), workers.getRing());
-    startMillis = context.getTimeMillis();
+    broadcastBytes = job.lineage.estimateBytes(plan.broadcast());
+    broadcastTree =
+        new BroadcastTree(broadcastBytes, plan.mapTasks().size(), job.workers.getRing());
+    startMillis = job.context.getTimeMillis();
     addTasks(mapStage, plan.mapTasks());
   }
 
@@ -86,19 +71,18 @@ final class RoundExecution implements CommitQueue.Commit {
 
   /** Plans the reduce stage from the finished map stage. */
   void finishMapStage(JobProgram program) {
-
-    addTasks(reduceStage, program.planReduceTasks(lineage.addStage(mapStage)));
+    addTasks(reduceStage, program.planReduceTasks(job.lineage.addStage(mapStage)));
   }
 
   /** Returns the step that follows the finished reduce stage. */
   Step finishReduceStage(JobProgram program) {
-    endMillis = context.getTimeMillis();
+    endMillis = job.context.getTimeMillis();
     // The map output takes megabytes, so it is rebuilt instead of kept during the reduce stage.
-    return program.planNextStep(mapStage.createOutput(), lineage.addStage(reduceStage));
+    return program.planNextStep(mapStage.createOutput(), job.lineage.addStage(reduceStage));
   }
 
   private void addTasks(Stage stage, List<TaskPlan> taskPlans) {
-    long maxBufferedRecords = storage.placement.getCap().bufferedRecords();
+    long maxBufferedRecords = job.storage.placement.getCap().bufferedRecords();
     for (TaskPlan task : taskPlans) {
       if (task.bufferedRecords() > maxBufferedRecords) {
         throw new IllegalStateException(
@@ -117,7 +101,7 @@ final class RoundExecution implements CommitQueue.Commit {
       stage.tasks.add(
           new RunTask(
               stage,
-              lineage,
+              job.lineage,
               task.inputs(),
               broadcast,
               resources,
@@ -127,13 +111,13 @@ final class RoundExecution implements CommitQueue.Commit {
 
   private TaskWork createWork(
       byte[] arguments, WorkerState worker, List<TaskWork.LocatedRun> inputs) {
-    JobAssignment job = context.assignment;
+    JobAssignment assignment = job.context.assignment;
     return new TaskWork.Compute(
-        job.spec().type(),
-        context.getAlgorithmVersion(),
+        assignment.spec().type(),
+        job.context.getAlgorithmVersion(),
         arguments,
         inputs,
-        lineage.locateRuns(broadcast),
+        job.lineage.locateRuns(broadcast),
         broadcast.isEmpty() ? List.of() : broadcastTree.getRelays(worker));
   }
 
@@ -152,15 +136,15 @@ final class RoundExecution implements CommitQueue.Commit {
 
   /** Returns the round output that later rounds may read: this round's, and what it retains. */
   Set<Block> getLiveBlocks() {
-    Set<Block> blocks = lineage.getBlocks(retained);
+    Set<Block> blocks = job.lineage.getBlocks(retained);
     blocks.addAll(getBlocks(kind -> !kind.isShuffle()));
     return blocks;
   }
 
   @Override
   public @Nullable Manifest prepareManifest() {
-    boolean mapReplicated = lineage.ensureReplicated(mapStage);
-    return lineage.ensureReplicated(reduceStage) && mapReplicated
+    boolean mapReplicated = job.lineage.ensureReplicated(mapStage);
+    return job.lineage.ensureReplicated(reduceStage) && mapReplicated
         ? new Manifest.Round(mapStage.createRecords(), reduceStage.createRecords())
         : null;
   }
@@ -179,16 +163,16 @@ final class RoundExecution implements CommitQueue.Commit {
             mapStage.tasks.size() + reduceStage.tasks.size(),
             maxTaskMemoryBytes,
             Math.max(mapStage.getMaxRunMillis(), reduceStage.getMaxRunMillis()) / 1e3,
-            context.takeRerunWorkerIds());
+            job.context.takeRerunWorkerIds());
     return new CatalogMessage.CommitRound(
-        context.lease, roundIndex, manifest, report, context.getCounters());
+        job.context.lease, roundIndex, manifest, report, job.context.getCounters());
   }
 
   /** Frees the memory and the blocks that the round's commit has made unnecessary. */
   void retireOutputs() {
     mapStage.discardRunTables();
     reduceStage.discardRunTables();
-    lineage.retireOutputs(reduceStage.getIndex(), this::getLiveBlocks);
+    job.lineage.retireOutputs(reduceStage.getIndex(), this::getLiveBlocks);
   }
 
   @Override

@@ -1,0 +1,31 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.CommitQueue;
+import com.bilwater.winnow.server.driver.input.InputReloader;
+import com.bilwater.winnow.server.driver.output.JobStorage;
+import com.bilwater.winnow.server.driver.schedule.Lineage;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+
+/** The components of a driver that all of its phases share. */
+public final class JobServices {
+  public final DriverContext context;
+  public final WorkerTable workers;
+  public final JobStorage storage;
+  public final TaskScheduler scheduler;
+  public final InputReloader reloader;
+  public final Lineage lineage;
+  public final CommitQueue commits;
+
+  public JobServices(DriverContext context) {
+    this.context = context;
+    workers = new WorkerTable(context);
+    storage = new JobStorage(context, workers);
+    scheduler = new TaskScheduler(context, workers, storage);
+    reloader = new InputReloader(context, workers, storage, scheduler);
+    lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
+    commits =
+        new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
+  }
+}
