@@ -394,6 +394,19 @@ class MainTest {
         .contains(expectedText);
   }
 
+  @Test
+  void verifyAcceptsResultRowsThatEqualTheirHeader() throws IOException {
+    writeFile("edges.csv", "src,dst,weight\nvertex,component,1\n");
+    writeFile("forest.csv", "source,target,weight\nvertex,component,1\n");
+    writeFile("forest.components.csv", "vertex,component\ncomponent,component\nvertex,component\n");
+    assertThat(runCommand(0, VERIFY_COMPONENTS)).contains(": valid");
+
+    writeFile("edges.csv", "src,dst\nsource,target\ntarget,vertex\n");
+    writeFile("pairs.csv", "source,target\nsource,target\n");
+    writeFile("pairs.unmatched.csv", "vertex\nvertex\n");
+    assertThat(runCommand(0, VERIFY_UNMATCHED)).contains(": valid");
+  }
+
   @ParameterizedTest
   @CsvSource({"INT64, integer, 3, 0", "STRING, string, 3, 0", "INT64, integer, 4, 1"})
   void verifyReadsAParquetUnmatchedList(

@@ -19,6 +19,7 @@ import com.bilwater.winnow.formats.source.ByteSourceOpener;
 import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.formats.text.TextChecks;
 import com.bilwater.winnow.formats.text.TextDialect;
 import com.bilwater.winnow.formats.text.TextFile;
 import com.bilwater.winnow.formats.text.TextInspector;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputReader {
   private final ByteSourceOpener opener;
   private final @Nullable TaskMemory taskMemory;
-  private final boolean requiresTerminators;
+  private final TextChecks textChecks;
   private final Consumer<OmittedRows> skipConsumer;
 
   /** Creates a thread-safe reader, which allocates and frees native memory for each call. */
@@ -52,18 +53,18 @@ public final class InputReader {
 
   /** Creates a reader for one task, which reserved {@link InputLayout#getNativeMemoryBytes}. */
   public InputReader(ByteSourceOpener opener, @Nullable TaskMemory taskMemory) {
-    this(opener, taskMemory, false, _ -> {});
+    this(opener, taskMemory, TextChecks.DEFAULTS, _ -> {});
   }
 
   private InputReader(
       ByteSourceOpener opener,
       @Nullable TaskMemory taskMemory,
-      boolean requiresTerminators,
+      TextChecks textChecks,
       Consumer<OmittedRows> skipConsumer) {
     this.skipConsumer = skipConsumer;
     this.opener = opener;
     this.taskMemory = taskMemory;
-    this.requiresTerminators = requiresTerminators;
+    this.textChecks = textChecks;
   }
 
   /**
@@ -71,14 +72,27 @@ public final class InputReader {
    * may still be writing.
    */
   public InputReader withRequiredTerminators() {
-    return new InputReader(opener, taskMemory, true, skipConsumer);
+    return new InputReader(
+        opener,
+        taskMemory,
+        new TextChecks(true, textChecks.refusesRepeatedHeaders()),
+        skipConsumer);
+  }
+
+  /**
+   * Returns a reader that accepts an edge whose ids equal the column names, for files that are
+   * known to have one header.
+   */
+  public InputReader withoutRepeatedHeaderCheck() {
+    return new InputReader(
+        opener, taskMemory, new TextChecks(textChecks.requiresTerminators(), false), skipConsumer);
   }
 
   /**
    * Returns a reader that passes the counts of the invalid rows that it skips to {@code consumer}.
    */
   public InputReader withSkipConsumer(Consumer<OmittedRows> consumer) {
-    return new InputReader(opener, taskMemory, requiresTerminators, consumer);
+    return new InputReader(opener, taskMemory, textChecks, consumer);
   }
 
   /** Returns the task memory to reserve for an inspection that may open {@code file}. */
@@ -187,8 +201,7 @@ public final class InputReader {
               () -> memory.getSegment(ParquetReader.WORKSPACE_BYTES),
               writer);
     }
-    return new TextSplitReader(
-            openText(file, memory), layout.selection(), text, requiresTerminators)
+    return new TextSplitReader(openText(file, memory), layout.selection(), text, textChecks)
         .readSplit(startByte, endByte, writer);
   }
 

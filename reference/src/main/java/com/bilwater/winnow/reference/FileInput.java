@@ -27,8 +27,12 @@ final class FileInput implements BatchInput {
   private final List<Split> splits = new ArrayList<>();
 
   FileInput(InputStore store, String location, InputShape shape, InputOptions options) {
-    List<InputFile> files = store.listFiles(location);
-    reader = new InputReader(store).withSkipConsumer(rows -> skippedCount.add(rows.skippedCount()));
+    this(new InputReader(store), store.listFiles(location), shape, options);
+  }
+
+  private FileInput(
+      InputReader baseReader, List<InputFile> files, InputShape shape, InputOptions options) {
+    reader = baseReader.withSkipConsumer(rows -> skippedCount.add(rows.skippedCount()));
     layout = reader.inspectInput(files, shape, options);
     for (InputFile file : files) {
       for (long startByte = 0; startByte < file.sizeBytes(); startByte += SPLIT_BYTES) {
@@ -46,8 +50,8 @@ final class FileInput implements BatchInput {
       @Nullable String idType) {
     String metric = shape == InputShape.POINTS ? "euclidean" : null;
     return new FileInput(
-        store,
-        location,
+        new InputReader(store).withoutRepeatedHeaderCheck(),
+        store.listFiles(location),
         shape,
         InputOptions.builder()
             .columns(columns)

@@ -16,7 +16,7 @@ final class RowParser {
   private final RecordBatch trialBatch;
   private final @Nullable RepeatedHeaderFinder headerFinder;
 
-  RowParser(ColumnSelection selection, TextDialect dialect) {
+  RowParser(ColumnSelection selection, TextDialect dialect, TextChecks checks) {
     this.dialect = dialect;
     tokenizer = new FieldTokenizer(dialect);
     fieldParsers = new FieldParser[selection.fieldNames().size()];
@@ -27,7 +27,8 @@ final class RowParser {
       }
     }
     trialBatch = new RecordBatch(selection.schema().getTypes(), 1);
-    headerFinder = RepeatedHeaderFinder.createFinder(selection);
+    headerFinder =
+        checks.refusesRepeatedHeaders() ? RepeatedHeaderFinder.createFinder(selection) : null;
   }
 
   /** Returns whether a field is the DIMACS line descriptor of an arc or an edge. */

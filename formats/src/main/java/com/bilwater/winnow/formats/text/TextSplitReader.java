@@ -22,7 +22,7 @@ public final class TextSplitReader {
   private final TextFile text;
   private final ColumnSelection inputSelection;
   private final TextLayout layout;
-  private final boolean requiresTerminators;
+  private final TextChecks checks;
   private final FieldTokenizer tokenizer;
 
   /** Reads the columns in the order of this file's header, once that is known. */
@@ -30,14 +30,13 @@ public final class TextSplitReader {
 
   private DeclaredCounts declaredCounts = DeclaredCounts.NONE;
 
-  /** Creates a reader; if {@code requiresTerminators}, it refuses an unterminated last line. */
   public TextSplitReader(
-      TextFile text, ColumnSelection selection, TextLayout layout, boolean requiresTerminators) {
+      TextFile text, ColumnSelection selection, TextLayout layout, TextChecks checks) {
     this.inputSelection = selection;
     this.layout = layout;
     this.text = text;
-    this.requiresTerminators = requiresTerminators;
-    rowParser = new RowParser(selection, layout.dialect());
+    this.checks = checks;
+    rowParser = new RowParser(selection, layout.dialect(), checks);
     tokenizer = new FieldTokenizer(layout.dialect());
   }
 
@@ -84,7 +83,7 @@ public final class TextSplitReader {
         startByte,
         expectedBytes,
         lines -> {
-          if (requiresTerminators) {
+          if (checks.requiresTerminators()) {
             lines.requireTerminators();
           }
           return consumer.consumeLines(lines);
@@ -178,7 +177,9 @@ public final class TextSplitReader {
     if (!names.equals(inputSelection.fieldNames())) {
       rowParser =
           new RowParser(
-              inputSelection.matchNames(HeaderDetector.describeNames(names)), layout.dialect());
+              inputSelection.matchNames(HeaderDetector.describeNames(names)),
+              layout.dialect(),
+              checks);
     }
   }
 
