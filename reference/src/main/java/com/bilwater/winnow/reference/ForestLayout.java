@@ -29,8 +29,7 @@ record ForestLayout(int[] positions, int[] links, int treeCount) {
     EdgeList edges = forest.getEdges();
     int[][] arrays =
         ParallelScan.allocateArrays(edges.size, edges.size, edges.size, vertices.getSlotCount());
-    // These become the roots of the two trees that each edge joins; the first comes first in the
-    // line.
+    // These become the roots of the two trees that each edge joins, in their order in the line.
     int[] firsts = vertices.listSlots(edges.sources, arrays[0]);
     int[] seconds = vertices.listSlots(edges.targets, arrays[1]);
     int[] offsets = arrays[2];

@@ -38,7 +38,6 @@ final class MatchingProgram implements JobProgram {
   static final String UNLISTED_COUNT = "unlisted_vertex_count";
   static final String TOTAL_WEIGHT = "total_weight";
 
-  private static final String UNMATCHED_TABLE = MatchingOptions.UNMATCHED_TABLE;
   private static final String NO_PAIRS_NOTE =
       "Every row is a self-loop or outside the weight range; if the two columns number different"
           + " things, such as workers and tasks, give them distinct ids";
@@ -274,7 +273,9 @@ final class MatchingProgram implements JobProgram {
     if (listsUnmatched) {
       tables.add(
           new ResultTable(
-              UNMATCHED_TABLE, List.of(new Column("vertex", ColumnType.INT64)), unmatchedIds));
+              MatchingOptions.UNMATCHED_TABLE,
+              List.of(new Column("vertex", ColumnType.INT64)),
+              unmatchedIds));
     }
     long totalVertexCount = Math.max(vertexCount, declaredVertexCount);
     Map<String, Long> counts = new TreeMap<>();

@@ -61,8 +61,7 @@ final class PathSearch {
   private final Runnable cancellationCheck;
 
   // The first nodes are the trees' roots, which are outer vertices. Every other node is a pair,
-  // whose inner vertex
-  // is a neighbor of its parent's outer vertex.
+  // whose inner vertex is a neighbor of its parent's outer vertex.
   private final int[] innerVertices = new int[FOREST_CAPACITY];
   private final int[] outerVertices = new int[FOREST_CAPACITY];
   private final int[] parents = new int[FOREST_CAPACITY];

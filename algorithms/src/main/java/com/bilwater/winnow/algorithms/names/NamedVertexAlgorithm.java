@@ -6,21 +6,18 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.RoundBound;
-import com.bilwater.winnow.core.job.WeightLimits;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.core.round.DelegatingAlgorithm;
 import com.bilwater.winnow.core.round.JobProgram;
-import com.bilwater.winnow.core.round.Parameter;
 import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds string vertex ids to a graph algorithm on integer ids. Jobs with integer ids run unchanged.
@@ -37,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Names are vertex state. Memory is a worst-case bound: names that do not fit take more passes
  * within a task, never more rounds.
  */
-public final class NamedVertexAlgorithm implements Algorithm {
+public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
   private static final int VERSION = 2;
 
   /** From this probability of a collision on, a job is accepted only if it could afford one. */
@@ -52,43 +49,14 @@ public final class NamedVertexAlgorithm implements Algorithm {
 
   /** Lets a test cause collisions with a short hash. */
   NamedVertexAlgorithm(Algorithm graphAlgorithm, int hashBits) {
+    super(graphAlgorithm);
     this.graphAlgorithm = graphAlgorithm;
     this.hashBits = hashBits;
   }
 
   @Override
-  public String getType() {
-    return graphAlgorithm.getType();
-  }
-
-  @Override
   public int getVersion() {
     return 1000 * VERSION + graphAlgorithm.getVersion();
-  }
-
-  @Override
-  public InputShape getInputShape() {
-    return graphAlgorithm.getInputShape();
-  }
-
-  @Override
-  public boolean needsUnseededVertexCount() {
-    return graphAlgorithm.needsUnseededVertexCount();
-  }
-
-  @Override
-  public @Nullable WeightLimits getWeightLimits(JobSpec spec, InputSchema schema) {
-    return graphAlgorithm.getWeightLimits(spec, schema);
-  }
-
-  @Override
-  public List<Parameter> getParameters() {
-    return graphAlgorithm.getParameters();
-  }
-
-  @Override
-  public void validateSpec(JobSpec spec) {
-    graphAlgorithm.validateSpec(spec);
   }
 
   @Override

@@ -87,18 +87,19 @@ public final class ReaderOptions {
   private @Nullable Double maxInvalidFraction;
 
   public InputOptions toInputOptions() {
-    return new InputOptions(
-        format,
-        delimiter,
-        header,
-        columns == null ? null : columns.stream().map(String::strip).toList(),
-        weightColumn,
-        idType,
-        metric,
-        workerParts,
-        quoting,
-        decimalMark,
-        maxInvalidFraction,
-        idColumn);
+    return InputOptions.builder()
+        .format(format)
+        .delimiter(delimiter)
+        .header(header)
+        .columns(columns == null ? null : columns.stream().map(String::strip).toList())
+        .weightColumn(weightColumn)
+        .idType(idType)
+        .metric(metric)
+        .workerParts(workerParts)
+        .quoting(quoting)
+        .decimalMark(decimalMark)
+        .maxInvalidFraction(maxInvalidFraction)
+        .idColumn(idColumn)
+        .build();
   }
 }

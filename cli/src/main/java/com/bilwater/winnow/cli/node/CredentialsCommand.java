@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "credentials", description = "Create or rotate the credentials of a cluster.")
 public final class CredentialsCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final String DIRECTORY_DESCRIPTION = "A copy of the nodes' credentials.";
 
   @Command(
       name = "create",
@@ -56,8 +57,7 @@ public final class CredentialsCommand {
       name = "rotate",
       description = "Add new credentials in DIRECTORY/next. Nodes accept them beside the old ones.")
   void rotateCredentials(
-      @Parameters(paramLabel = "DIRECTORY", description = "A copy of the nodes' credentials.")
-          Path directory,
+      @Parameters(paramLabel = "DIRECTORY", description = DIRECTORY_DESCRIPTION) Path directory,
       @Option(
               names = "--only",
               paramLabel = "CREDENTIAL",
@@ -87,8 +87,7 @@ public final class CredentialsCommand {
 
   @Command(name = "promote", description = "Replace the credentials with those in DIRECTORY/next.")
   void promoteCredentials(
-      @Parameters(paramLabel = "DIRECTORY", description = "A copy of the nodes' credentials.")
-          Path directory)
+      @Parameters(paramLabel = "DIRECTORY", description = DIRECTORY_DESCRIPTION) Path directory)
       throws IOException {
     CredentialRotation.promoteNext(directory);
     System.out.printf(
@@ -104,8 +103,7 @@ public final class CredentialsCommand {
       name = "check",
       description = "Wait until every running node has loaded the credentials in DIRECTORY.")
   int checkCredentials(
-      @Parameters(paramLabel = "DIRECTORY", description = "A copy of the nodes' credentials.")
-          Path directory,
+      @Parameters(paramLabel = "DIRECTORY", description = DIRECTORY_DESCRIPTION) Path directory,
       @Option(
               names = "--timeout",
               paramLabel = "DURATION",

@@ -12,6 +12,9 @@ public enum WorkerPartMode {
   /** The files are copies, and only their sizes are compared. */
   COPIES;
 
+  /** The prefix of an input whose parts are on the workers' own disks. */
+  public static final String SCHEME = "worker://";
+
   /** Returns the mode that {@code options} select, or refuses an unknown one. */
   public static WorkerPartMode parseMode(InputOptions options) {
     return switch (options.workerParts()) {

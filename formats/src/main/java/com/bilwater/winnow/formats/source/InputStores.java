@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,8 +10,6 @@ import java.util.stream.Stream;
 
 /** Routes each location to its store, and allows only the locations under the input roots. */
 public final class InputStores implements InputStore {
-  private static final String WORKER_SCHEME = "worker://";
-
   private final LocalInputStore localStore;
   private final S3InputStore s3Store;
 
@@ -52,17 +51,19 @@ public final class InputStores implements InputStore {
   @Override
   public List<InputFile> listFiles(String location, long maxListingBytes) {
     InputStore store = getStore(location);
-    if (!location.startsWith(WORKER_SCHEME)) {
+    if (!location.startsWith(WorkerPartMode.SCHEME)) {
       return store.listFiles(location, maxListingBytes);
     }
-    return store.listFiles(location.substring(WORKER_SCHEME.length()), maxListingBytes).stream()
+    return store
+        .listFiles(location.substring(WorkerPartMode.SCHEME.length()), maxListingBytes)
+        .stream()
         .map(LocalFileSource::addInode)
         .toList();
   }
 
   @Override
   public void requireMarker(String location) {
-    getStore(location).requireMarker(location.replaceFirst("^" + WORKER_SCHEME, ""));
+    getStore(location).requireMarker(location.replaceFirst("^" + WorkerPartMode.SCHEME, ""));
   }
 
   @Override
@@ -75,7 +76,7 @@ public final class InputStores implements InputStore {
       return s3Store;
     }
     if (!location.startsWith("/")
-        && !location.startsWith(WORKER_SCHEME + "/")
+        && !location.startsWith(WorkerPartMode.SCHEME + "/")
         && location.contains("://")) {
       throw InputErrors.createInvalidParameter(
           "Input %s must be a path, s3://BUCKET/KEY or worker:///PATH".formatted(location));

@@ -18,6 +18,11 @@ public final class Addresses {
     }
   }
 
+  /** Returns whether the host of {@code address} is a literal IPv4 loopback address. */
+  public static boolean isLoopback(String address) {
+    return address.startsWith("127.");
+  }
+
   /** Returns "host:port". */
   public static String formatAddress(String host, int port) {
     return (host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host) + ":" + port;

@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.coordinator;
 
-import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.memory.ProcessMemory;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
@@ -221,7 +220,7 @@ public final class CoordinatorNode implements AutoCloseable {
     if (!(request instanceof MembershipMessage.Relay(byte[] bytes))) {
       return handleLocally(request);
     }
-    Message relayed = RecordCodec.decode(Message.class, bytes);
+    Message relayed = Message.decodeMessage(bytes);
     Message reply = handleLocally(relayed);
     return reply instanceof MembershipMessage.NotLeader redirect && redirect.leaderAddress() != null
         ? relay.forwardRequest(redirect.leaderAddress(), relayed)

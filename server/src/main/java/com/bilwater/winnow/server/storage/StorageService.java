@@ -186,11 +186,12 @@ public final class StorageService implements AutoCloseable {
     store.clearDamagedJobIds(jobIds);
   }
 
-  /** Stops background work and deletes incomplete blocks. */
+  /** Returns the reply to a writer that has copies for this worker. */
   public TaskMessage.Activity describeActivity(JobLease lease) {
     return replicator.describeActivity(lease);
   }
 
+  /** Stops background work and deletes incomplete blocks. */
   @Override
   public void close() {
     verifier.close();

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.formats.source.S3Location;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +54,7 @@ public record WorkerConfiguration(
     boolean s3Enabled =
         InputStores.isS3Configured(environment)
             && Stream.concat(inputRoots.stream(), outputRoots.stream())
-                .anyMatch(root -> root.startsWith("s3://"));
+                .anyMatch(root -> root.startsWith(S3Location.SCHEME));
     return MemoryBudget.create(
         memoryBytes, coreCount, tlsEnabled, s3Enabled ? S3_CLIENT_MEBIBYTES : 0);
   }

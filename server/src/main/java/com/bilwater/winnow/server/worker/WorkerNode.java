@@ -242,7 +242,7 @@ public final class WorkerNode implements AutoCloseable {
     server.start(this::handleRequest);
     health.start(
         configuration.dataDirectory(), configuration.memoryBytes(), storage::discardMissingBlocks);
-    if (!workerInfo.address().startsWith("127.")) {
+    if (!Addresses.isLoopback(workerInfo.address())) {
       health.startLossMeter();
     }
     LOG.info(

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * to this state without it. See journal/wait-for-input.md.
  */
 final class InputMonitor {
-  private static final String WORKER_SCHEME = "worker://";
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
   private static final long PROBE_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_CONCURRENT_PROBES = 32;
@@ -158,7 +158,7 @@ final class InputMonitor {
   }
 
   private static boolean isOnEveryWorker(JobEntry job) {
-    return job.submission().spec().input().startsWith(WORKER_SCHEME);
+    return job.submission().spec().input().startsWith(WorkerPartMode.SCHEME);
   }
 
   private void sendProbe(JobEntry job, MarkerState state, WorkerInfo worker) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.protocol.transport.Addresses;
 
 /**
  * One worker as a driver sees it. Other classes report observations, and only this class and {@link
@@ -197,7 +198,7 @@ public final class WorkerState {
   }
 
   public long estimateTransferMillis(long byteCount) {
-    boolean loopback = info.address().startsWith("127.");
+    boolean loopback = Addresses.isLoopback(info.address());
     return byteCount / (loopback ? LOOPBACK_BYTES_PER_MILLI : NetworkModel.LINK_BYTES_PER_MILLI);
   }
 }

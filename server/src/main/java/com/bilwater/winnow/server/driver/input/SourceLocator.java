@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -99,7 +100,7 @@ public final class SourceLocator {
             && clientFiles.isEmpty()
             && purpose != ListingPurpose.RELOAD;
     TaskWork.ListInput work = new TaskWork.ListInput(location, maxListingBytes, markerRequired);
-    if (location.startsWith(WorkerPartListing.SCHEME)) {
+    if (location.startsWith(WorkerPartMode.SCHEME)) {
       workerListing = new WorkerPartListing(context, workers, scheduler, stage, work, purpose);
     } else if (!uploadForced || clientFiles.isEmpty()) {
       // A client's own files are usually visible to no worker, and their upload is the fallback.

@@ -36,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class WorkerPartListing {
-  static final String SCHEME = "worker://";
-
   /** A worker that is up gets at least this long for each step. */
   private static final long MIN_WAIT_MILLIS = 1000;
 

@@ -4,6 +4,7 @@ import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
@@ -21,8 +22,7 @@ import java.util.function.Predicate;
  * A worker's client. It sends requests for a driver through the dispatcher that the driver's host
  * last used, or else in batches to the host. Other requests pass through.
  */
-final class DriverClient implements RpcClient<Message> {
-  private final RpcClient<Message> client;
+final class DriverClient extends DelegatingRpcClient<Message> {
   private final CallBatcher batcher;
   private final ScheduledExecutorService timer;
   private final Predicate<String> suspectFilter;
@@ -33,7 +33,7 @@ final class DriverClient implements RpcClient<Message> {
       CallBatcher batcher,
       ScheduledExecutorService timer,
       Predicate<String> suspectFilter) {
-    this.client = client;
+    super(client);
     this.batcher = batcher;
     this.timer = timer;
     this.suspectFilter = suspectFilter;
@@ -133,20 +133,5 @@ final class DriverClient implements RpcClient<Message> {
   public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
       throws TransportException {
     return client.exchange(address, request, body, timeout);
-  }
-
-  @Override
-  public boolean hasIdleConnection(String address) {
-    return client.hasIdleConnection(address);
-  }
-
-  @Override
-  public void cancelCalls(String address) {
-    client.cancelCalls(address);
-  }
-
-  @Override
-  public void close() {
-    client.close();
   }
 }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker.health;
 
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
@@ -11,8 +12,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on the address of every call that fails in the network. */
-record FailureObservingClient(RpcClient<Message> client, Consumer<String> onFailure)
-    implements RpcClient<Message> {
+final class FailureObservingClient extends DelegatingRpcClient<Message> {
+  private final Consumer<String> onFailure;
+
+  FailureObservingClient(RpcClient<Message> client, Consumer<String> onFailure) {
+    super(client);
+    this.onFailure = onFailure;
+  }
+
   @Override
   public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
       throws TransportException {
@@ -39,21 +46,6 @@ record FailureObservingClient(RpcClient<Message> client, Consumer<String> onFail
     CompletableFuture<Message> reply = client.callAsync(address, request, timeout);
     var _ = reply.whenComplete((_, failure) -> observeFailure(address, failure));
     return reply;
-  }
-
-  @Override
-  public boolean hasIdleConnection(String address) {
-    return client.hasIdleConnection(address);
-  }
-
-  @Override
-  public void cancelCalls(String address) {
-    client.cancelCalls(address);
-  }
-
-  @Override
-  public void close() {
-    client.close();
   }
 
   private void observeFailure(String address, @Nullable Throwable failure) {

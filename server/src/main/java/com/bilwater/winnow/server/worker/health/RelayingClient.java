@@ -1,10 +1,10 @@
 package com.bilwater.winnow.server.worker.health;
 
-import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import com.bilwater.winnow.protocol.transport.BodyWriter;
+import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
 import com.bilwater.winnow.protocol.transport.Reply;
 import com.bilwater.winnow.protocol.transport.Response;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -21,14 +21,13 @@ import org.jspecify.annotations.Nullable;
  * Sends the calls for a peer behind a broken path through a third worker, and forwards such calls
  * for others. Callers see no difference. See journal/broken-paths.md.
  */
-final class RelayingClient implements RpcClient<Message> {
+final class RelayingClient extends DelegatingRpcClient<Message> {
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final RpcClient<Message> client;
   private volatile Map<String, String> relaysByAddress = Map.of();
 
   RelayingClient(RpcClient<Message> client) {
-    this.client = client;
+    super(client);
   }
 
   /** Adopts the leader's relays. Direct calls that wait on a broken path are repeated at once. */
@@ -79,7 +78,7 @@ final class RelayingClient implements RpcClient<Message> {
         }
       }
     }
-    return RpcClient.super.call(address, request, timeout);
+    return super.call(address, request, timeout);
   }
 
   @Override
@@ -126,8 +125,7 @@ final class RelayingClient implements RpcClient<Message> {
   }
 
   private static Message createForward(String address, Message request, Duration timeout) {
-    return new Message.Forward(
-        address, RecordCodec.encode(Message.class, request), timeout.toMillis());
+    return new Message.Forward(address, Message.encodeMessage(request), timeout.toMillis());
   }
 
   private static TransportException createException(
@@ -146,7 +144,7 @@ final class RelayingClient implements RpcClient<Message> {
       Response<Message> response =
           client.exchange(
               forward.address(),
-              RecordCodec.decode(Message.class, forward.request()),
+              Message.decodeMessage(forward.request()),
               new StreamedBody(body, body.getRemainingBytes(), () -> {}),
               Duration.ofMillis(forward.timeoutMillis()));
       return new Reply<>(
@@ -189,15 +187,5 @@ final class RelayingClient implements RpcClient<Message> {
   @Override
   public boolean hasIdleConnection(String address) {
     return client.hasIdleConnection(relaysByAddress.getOrDefault(address, address));
-  }
-
-  @Override
-  public void cancelCalls(String address) {
-    client.cancelCalls(address);
-  }
-
-  @Override
-  public void close() {
-    client.close();
   }
 }

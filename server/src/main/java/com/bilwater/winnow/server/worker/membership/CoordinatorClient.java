@@ -1,6 +1,5 @@
 package com.bilwater.winnow.server.worker.membership;
 
-import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -151,9 +150,7 @@ public final class CoordinatorClient implements AutoCloseable {
         return reply;
       }
       return connections.callCoordinator(
-          address,
-          new MembershipMessage.Relay(RecordCodec.encode(Message.class, request)),
-          timeout);
+          address, new MembershipMessage.Relay(Message.encodeMessage(request)), timeout);
     }
   }
 
