@@ -13,7 +13,6 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
 | [first-night](first-night.md) | JVM options and the warm-up, for the first night of a cluster |
 | [production-night](production-night.md) | Measurements of the production night |
-| [fault-recovery](fault-recovery.md) | Why one lost worker restarted every long merge |
 | [fleet-scaling](fleet-scaling.md) | Scaling from 16 workers on loopback to 1,000 on a network |
 | [fleet-regression](fleet-regression.md) | Overloaded driver hosts at 1,000 workers, a regression that came with quotas |
 | [deployment-trial](deployment-trial.md) | The first installation on separate machines |
@@ -36,7 +35,6 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [input-detection](input-detection.md) | Detecting delimiters, headers and comments without dropping a record |
 | [column-roles](column-roles.md) | Assigning a role to a column only on positive evidence |
 | [invalid-rows](invalid-rows.md) | Skipping invalid rows in one filter after the readers |
-| [extra-tables](extra-tables.md) | Components beside the last merge, row ids, and declared parameters |
 | [csv-scanner](csv-scanner.md) | The speed of the CSV scanner, with exact rounding |
 | [input-libraries](input-libraries.md) | Parquet, compression and S3 within a 256 MiB worker |
 | [wide-parquet](wide-parquet.md) | Parquet files with many columns, on disks and on S3 |
@@ -44,6 +42,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [worker-parts](worker-parts.md) | Comparing copies of `worker://` parts, and when to skip a silent worker |
 | [listing-failover](listing-failover.md) | Listing worker parts again after a driver failover |
 | [input-reload](input-reload.md) | Loading an accepted block again from its source |
+| [input-paths](input-paths.md) | The time of each input format, of uploads and of both clients |
 
 ## Forests
 
@@ -69,7 +68,6 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [vertex-names](vertex-names.md) | Mapping names to 64-bit ids without merging two |
 | [string-ids-at-load](string-ids-at-load.md) | Converting IPv4 addresses and names to integers during loading |
 | [string-id-kernels](string-id-kernels.md) | Decoding, caching and formatting string ids in batches |
-| [input-paths](input-paths.md) | The time of each input format, of uploads and of both clients |
 
 ## k-means
 
@@ -94,6 +92,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [job-parallelism](job-parallelism.md) | How many cores a job uses, and the order of jobs |
 | [multithreaded-tasks](multithreaded-tasks.md) | Tasks that use several cores with deterministic output |
 | [stragglers](stragglers.md) | The slowest tasks of wide stages |
+| [fault-recovery](fault-recovery.md) | Why one lost worker restarted every long merge |
 | [small-job-latency](small-job-latency.md) | The latency of small jobs during a night |
 | [degraded-workers](degraded-workers.md) | Detecting slow or failing disks and links |
 | [packet-loss](packet-loss.md) | Telling a lossy link from a busy one |
@@ -118,6 +117,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [parallel-results](parallel-results.md) | Hashing and downloading a large result in parallel |
 | [early-digest](early-digest.md) | Hashing a result before its last round, and what limits its download |
 | [s3-output](s3-output.md) | Writing results to S3 from the workers |
+| [extra-tables](extra-tables.md) | Components beside the last merge, row ids, and declared parameters |
 | [download-cap](download-cap.md) | Concurrent downloads under the input-fraction cap |
 | [slow-downloads](slow-downloads.md) | Preempting slow downloads so that they block no other client |
 | [result-repair](result-repair.md) | Repairing published results from the leader |

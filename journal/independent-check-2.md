@@ -1,7 +1,7 @@
 # The second independent check
 
 Since 8a89c63, quotas, replication, the scheduler, the task runtime, health decisions, result repair, Raft recovery, downloads
-and the listing of worker parts have been rewritten. A reviewer who wrote none of that checked the promises under faults, and
+and the listing of worker parts have been rewritten. A model that wrote none of that checked the promises under faults, and
 checked that the tests can fail. All runs shared one machine of 32 cores, at a load average of 50 to 170.
 
 The runs found no wrong answer, no lost job, and no excess over a memory budget or the cap. They found one hang, one durability
@@ -90,7 +90,7 @@ it, because the periodic scan would make a new leader decode every manifest at o
 
 Simulation seed 9200761 then failed: without a fault, at fraction 0.58 in two racks, the driver published a block in one rack, and
 the check for wasted work counted the repair's epoch as a second driver. That check still requires epoch 1, unless the driver has published
-a block in one rack; then it requires one `DRIVER_ASSIGNED` event (51d35bd). The reviewer wrote this change and both fixes, so this check
+a block in one rack; then it requires one `DRIVER_ASSIGNED` event (51d35bd). The same model wrote this change and both fixes, so this check
 is not independent of them.
 
 **3. Map tasks were rerun up to 24 times.** In the same schedule, the cap put each rerun's output on an avoided worker again, and the driver
