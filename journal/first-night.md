@@ -46,7 +46,7 @@ The warm-up now takes about 35 s instead of 25 s.
 | `sun.misc.Unsafe` with a bounds check in the k-means arrays | C2 took 2.4 instead of 4.3 s in `bench/tasks`, and the kernels were no faster. Dropped, because the API is deprecated |
 | k-means batches of 1,024 or 2,048 rows; `SuperWordAutomaticAlignment=0` | 3% to 4% of k-means, which is within the noise. Dropped |
 
-Without a warm-up, a first night at scale 0.1 took 93 core-seconds with the new thresholds and 100 with the old ones.
+Without a warm-up, a first night of 4 workers at scale 0.1 took 94 core-seconds with the new thresholds and 101 with the old ones.
 
 Two workers without TLS peaked at 255,096 of 262,144 KiB in 30 minutes of mixed jobs. With the compact C1 options they peaked at 251,864 KiB
 in 29 minutes.

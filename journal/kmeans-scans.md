@@ -10,12 +10,12 @@ scan was not the expensive part. A task of 2M rows searched 97,000 and 190,000 o
 
 ## Changes
 
-Seconds of `bench/tasks` on a busy machine. The first two rows are the two k = 5,000 jobs at scale 0.25, and the third is all k-means jobs at scale 1.
+Seconds of `bench/tasks` on a busy machine. The first two rows are the two k = 5,000 jobs at scale 0.25, and the others are all k-means jobs at scale 1.
 
 | Change | Measured | Before | After |
 |---|---|---|---|
 | The table of cells holds a nearby candidate instead of a bound, and is filled before the scan | `seed 2` and `seed 3` | 3.7 | 1.6 |
-| A cell with over 16 centers is split at its first query, others after 3 queries per child; a long list's dominating center comes from a sample | List scans and cell splits | 4.1 | 2.9 |
+| A cell with over 16 centers is split at its first query, others after 3 queries per child; a long list's dominating center comes from a sample | List scans and cell splits | 4.0 | 3.2 |
 | Decimals are decoded by a product and two fused multiply-adds instead of a division | `divideInts` | 1.29 | 0.70 |
 | All of these and the schedule below | All rounds at scale 1, with decoding | 36.0 | 27.1 |
 
@@ -64,7 +64,9 @@ On seed 4, an earlier series gave ratios of 0.93, 1.29 and 1.25. The native 32-D
 
 ## What limits the misses
 
+The times of the rounds are from the earlier series.
+
 - **80M rows.** The rounds take 0.14, 0.14, 0.14, 0.22, 0.10 and 0.23 s. Even `lloyd`, which uses a tenth of the rows, must read, verify and decode all of them, so
-  six scans have a floor of about 0.5 s. With about 0.35 s until the first round starts, that is already the native time. The native solver samples from memory and scans once.
+  I estimate a floor of 0.5 s for six scans. With about 0.3 s until the first round starts, that is nearly the native time. The native solver samples from memory and scans once.
 - **32 dimensions.** The rounds take 0.04, 0.06, 0.24, 0.05, 0.07 and 0.16 s. Loading and `measure`, which any schedule needs, take 0.41 s. Half of `weigh` is
   reclustering. The native solver's cost is 1.6% higher there, and 3.6% in 2 dimensions.

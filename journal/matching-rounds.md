@@ -144,8 +144,8 @@ The gain in time was not measured on an idle host.
 (2.8-3.2), with a target of 2. That is commit 915eaee1 and the new seed 6421, on 16 idle cores, with the result verified. Writing and fsyncing
 1.1 GB in 16 files, an estimate of the two replicas' size, took 0.32 s there, so the disk is not the limit.
 
-The job takes 9 core-seconds, which is 0.56 s on 16 cores, and 2 times the native time is 0.77 s. The two rounds take 0.37 and 0.26 s. Their longest
-tasks take 0.19 s each, and publishing and downloading 0.12 s. The greedy task decodes, prunes and sorts on all cores of one worker,
+In an earlier series with the same makespan, the job took 9 core-seconds, which is 0.56 s on 16 cores, and 2 times the native time is 0.77 s. The two rounds took 0.37 and 0.26 s. Their longest
+tasks took 0.19 s each, and publishing and downloading 0.12 s. The greedy task decodes, prunes and sorts on all cores of one worker,
 but it has only two runs to decode, and the other worker is idle. The native solver matches in file order while it parses, so it neither stores, ranks nor sorts an edge.
 
 The largest kernel, the bitmap lookup, is 8% of the job's CPU time. I estimated a gain of 10 ms from one run per split instead of one per task, and did not build it.
