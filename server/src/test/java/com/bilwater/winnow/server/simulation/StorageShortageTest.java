@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,40 @@ class StorageShortageTest extends ScriptedScenario {
         .isGreaterThan(RecordCap.create(0.8, 200_000, 10).storedRecords());
     assertThat(job.maxPrefetchRecords).isZero();
     assertThat(getEntry().execution().counters().rerunTaskCount()).isZero();
+  }
+
+  @Test
+  void releasesOnlyTheShuffleReplicasThatAReaderMayNotKnow() {
+    startCluster(16, 1, LARGE_DISK_BYTES);
+    delayTasks(SyntheticTask::isReduceTask, 10_000);
+    cluster.network.delayRule =
+        (_, _, message) ->
+            message instanceof BlockMessage.StoreBlock store && !store.durable() ? 3000 : 0;
+    submitJob(new JobShape(1, 16, 1, 6, false, 8), 600_000_000, 0.5);
+    waitUntil(
+        "the reduce task starts", () -> !getStartedAttempts(SyntheticTask::isReduceTask).isEmpty());
+    TaskWork.Compute reduce =
+        (TaskWork.Compute) getStartedAttempts(SyntheticTask::isReduceTask).getFirst().work();
+    List<BlockSlice> slices =
+        reduce.inputs().stream().flatMap(run -> run.slices().stream()).toList();
+    assertThat(slices).anyMatch(slice -> slice.addresses().size() == 1);
+    Function<BlockSlice, List<String>> listHolders =
+        slice ->
+            getHolders(job.blocks.get(slice.blockId())).stream()
+                .map(holder -> holder.address)
+                .toList();
+    waitUntil(
+        "the shuffle is replicated",
+        () -> slices.stream().map(listHolders).allMatch(holders -> holders.size() == 2));
+
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount++);
+    waitUntil(
+        "the second replicas are deleted",
+        () -> slices.stream().map(listHolders).allMatch(holders -> holders.size() == 1));
+
+    assertThat(slices).allMatch(slice -> slice.addresses().containsAll(listHolders.apply(slice)));
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount--);
+    assertJobSucceeds();
   }
 
   @Test

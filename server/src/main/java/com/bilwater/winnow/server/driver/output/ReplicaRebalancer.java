@@ -57,6 +57,21 @@ public final class ReplicaRebalancer {
   }
 
   /**
+   * Reduces {@code block} to its oldest usable replica, because a running reader may have started
+   * before the others existed.
+   */
+  public void deleteLaterReplicas(Block block) {
+    block.limitReplicas(1);
+    List<Replica> replicas =
+        block.replicas.stream()
+            .dropWhile(replica -> !block.isConfirmed(replica) || !replica.worker.isUsable())
+            .skip(1)
+            .filter(replica -> replica.state != Replica.State.DELETING)
+            .toList();
+    replicator.deleteSurplus(block, replicas);
+  }
+
+  /**
    * Copies blocks from full machines to the emptiest one, which makes the originals surplus. A
    * block needs room on several machines, so capacity on a single one is of no use.
    */

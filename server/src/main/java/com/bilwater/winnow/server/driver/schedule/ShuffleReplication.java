@@ -56,12 +56,10 @@ final class ShuffleReplication {
             .allMatch(block -> block.isRetired() || storage.replicator.isReplicated(block));
   }
 
-  /**
-   * Makes the copies surplus and orders no more for a while, because the plan does not count them.
-   */
+  /** Deletes the copies and orders no more for a while, because the plan does not count them. */
   void releaseCopies() {
     suspendedUntilMillis = context.getTimeMillis() + SpeculationPolicy.SPECULATION_BACKOFF_MILLIS;
-    copiedBlocks.forEach(block -> block.limitReplicas(1));
+    copiedBlocks.forEach(storage.replicaRebalancer::deleteLaterReplicas);
     copiedBlocks.clear();
   }
 }
