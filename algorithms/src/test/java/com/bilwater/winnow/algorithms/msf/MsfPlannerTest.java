@@ -94,6 +94,7 @@ class MsfPlannerTest {
 
     Stage map = Objects.requireNonNull(plan.prefix()).stages().getFirst();
     int copyCount = ((Operation.Select) map.operation()).writesJoinRun() ? 2 : 1;
+    assertThat(plan.toJobPlan().rounds().getFirst().name()).isEqualTo("select prefix");
     assertThat(plan.toJobPlan().rounds().getFirst().shuffleRecords())
         .isLessThan((long) (copyCount * 7 * vertexCount));
   }

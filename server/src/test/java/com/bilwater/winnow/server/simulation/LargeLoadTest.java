@@ -39,7 +39,11 @@ class LargeLoadTest extends ScriptedScenario {
             .filter(sent -> storesInput(sent) && !isLocal(sent))
             .collect(groupingBy(SentMessage::source, groupingBy(SentMessage::target, counting())));
     assertThat(copyCounts).hasSize(MACHINE_COUNT);
-    assertThat(copyCounts.values()).allMatch(counts -> counts.size() >= 2);
+    // A writer spares at most one successor, and only while that one is behind with its own copies.
+    assertThat(copyCounts.values()).allMatch(counts -> counts.size() <= 3 && isBalanced(counts, 2));
+    assertThat(copyCounts.values())
+        .filteredOn(counts -> isBalanced(counts, 3))
+        .hasSizeGreaterThanOrEqualTo(MACHINE_COUNT * 3 / 4);
     List<Attempt> loads =
         getStartedAttempts().stream()
             .filter(attempt -> attempt.work() instanceof TaskWork.LoadInput)
@@ -119,6 +123,12 @@ class LargeLoadTest extends ScriptedScenario {
         .filteredOn(load -> load.workBytes() < 1 << 20)
         .isNotEmpty()
         .allMatch(load -> load.expectedShort() == expectedShort);
+  }
+
+  /** Returns whether the {@code targetCount} highest counts are within a factor of 2. */
+  private static boolean isBalanced(Map<String, Long> countsByTarget, int targetCount) {
+    List<Long> counts = countsByTarget.values().stream().sorted().toList().reversed();
+    return counts.size() >= targetCount && counts.getFirst() < 2 * counts.get(targetCount - 1);
   }
 
   private static boolean startsReduce(Message message) {
