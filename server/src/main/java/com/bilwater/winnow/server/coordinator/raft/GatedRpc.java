@@ -85,8 +85,7 @@ final class GatedRpc implements RaftServerRpc {
       return rejectCandidate(request);
     }
     // Ratis's candidate discards a vote whose reply shows an empty log. The gate has already
-    // decided
-    // that this vote is safe, and two members may be unable to elect anyone without it.
+    // decided that this vote is safe, and two members may be unable to elect anyone without it.
     return lock.callExclusively(() -> server.requestVote(request)).toBuilder()
         .clearLastEntry()
         .build();
