@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.bilwater.winnow.bench.cli.CommandRunner.Execution;
+import com.bilwater.winnow.bench.s3.MockS3Server;
 import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.core.data.Column;
@@ -169,6 +170,29 @@ class ClusterCommandsIT {
     upload.expectExit(0);
     for (String name : List.of("waiting/shared.csv", "waiting/parts.csv", "uploaded.csv")) {
       assertThat(Files.readAllLines(directory.resolve(name))).hasSize(3);
+    }
+  }
+
+  @Test
+  void submitsNothingBesideAManifestThatItCannotDelete() throws Exception {
+    try (MockS3Server server = new MockS3Server()) {
+      server.putObject("night/_MANIFEST.json", new byte[1]);
+      server.setFaultSelector(
+          exchange ->
+              exchange.getRequestMethod().equals("DELETE")
+                  ? MockS3Server.Fault.ACCESS_DENIED
+                  : MockS3Server.Fault.NONE);
+      String batch =
+          "batch examples/night.json --output s3://bucket/night --request-id stale --cluster"
+              + " cluster";
+
+      assertThat(
+              runner
+                  .startProgram(CommandRunner.WINNOW, batch, server.getEnvironment())
+                  .expectExit(1)
+                  .readStderr())
+          .contains("of an earlier batch");
+      assertThat(listJobs("stale")).isEmpty();
     }
   }
 

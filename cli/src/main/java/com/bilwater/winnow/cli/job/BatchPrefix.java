@@ -49,9 +49,24 @@ final class BatchPrefix implements BatchOutput {
       manifestWriter.deleteObject();
       manifestWritable = true;
     } catch (WinnowException e) {
+      if (isManifestVisible()) {
+        throw new WinnowException(
+            e.getCode(),
+            "%s%s of an earlier batch would stay beside the new results; delete it, allow s3:DeleteObject, or choose another --output: %s"
+                .formatted(prefix, MANIFEST_NAME, e.getMessage()),
+            e);
+      }
       System.err.printf(
           "warning: %s%s is not written, because this client has no access: %s%n",
           prefix, MANIFEST_NAME, e.getMessage());
+    }
+  }
+
+  private boolean isManifestVisible() {
+    try {
+      return manifestWriter.findObject().isPresent();
+    } catch (WinnowException _) {
+      return false;
     }
   }
 

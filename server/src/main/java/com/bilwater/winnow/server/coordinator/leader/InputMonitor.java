@@ -32,8 +32,8 @@ final class InputMonitor {
   private static final long PROBE_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_CONCURRENT_PROBES = 32;
 
-  /** A location that this many workers reject in a row is itself at fault. */
-  private static final int MAX_REJECTION_COUNT = 8;
+  /** A location that this many workers reject, or a marker that they miss, is itself at fault. */
+  private static final int MAX_TRIED_WORKERS = 8;
 
   /** What this leader has observed of one job's marker. */
   private static final class MarkerState {
@@ -46,8 +46,11 @@ final class InputMonitor {
     int pendingCount;
     int rejectionCount;
 
-    /** Whether the last probe did not find the marker. */
+    /** Whether the last probes showed the marker to be absent. */
     boolean missing;
+
+    /** The workers that were probed after the deadline. */
+    int lateProbeCount;
 
     MarkerState(String subject) {
       this.subject = subject;
@@ -126,12 +129,12 @@ final class InputMonitor {
                   "The job waited %d s for %s; check the export, or increase --wait-for-input"
                       .formatted(limitSeconds, state.subject))));
     } else if (probeDue) {
-      state.nextProbeMillis = environment.getTimeMillis() + PROBE_INTERVAL_MILLIS;
-      sendProbes(job, state);
+      state.nextProbeMillis = environment.getTimeMillis() + (expired ? 0 : PROBE_INTERVAL_MILLIS);
+      sendProbes(job, state, expired);
     }
   }
 
-  private void sendProbes(JobEntry job, MarkerState state) {
+  private void sendProbes(JobEntry job, MarkerState state, boolean expired) {
     List<WorkerInfo> workers =
         catalog.getWorkers().getEntries().stream()
             .filter(worker -> worker.getState() == WorkerInfo.State.UP)
@@ -140,9 +143,13 @@ final class InputMonitor {
     if (workers.isEmpty() || isUploadForced(job)) {
       state.missing = true;
     } else if (!isOnEveryWorker(job)) {
-      // Workers take turns, because one may lack the mount or the S3 key.
-      sendProbe(
-          job, state, workers.get(Math.floorMod(job.id() + state.probeCount++, workers.size())));
+      // Workers take turns, because one may be dead, or lack the mount or the S3 key.
+      state.lateProbeCount += expired ? 1 : 0;
+      state.missing = state.lateProbeCount > Math.min(workers.size(), MAX_TRIED_WORKERS);
+      if (!state.missing) {
+        sendProbe(
+            job, state, workers.get(Math.floorMod(job.id() + state.probeCount++, workers.size())));
+      }
     } else {
       List<WorkerInfo> uncheckedWorkers =
           workers.stream()
@@ -193,8 +200,8 @@ final class InputMonitor {
 
   private void handleSharedReply(
       JobEntry job, MarkerState state, WorkerInfo worker, Message reply) {
-    state.missing = !(reply instanceof Message.Ack);
-    if (!state.missing) {
+    if (reply instanceof Message.Ack) {
+      state.lateProbeCount = 0;
       releaseJob(job, worker.id());
     }
     if (!(reply instanceof Message.Failure(Reason reason))) {
@@ -213,7 +220,7 @@ final class InputMonitor {
               .formatted(SuccessMarker.NAME, input);
     } else {
       state.subject = "the %s of %s (%s)".formatted(SuccessMarker.NAME, input, reason.message());
-      if (state.rejectionCount >= MAX_REJECTION_COUNT) {
+      if (state.rejectionCount >= MAX_TRIED_WORKERS) {
         appender.proposeRecord(new CatalogRecord.EndJob(job.id(), reason));
       }
     }

@@ -72,12 +72,28 @@ class InputMonitorTest {
     long jobId = submitJob("/input", null);
     harness.advanceTime(59_000);
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
-    harness.advanceTime(1_000);
+    harness.advanceTime(1_500);
 
     JobStatus job = harness.getStatus(jobId);
     assertThat(job.state()).isEqualTo(JobState.REFUSED);
     assertThat(job.reason().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
     assertThat(job.reason().message()).contains("60 s", "/input/_SUCCESS", "--wait-for-input");
+  }
+
+  @Test
+  void triesOtherWorkersBeforeItRefusesAReadyInput() {
+    harness.workers.get("b").unreachable = true;
+    harness.workers.get("a").markerFailure = null;
+    JobSpec spec = JobSpec.builder("test", "/input").waitForInput(Duration.ZERO).build();
+    // Each job starts with another worker.
+    for (String requestId : List.of("first", "second", "third")) {
+      harness.leader.submitJob(new SubmitRequest(requestId, spec, null), _ -> {});
+    }
+    harness.advanceTime(1_000);
+
+    assertThat(harness.catalog.getJobs())
+        .hasSize(3)
+        .noneMatch(job -> job.isFinished() || job.isWaitingForInput());
   }
 
   @Test
