@@ -66,6 +66,33 @@ The ratio of the medians is 1.94, against a target of 2. The last round ends at 
 At about 45 CPU-s per machine they need 15 s (derived). Another 32 machines took 32.0 s for the same input at 0678ff8d; that run and the other sizes of `docs/capacity.md`
 shared one cluster, and their results were not verified separately.
 
+## On one machine
+
+16 cores of an idle machine, seed 40813, from CSV to result file. Each commit had three clusters, alternately. The figures are the median and range of the second and third
+run on each, and of three runs of the native baseline. `verify` accepted all four results, and the digests are equal in both commits and both cluster shapes.
+
+| Input | Workers | 8a89c63 | b3b9e39b | Native | Against native |
+|---|---|---|---|---|---|
+| 100M edges, 16M vertices | 2 x 8 GiB | 6.91 (6.63-7.92) | 3.16 (2.99-3.27) | 1.09 (1.02-1.14) | 2.9x; target 1.25x |
+| | 16 x 256 MiB | | 4.55 (4.40-4.72) | | 4.2x; target 2x |
+| 100M edges, 1M vertices | 2 x 8 GiB | 1.44 (1.30-1.49) | 1.46 (1.41-1.56) | 0.46 (0.42-0.49) | 3.2x; target under 1x |
+| | 16 x 256 MiB | | 1.67 (1.57-1.75) | | 3.6x |
+| 50M edges sorted by weight | 2 x 8 GiB | 1.14 (0.97-1.19) | 1.14 (1.01-1.18) | | |
+| 50M edges of a grid, each 50 times | 2 x 8 GiB | 1.27 (1.10-1.33) | 1.24 (1.18-1.32) | | |
+
+Seconds of the 16M-vertex forest, in the third run on each cluster. The first round starts before acceptance, so the rows overlap.
+
+| Phase | 2 x 8 GiB | 16 x 256 MiB | Lower bound, derived |
+|---|---|---|---|
+| Loading, until acceptance | 0.80-1.05 | 0.64-0.85 | About 0.45, in which the native baseline parses as many rows and solves the 1M-vertex forest |
+| `select prefix` | 0.94-1.17 | 2.29-2.43 | The highest range joins 32M edges at 60 ns: 0.25 on 8 threads, and 1.9 on one |
+| `filter` | 0.43-0.46 | 0.51-0.62 | 0.1 for two bitmap lookups and the decoding of each edge |
+| The client's start and the download | 0.79-0.85 | 0.84-0.93 | 0.3 for the client's JVM, and 0.25 to hash the CSV |
+
+Loading and the client alone take 1.5 to 1.9 s, and 1.1 to 1.4 s with 1M vertices. The native baseline has no replica, fsync, digest or JVM, so the targets of 1.25x and 1x are
+out of reach of faster rounds. On one-core workers the highest range is within a quarter of its bound, and only a worker with more cores shortens it.
+With 1M vertices, loading takes 0.74-0.89 s against 0.57-0.65 s at 8a89c63, and the rest is faster by as much. I did not profile that difference.
+
 ## What did not work
 
 - **Solving `RangeModel` by bisection for every candidate plan** took 86% of the planner's time: 70 ms for a small job, twice, and 0.5 s in a new JVM. The ranking uses a closed form, and takes 8 ms.
