@@ -9,7 +9,7 @@ The driver had two more such sizes. A change to the transport had to be calibrat
 |---|---|---|---|---|
 | Switch, in machines | 32 | 64 | None | None |
 | Round, ms | 80, 200 | 50, 400 | None | 50, 250 |
-| Dispatch of a task, ms | 0.5 | 0, 3 | 0.25 + 0.00075 per worker | 0.25, 1 |
+| Dispatch of a task, ms | 0.5 | 0, 3 | 0.25 + 0.00075 per worker | 0.25, 0.5 |
 | Handshake, ms | 5 | In the dispatch | 1.6 | 0, 2 |
 | 8 bytes, ns | 30, 100 | 15, 100 with the merge | 100 for both ends | 30, 120 |
 
