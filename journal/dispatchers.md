@@ -62,3 +62,45 @@ With these, a host of 300 local workers and 897 concurrent load tasks had 16 to 
 
 The warning that a TLS record is too long came from a peer that closed its connection within a record. The server then read on to discard the body, from a buffer
 that the failed read had left unflipped. No such byte could pass authentication.
+
+## Results at dfbc99ab
+
+Both builds ran side by side on the same machines, and the nights alternated. Times are the client's, in seconds. The budget ended after two pairs.
+
+| Measurement | 8a89c63 | dfbc99ab | Target |
+|---|---|---|---|
+| Fleet night: first, second | 27.9, 22.5 | 29.4, 23.5 | 2x faster: **missed** |
+| The third night, with a rack lost, the leader killed, one machine paused and one slowed | | 31.4, or 1.34x the second night | 1.25x: **missed** |
+| A small forest, weighted matching and k-means | | 3.7, 6.0, 2.4; on the cluster 2.4, 4.5, 1.7 | 2: **missed** |
+| 0.9 GB uploaded to 16 machines, after a restart | 23.0 | 13.8, 11.9 | |
+| The same when every node loses power at 5.7 s and restarts 4 s later | 36.9 | 31.8, 39.2 | 12 more: **missed** |
+| Driver CPU on 2,000 simulated workers of 16 cores, 30B rows, on a busy machine | | Map stages 0.3 to 0.5, reduce stages 0.3 to 0.9, loading 3.3 | 0.5: **partly met** |
+
+All jobs succeeded. Forests and matchings have the same digests in both builds and under faults, and k-means within each build.
+Weak scaling and a machine per worker were not measured.
+
+**The fleet night.** Loading is faster and the rounds are slower. In the second night the three largest jobs were accepted after 9.1 to 9.6 s instead of 10.0 to 14.1 s,
+and then took 10.4 to 12.6 s instead of 6.2 to 7.0 s. Their first rounds, which start before acceptance, now overlap less with it, so this overstates the difference:
+
+| Sum of the rounds, s | 8a89c63 | dfbc99ab |
+|---|---|---|
+| 1B-edge forest | 10.7 | 10.1 |
+| 1B-edge matching | 10.8 | 12.1 |
+| 200M-point k-means | 8.2 | 13.4 |
+
+k-means ended last. It has a third seeding round, and with several reducers of the weights every map task repeats the reclustering, which takes 2.9 s instead of 0.5 s once.
+Estimating the merge from the sampled rows still planned two reducers, so I dropped that change. The small matching spends 2.4 s in its one merging task.
+The simulated driver still orders 57,000 stores, mostly while loading, when the input-fraction cap is still small.
+
+**Power loss.** The logs of the 39.2 s night show the following:
+
+| Seconds | Step |
+|---|---|
+| 5.7 | Progress before the power loss. The large uploads were not yet fsynced, and were repeated |
+| 4.3 | Downtime |
+| 6 | JVM start and election, on coordinators of one core |
+| 6 | The leader replays 1,080 log entries on a cold JVM. The followers took 1 and about 3 s |
+| 2.5 | Registration and new drivers |
+| 14.5 | The night again, on cold workers |
+
+Skipping the warm-up removed the longest wait, but the rest needs fsynced upload chunks and a faster start of a coordinator.
