@@ -38,6 +38,20 @@ error from 17% to 12%, and was not worth a declaration that only first nights us
 For repeated nights, blending in the batch's rate lowered the mean error from 25% to 16% on those runs, in which other load changed the machine's speed by up to
 2x. It was not kept: a production night ends in the serial steps of one job, which its previous run predicts and a share of bytes does not.
 
+`bench/finish-estimate --scale 0.5 --seed 4127` measures the error on an otherwise idle machine of 32 cores, with 4 workers of 256 MiB. The nights take 8 to
+10 s, and the second has new and 25% more data. These are the ranges of three alternating runs of d940162e and 14aa20c3, in percent of the night:
+
+| Elapsed | First night, each job's rate | First night, the batch's rate | Second night, all six runs |
+|---|---|---|---|
+| 10% | -82 to -51 | No estimate | -8 to +6 |
+| 25% | -57 to -40 | +14 to +20 | -4 to +11 |
+| 50% | +108 to +208 | -18 to -15 | +17 to +47 |
+| 75% | +131 to +244 | -5 to -4 | +41 to +79 |
+| 90% | +20 to +26 | -1 to +2 | -4 to +62 |
+
+So on a cluster that queues, the second half of a repeated night is estimated worse than a first night, and too late. The likely cause is a job that queues at
+another step than last time, and is charged for both waits. The blend above addresses that, but has not been measured on a production night.
+
 A wait for input is excluded from a run's times, or one late export would make the next night look early. While a job waits, its batch shows no percentage.
 
 ## The deadline alert
