@@ -199,8 +199,11 @@ final class JobRoutes {
     if (!job.isFinished()) {
       throw new WinnowException(
           ErrorCode.JOB_NOT_FINISHED,
-          "Job %d is %s; cancel it or wait for it before deleting it"
-              .formatted(job.id(), job.getState()));
+          "Job %d is %s; %s for it before deleting it"
+              .formatted(
+                  job.id(),
+                  job.getState(),
+                  job.getState() == JobState.EXPORTING ? "wait" : "cancel it or wait"));
     }
     service.commitRecord(new CatalogRecord.DeleteJobs(List.of(job.id())));
     call.sendText(204, "");

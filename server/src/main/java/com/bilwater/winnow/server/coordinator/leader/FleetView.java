@@ -92,13 +92,15 @@ public final class FleetView {
 
   /**
    * Returns whether no task, driver, published result or unfinished job depends on {@code worker}.
+   * A job that waits for its input has stored nothing.
    */
   private boolean isUnused(WorkerEntry worker, MembershipMessage.WorkerUsage usage) {
     for (JobEntry job : catalog.getJobs()) {
       StoredResult result = job.getResult();
+      boolean started = !job.isFinished() && !job.isWaitingForInput();
       if (worker.getProcess().equals(job.driver().host())
           || (result != null && result.isHeldBy(worker.getId()))
-          || (!job.isFinished() && job.id() <= worker.drainJobId() && usage.storedBytes() > 0)) {
+          || (started && job.id() <= worker.drainJobId() && usage.storedBytes() > 0)) {
         return false;
       }
     }

@@ -16,6 +16,8 @@ import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -65,6 +67,16 @@ class InputMonitorTest {
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
     harness.advanceTime(6_000);
     assertThat(harness.getStatus(jobId).reason().code()).isEqualTo(ErrorCode.JOB_TIMEOUT);
+  }
+
+  @Test
+  void waitingJobDelaysNoDrain() {
+    long jobId = submitJob("/input", null);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    harness.advanceTime(200);
+
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+    assertThat(harness.getWorkerStates()).containsExactly("DRAINED", "UP", "UP");
   }
 
   @Test
