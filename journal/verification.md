@@ -25,7 +25,7 @@ with ties, extreme scales, weights and string ids gave no false rejection.
 
 ## Speed
 
-The target was 5 times the speed of the release. Only dense forests reach it.
+The target was 5 times the speed of the release. At first only dense forests reached it.
 
 | Input | Release | New | Ratio | Method |
 |---|---|---|---|---|
@@ -48,3 +48,27 @@ Inputs of about a million records take 0.7-1.0 s with either version, which is t
 
 The night's profile is now flat: about 27% for the grid, 15% for distances in many dimensions, and much of the rest for parsing. In a generated
 night, regenerating the rows takes more than half of the time.
+
+## Serial phases
+
+A timeline of the 16M-vertex forest showed that the scan was only a fifth of the time. The figures are from 8 cores of an idle machine, with three
+alternating runs on new seeds.
+
+| 8a89c63 → a666093e | Release | New | Ratio of the medians, and of each pair |
+|---|---|---|---|
+| Forest, 100M edges on 16M vertices | 24.3 s (21.5-28.6) | 4.5 s (4.5-4.8) | 5.4; 4.8, 5.0, 6.4 |
+| The standard night at scale 0.4 | 14.8 s (14.3-15.5) | 4.7 s (4.4-4.9) | 3.2; 3.2, 3.2, 3.2 |
+
+The release was slower here than the 19.3 s above; against that figure the forest's ratio would be 4.3. Single changes were seen only in profiles on a busy machine.
+
+| Change | Its own gain |
+|---|---|
+| Loops over ranges instead of parallel streams of single elements, which ran in profiled code whose counters all cores share | About 10 → 2 CPU-seconds, in a profile whose compiler thresholds exaggerated it |
+| An initial heap of a quarter of the memory | About 0.7 s of full collections less |
+| A first pass counts the result's rows, so the second fills the final arrays | 1.42 → 1.05 GB resident; fresh pages were a serial cost |
+| Other cores move the next window toward its roots during the unions; comparisons without branches | None that this machine could show |
+| `verify-batch` checks two results at a time | 7.0 → 3.9-4.5 s for the night at scale 0.3 |
+| Names are looked up in groups, in one flat array | Not timed alone |
+
+The night misses the target. It takes 29 CPU-seconds, so 8 cores cannot finish in under 3.6 s, and the target is 3.0 s. Compilation and the interpreter take a
+quarter of that, the nearest centers about 30%, and no other method more than 4%. A smaller young generation changed nothing.
