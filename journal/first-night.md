@@ -48,7 +48,7 @@ The warm-up now takes about 35 s instead of 25 s.
 
 Without a warm-up, a first night of 4 workers at scale 0.1 took 94 core-seconds with the new thresholds and 101 with the old ones.
 
-Two workers without TLS peaked at 255,096 of 262,144 KiB in 30 minutes of mixed jobs. With the compact C1 options they peaked at 251,864 KiB
+Two workers without TLS peaked at 256,948 of 262,144 KiB in 50 minutes of mixed jobs. With the compact C1 options they peaked at 251,864 KiB
 in 29 minutes.
 
 ## Result
