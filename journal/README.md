@@ -26,6 +26,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [verification](verification.md) | Checking results of any size without the algorithms' code |
 | [code-review](code-review.md) | A model's independent review of the server and client code |
 | [independent-check-2](independent-check-2.md) | The second independent check of the promises |
+| [independent-check-3](independent-check-3.md) | A model's check of the promises under dispatchers, exports and the early digest |
 
 ## Input
 
