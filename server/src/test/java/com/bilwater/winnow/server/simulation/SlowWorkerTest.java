@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.output.StoreLatency;
@@ -336,6 +337,33 @@ class SlowWorkerTest extends ScriptedScenario {
     assertThat(targets.subList(4, targets.size())).contains("worker-0");
     assertThat(getEntry().execution().rounds().getFirst().rerunWorkerIds())
         .doesNotContain("worker-0");
+  }
+
+  @Test
+  void keepsUsingWorkersWhenASlowLeaderSuspectsManyOfThem() {
+    startCluster(64, 1, LARGE_DISK_BYTES);
+    delayTasks(SyntheticTask::isReduceTask, 6000);
+    submitJob(new JobShape(2, 64, 1, 1, true, 8), 300_000_000, 1);
+    waitUntil("the first round reduces", () -> !listTargets(SyntheticTask::isReduceTask).isEmpty());
+    String host = getDriverHost().address;
+    List<String> lateAddresses =
+        cluster.addresses.stream().filter(address -> !address.equals(host)).limit(24).toList();
+    loop.advanceTime(4000);
+    cluster.network.delayRule =
+        (source, _, message) ->
+            message instanceof MembershipMessage.Heartbeat && lateAddresses.contains(source)
+                ? 5000
+                : 0;
+    sentMessages.clear();
+    waitUntil(
+        "the input is scanned again", () -> listTargets(task -> !task.isReduceTask()).size() >= 64);
+
+    assertThat(getDriverHost().view.cluster().suspectWorkerIds()).containsAll(lateAddresses);
+    assertThat(listTargets(task -> !task.isReduceTask()))
+        .filteredOn(lateAddresses::contains)
+        .hasSizeGreaterThanOrEqualTo(20);
+    cluster.network.delayRule = (_, _, _) -> 0;
+    assertJobSucceeds();
   }
 
   @Test

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The workers and machines of the cluster, as one driver sees them. */
 public final class WorkerTable {
   private static final long MIN_OVERDUE_MILLIS = 400;
+  private static final int MIN_CREDIBLE_SUSPECTS = 16;
+  private static final int WORKERS_PER_CREDIBLE_SUSPECT = 8;
   private static final long MAX_OVERDUE_MILLIS = 4000;
   private static final int WORKERS_PER_CHEAP_PASS = 128;
   private static final int SCANNED_WORKERS_PER_MILLI = 32;
@@ -99,8 +101,15 @@ public final class WorkerTable {
     return fullPass;
   }
 
+  /**
+   * When many workers are suspects at once, the leader is more likely to be slow than they are. The
+   * driver then relies on its own calls, and does not move their scans away from their input.
+   */
   private boolean isLate(ClusterView view, WorkerState worker) {
-    return view.suspectWorkerIds().contains(worker.getInfo().id())
+    int maxSuspectCount =
+        Math.max(MIN_CREDIBLE_SUSPECTS, ring.size() / WORKERS_PER_CREDIBLE_SUSPECT);
+    return (view.suspectWorkerIds().size() <= maxSuspectCount
+            && view.suspectWorkerIds().contains(worker.getInfo().id()))
         || !view.isReachable(context.environment.getHost(), worker.getInfo());
   }
 
