@@ -29,6 +29,11 @@ final class RetrySchedule {
     return timeoutMillis;
   }
 
+  /** Returns whether the first failure was at least {@code duration} ago. */
+  boolean hasFailedFor(Duration duration) {
+    return failureCount > 0 && System.nanoTime() - firstFailureNanos >= duration.toNanos();
+  }
+
   /** Sleeps until the next attempt, or throws if attempts have failed for {@code retryTimeout}. */
   void awaitRetry(IOException failure, Duration retryTimeout, String operation)
       throws InterruptedException {
@@ -42,7 +47,7 @@ final class RetrySchedule {
     }
     if (failureCount == 0) {
       firstFailureNanos = System.nanoTime();
-    } else if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
+    } else if (hasFailedFor(retryTimeout)) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
           "%s failed for %d s; last error: %s%s"
