@@ -43,12 +43,6 @@ final class CoordinatorConnection {
   /** Outlasts a restart of the whole cluster. */
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Exceeds an ordinary failover, whose retries are therefore not rate-limited. */
-  private static final Duration RATE_LIMIT_DELAY = Duration.ofSeconds(1);
-
-  private final RetryRateLimiter retryLimiter =
-      new RetryRateLimiter(Duration.ofMillis(100), Duration.ofSeconds(4));
-
   /** Each may have a path prefix, and none ends with a slash. */
   private final List<URI> coordinatorUrls;
 
@@ -112,9 +106,6 @@ final class CoordinatorConnection {
             e,
             getRetryTimeout(),
             request.method() + " " + request.path() + " on " + coordinatorUrls);
-        if (schedule.hasFailedFor(RATE_LIMIT_DELAY)) {
-          retryLimiter.awaitPermit();
-        }
         index = (index + 1) % coordinatorUrls.size();
         coordinatorUrl = coordinatorUrls.get(index);
       }
@@ -134,9 +125,6 @@ final class CoordinatorConnection {
               ? connection.getHeaderField("Location")
               : null;
       contacted = true;
-      if (connection.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST) {
-        retryLimiter.releaseWaiters();
-      }
       if (location != null) {
         connection.getInputStream().close();
         url = url.resolve(location);

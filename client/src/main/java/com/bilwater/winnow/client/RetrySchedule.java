@@ -29,11 +29,6 @@ final class RetrySchedule {
     return timeoutMillis;
   }
 
-  /** Returns whether the first failure was at least {@code duration} ago. */
-  boolean hasFailedFor(Duration duration) {
-    return failureCount > 0 && System.nanoTime() - firstFailureNanos >= duration.toNanos();
-  }
-
   /** Sleeps until the next attempt, or throws if attempts have failed for {@code retryTimeout}. */
   void awaitRetry(IOException failure, Duration retryTimeout, String operation)
       throws InterruptedException {
@@ -47,7 +42,7 @@ final class RetrySchedule {
     }
     if (failureCount == 0) {
       firstFailureNanos = System.nanoTime();
-    } else if (hasFailedFor(retryTimeout)) {
+    } else if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
           "%s failed for %d s; last error: %s%s"

@@ -23,18 +23,6 @@ public final class NodeCommandLine {
           "org.bouncycastle.crypto",
           "org.bouncycastle.math");
 
-  /**
-   * Keeps code that runs only at start-up in the interpreter. On one core, compiling it and
-   * generating classes for {@code RecordCodec}'s reflection delay the election after a restart. See
-   * journal/power-loss.md.
-   */
-  private static final List<String> COORDINATOR_STARTUP_OPTIONS =
-      List.of(
-          "-XX:Tier3InvocationThreshold=3000",
-          "-XX:Tier3CompileThreshold=12000",
-          "-Djdk.reflect.useNativeAccessorOnly=true",
-          "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
-
   private NodeCommandLine() {}
 
   /** Validates {@code settings} and returns the program and its arguments. */
@@ -77,7 +65,6 @@ public final class NodeCommandLine {
   /** A coordinator has no per-record code, so only cryptography justifies C2. */
   private static List<String> listCoordinatorCompilerOptions(boolean tlsEnabled) {
     List<String> options = new ArrayList<>(List.of("-XX:CompileThresholdScaling=0.5"));
-    options.addAll(COORDINATOR_STARTUP_OPTIONS);
     if (!tlsEnabled) {
       options.add("-XX:TieredStopAtLevel=1");
       return options;
