@@ -17,11 +17,16 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The entry point of a node's JVM. Its arguments are the role and {@code key=value} settings. */
 public final class NodeMain {
   /** If this environment variable is set, the node halts when its standard input is closed. */
   public static final String EXIT_WITH_PARENT_VARIABLE = "WINNOW_EXIT_WITH_PARENT";
+
+  /** Keeps a restarted coordinator's warm-up from competing with its election and log replay. */
+  private static final long RESTART_WARM_UP_DELAY_SECONDS = 30;
 
   private NodeMain() {}
 
@@ -57,12 +62,18 @@ public final class NodeMain {
       WorkerNode.start(configuration, algorithms).awaitTermination();
     } else {
       CoordinatorConfiguration configuration = NodeConfigurations.configureCoordinator(settings);
+      boolean restart = CoordinatorNode.isRestart(configuration.dataDirectory());
       CoordinatorNode node =
           CoordinatorNode.start(
               configuration, Algorithms.createRegistry(), BatchManifest::parseEntry);
       if (configuration.tlsEnabled()) {
-        HandshakeWarmUp.runHandshakes(
-            settings.getValue(NodeOption.CREDENTIALS, Path::of), NodeRole.COORDINATOR);
+        Path credentialsDirectory = settings.getValue(NodeOption.CREDENTIALS, Path::of);
+        CompletableFuture.delayedExecutor(
+                restart ? RESTART_WARM_UP_DELAY_SECONDS : 0,
+                TimeUnit.SECONDS,
+                Thread.ofPlatform().name("handshake-warm-up").daemon()::start)
+            .execute(
+                () -> HandshakeWarmUp.runHandshakes(credentialsDirectory, NodeRole.COORDINATOR));
       }
       node.awaitTermination();
     }

@@ -30,6 +30,7 @@ import com.bilwater.winnow.server.node.ProcessInfo;
 import com.bilwater.winnow.server.node.ResourceStack;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private static final int MAX_WORKER_CONNECTIONS = 16_384;
 
   private static final int HEAP_BYTES_PER_TLS_CONNECTION = 32 << 10;
+  private static final String RAFT_DIRECTORY_NAME = "raft";
 
   private final CoordinatorConfiguration configuration;
   private final ResourceStack resources;
@@ -117,7 +119,7 @@ public final class CoordinatorNode implements AutoCloseable {
         new RaftConfiguration(
             index,
             raftAddresses.size(),
-            configuration.dataDirectory().resolve("raft"),
+            configuration.dataDirectory().resolve(RAFT_DIRECTORY_NAME),
             RaftConfiguration.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES,
             backupFile != null);
     if (backupFile != null) {
@@ -174,6 +176,11 @@ public final class CoordinatorNode implements AutoCloseable {
       resources.close();
       throw exception;
     }
+  }
+
+  /** Returns whether an earlier coordinator process has opened a log in {@code dataDirectory}. */
+  public static boolean isRestart(Path dataDirectory) {
+    return Files.isDirectory(dataDirectory.resolve(RAFT_DIRECTORY_NAME));
   }
 
   public String getHttpUrl() {
