@@ -89,6 +89,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [driver-packages](driver-packages.md) | Dividing the driver into packages without a dependency cycle |
 | [worker-quotas](worker-quotas.md) | Workers write under quotas and order their own replication |
 | [dispatchers](dispatchers.md) | Dispatchers between a driver and its workers, and the profile of a night on 1,000 workers |
+| [power-loss](power-loss.md) | Where a restart of every node spends its time |
 | [network-model](network-model.md) | One model of communication times for the planners and the driver |
 | [job-parallelism](job-parallelism.md) | How many cores a job uses, and the order of jobs |
 | [multithreaded-tasks](multithreaded-tasks.md) | Tasks that use several cores with deterministic output |

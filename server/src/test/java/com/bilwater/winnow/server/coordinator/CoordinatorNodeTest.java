@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createRegistration;
 import static com.bilwater.winnow.server.coordinator.CoordinatorFixtures.createSubmissionJson;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -194,6 +195,14 @@ class CoordinatorNodeTest {
               new UploadOffer(List.of(new InputFile("/input", 1, "1")), List.of(), false)));
       cluster.openApi.checkRecord(new UploadChunk("/input", 0, 1, "url"));
       cluster.openApi.checkRecord(new WorkerSelector("a", null));
+    }
+  }
+
+  @Test
+  void recognizesRestartByTheLogDirectory() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      assertTrue(CoordinatorNode.isRestart(cluster.getDataDirectory(0)));
+      assertFalse(CoordinatorNode.isRestart(directory));
     }
   }
 
