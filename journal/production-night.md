@@ -49,4 +49,38 @@ A useful run needs two copies of each part.
 
 A fifth of the night on 32 machines took 60.6 s at 8a89c63, 73.5 s at 266253c, 57.8 s at 6820fc9 and 46.5 s at 996eaa2.
 
-Not measured: 320 machines, and a time model over several vertex counts.
+## Second series
+
+Seed 8123, on other machines. loading.md, msf-range-tasks.md, early-digest.md and fault-recovery.md have the changes. The runs are in their order.
+
+| Commit | Night | Seconds | Forest accepted | Slowest load, first scan, range, `filter` scan |
+|---|---|---|---|---|
+| a3e11900 | Healthy; all 40 results verified | 51.6 | 35.7 | 14.8, 5.6, 18.4, 3.6 |
+| 8a89c63 | Healthy | 183.1 | 71.3 | |
+| a3e11900 | Healthy; no debug log, so its extra time is not explained | 65.4 | 38.3 | |
+| 8a89c63 | Healthy | 167.1 | 73.2 | |
+| a3e11900 | Faults | 95.7 | 53.7 | 17.1, 26.0, 19.4, 20.8 |
+| a3e11900 | Healthy | 53.9 | 45.6 | 17.0, 6.2, 17.6, 4.3 |
+| 8a89c63 | Healthy | 173.2 | 79.3 | |
+| a3e11900 | Two copies of each part | 85.2 | 49.1 | `filter` 28.2 |
+| a3e11900 | The same cluster's next night, with three degraded machines | 76.0 | 42.5 | `filter` 18.0 |
+| 6e32f4c5 | Faults | 86.6 | 43.1 | 23.5, 9.8, 21.5, 14.6 |
+
+- **A new leader displaced a third of the scans.** Its one core was saturated for over 20 s after the failover. 61 of the 160 first scans then started away from their input or ended late,
+  most likely because it reported their workers as late. Drivers now ignore a leader that suspects many workers at once, and in the next run the 90th percentile of those scans ended after 3 s instead of 16 s.
+  A leader of one core is 70% busy with 1,000 heartbeats per second even without a fault.
+- **The faults still cost 33 s.** The lost rack's scans are remote and take 11 to 15 s instead of 2 s (fault-recovery.md). The killed range's duplicate, or its repetition, ended 6 s after the other ranges. No merge failed for a lost input.
+  The rest was the driver's host, which loaded its own parts until 23.5 s, against 14.3 s for the median machine.
+- **The driver's host is among the last to load in every logged run,** because the driver and its messages outrank its own tasks. With one copy nobody else can load its parts.
+- **Two copies make the healthy night slower.** One `filter` scan took 28 s, and 18 s in the next night. I have no log of either. A guess is that fast machines load more
+  than their share, and that equal scans then read the excess remotely.
+- **Start-up is slower.** The slowest of 160 workers registered after 41 to 113 s, against 24 to 35 s at 8a89c63, because the warm-up is longer.
+- **The night on 320 machines measured nothing.** One machine was lost for good during start-up, with the only copy of its parts, so the night could not finish.
+  My script waited for that worker instead of generating the parts again, and the budget allowed no second run.
+
+| Step | Seconds | Lower bound, derived | Next attempt |
+|---|---|---|---|
+| Prefix reduce | 18 | 10 s of CPU for a high range on an idle machine | Send a merge machine's own copies before or after its range |
+| Load and first scan | 22 | 11 s, which the median machine takes | Put the driver on a fast machine, or on one without parts |
+| Acceptance | 36 | 9 s to load, 2 s to scan, and 13 s to exchange 1.85 GB at the measured 145 MB/s | Fewer bytes per edge |
+| Download | 5 | 2.6 s of SHA-256 | |
