@@ -69,7 +69,7 @@ Seed 8123, on other machines. loading.md, msf-range-tasks.md, early-digest.md an
 - **A new leader displaced a third of the scans.** Its one core was saturated for over 20 s after the failover. 61 of the 160 first scans then started away from their input or ended late,
   most likely because it reported their workers as late. Drivers now ignore a leader that suspects many workers at once, and in the next run the 90th percentile of those scans ended after 3 s instead of 16 s.
   A leader of one core is 70% busy with 1,000 heartbeats per second even without a fault.
-- **The faults still cost 33 s.** The lost rack's scans are remote and take 11 to 15 s instead of 2 s (fault-recovery.md). The killed range's duplicate, or its repetition, ended 6 s after the other ranges. No merge failed for a lost input.
+- **The faults still cost 33 s.** The lost rack's scans are remote and take 11 to 15 s instead of 2 s (fault-recovery.md). The highest range ended 9 s after the others. No merge failed for a lost input.
   The rest was the driver's host, which loaded its own parts until 23.5 s, against 14.3 s for the median machine.
 - **The driver's host is among the last to load in every logged run,** because the driver and its messages outrank its own tasks. With one copy nobody else can load its parts.
 - **Two copies make the healthy night slower.** One `filter` scan took 28 s, and 18 s in the next night. I have no log of either. A guess is that fast machines load more
