@@ -392,9 +392,12 @@ public final class SourceLoader {
     return locator;
   }
 
-  /** Returns the most load tasks that the heap of this process holds. */
+  /**
+   * Returns the most tasks of one load. They take a third of this process's heap, which leaves a
+   * margin for reruns and for other drivers.
+   */
   public static long getMaxTaskCount() {
-    return Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK;
+    return Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK / 3;
   }
 
   /**
@@ -403,8 +406,7 @@ public final class SourceLoader {
    * consecutive.
    */
   private void splitSources(long taskBytes) {
-    // The margin is for reruns and for the other drivers of this worker.
-    long maxTaskCount = getMaxTaskCount() / 3;
+    long maxTaskCount = getMaxTaskCount();
     long groupBytes = Math.max(taskBytes, 2 * getSources().countBytes() / maxTaskCount);
     groups = getSources().splitFiles(groupBytes);
     if (groups.size() > maxTaskCount) {

@@ -185,7 +185,7 @@ final class ComputePhase implements Phase {
    * acceptance does.
    */
   private boolean hasHeapForRound() {
-    return roundCount > 0 || loadStage.tasks.size() <= SourceLoader.getMaxTaskCount() / 3;
+    return roundCount > 0 || loadStage.tasks.size() <= SourceLoader.getMaxTaskCount();
   }
 
   private void startRound(Step.Round plan) {
