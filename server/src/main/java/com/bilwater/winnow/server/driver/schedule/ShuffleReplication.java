@@ -25,7 +25,6 @@ final class ShuffleReplication {
   private final JobStorage storage;
   private final List<Block> copiedBlocks = new ArrayList<>();
   private long lastCopyMillis;
-  private long suspendedUntilMillis = Long.MIN_VALUE;
 
   ShuffleReplication(DriverContext context, JobStorage storage) {
     this.context = context;
@@ -36,8 +35,7 @@ final class ShuffleReplication {
   void copyOutput(Task task) {
     for (Map.Entry<OutputKind, List<Block>> stream : task.getStreams().entrySet()) {
       long byteCount = Block.countBytes(stream.getValue());
-      if (context.getTimeMillis() >= suspendedUntilMillis
-          && stream.getKey().isShuffle()
+      if (stream.getKey().isShuffle()
           && byteCount * MIN_REDUCTION_FACTOR <= task.getWorkBytes()
           && byteCount * task.stage.tasks.size() >= SpeculationPolicy.MIN_CRITICAL_TASK_BYTES) {
         for (Block block : stream.getValue()) {
@@ -56,9 +54,8 @@ final class ShuffleReplication {
             .allMatch(block -> block.isRetired() || storage.replicator.isReplicated(block));
   }
 
-  /** Deletes the copies and orders no more for a while, because the plan does not count them. */
+  /** Deletes the copies, because the plan does not count them. */
   void releaseCopies() {
-    suspendedUntilMillis = context.getTimeMillis() + SpeculationPolicy.SPECULATION_BACKOFF_MILLIS;
     copiedBlocks.forEach(storage.replicaRebalancer::deleteLaterReplicas);
     copiedBlocks.clear();
   }

@@ -21,7 +21,7 @@ final class SpeculationPolicy {
 
   private static final int MAX_MOVES = 4;
 
-  static final long SPECULATION_BACKOFF_MILLIS = 5000;
+  private static final long SPECULATION_BACKOFF_MILLIS = 5000;
 
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
   private static final long INPUT_CHECK_MILLIS = 200;
@@ -65,6 +65,11 @@ final class SpeculationPolicy {
   /** Starts no duplicate for a while, because storage is short. */
   void suspendDuplicates() {
     nextSpeculationMillis = context.getTimeMillis() + SPECULATION_BACKOFF_MILLIS;
+  }
+
+  /** Returns whether storage was recently short, so that nothing unplanned may be started. */
+  boolean isSuspended() {
+    return context.getTimeMillis() < nextSpeculationMillis;
   }
 
   /** Records that an output is being replaced, which running attempts may be waiting for. */
@@ -130,7 +135,7 @@ final class SpeculationPolicy {
         || task.background
         || task.attempts.size() >= MAX_CONCURRENT_ATTEMPTS
         || task.getWorkBytes() < MIN_LOCAL_SCAN_BYTES
-        || context.getTimeMillis() < nextSpeculationMillis) {
+        || isSuspended()) {
       return;
     }
     WorkerState writer = selector.findFreeWriter(task);

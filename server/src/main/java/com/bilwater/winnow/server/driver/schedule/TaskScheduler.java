@@ -362,7 +362,9 @@ public final class TaskScheduler {
       supersededBlocks.addAll(stream);
     }
     task.setStreams(output, info -> attempt.output.getBlock(info.blockId()));
-    shuffleReplication.copyOutput(task);
+    if (!speculation.isSuspended()) {
+      shuffleReplication.copyOutput(task);
+    }
     withdrawTask(task);
     context.recordProgress();
   }
