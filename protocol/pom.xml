@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.bilwater.winnow</groupId>
     <artifactId>winnow-parent</artifactId>
-    <version>2.0.0</version>
+    <version>3.0.0</version>
   </parent>
 
   <artifactId>winnow-protocol</artifactId>
