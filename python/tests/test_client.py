@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import pickle
 import tempfile
 import threading
 import unittest
@@ -47,7 +48,7 @@ class ClientTest(unittest.TestCase):
                 if status != 307:
                     self.wfile.write(body)
 
-            do_POST = do_PUT = do_GET
+            do_DELETE = do_POST = do_PUT = do_GET
 
         return self.serve_requests(Handler)
 
@@ -81,6 +82,24 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND: No job 7"):
             Client(url, self.directory).get_job("7")
         self.assertEqual(len(self.request_bodies), 1)
+
+    def test_lists_only_its_request_id_if_the_server_ignores_the_filter(self) -> None:
+        jobs = [encode_job("RUNNING"), encode_job("RUNNING", id="8", request_id="night/job", batch_id="night")]
+        client = Client(self.start_server((200, b'{"jobs": [%s]}' % b",".join(jobs))), self.directory)
+        for request_id in ("night", "night/job"):
+            self.assertEqual([job.id for job in client.list_jobs(request_id)], ["8"])
+
+    def test_deletion_succeeds_if_its_retry_finds_no_job(self) -> None:
+        absent = (404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}')
+        client = Client(self.start_server((200, encode_job("FAILED")), (503, b""), absent), self.directory)
+        client.delete_job("7")
+        self.assertEqual(len(self.request_paths), 3)
+        with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND"):
+            client.delete_job("7")
+
+    def test_error_can_be_pickled(self) -> None:
+        error = pickle.loads(pickle.dumps(WinnowError("JOB_NOT_FOUND", "No job 7")))
+        self.assertEqual((error.code, str(error)), ("JOB_NOT_FOUND", "JOB_NOT_FOUND: No job 7"))
 
     def test_waits_until_timeout_or_terminal_state(self) -> None:
         running = (200, encode_job("RUNNING"))

@@ -106,13 +106,24 @@ class Client:
     def list_jobs(self, request_id: str | None = None) -> list[Job]:
         """Returns all retained jobs, or those of one request or batch."""
         query = "" if request_id is None else "?" + urlencode({"request_id": request_id})
-        return [Job.from_json(job) for job in self._transport.request_json("GET", "/v1/jobs" + query)["jobs"]]
+        return [
+            Job.from_json(job)
+            for job in self._transport.request_json("GET", "/v1/jobs" + query)["jobs"]
+            # A coordinator of release 1.0.0 ignores the parameter.
+            if request_id is None or request_id in (job.get("request_id"), job.get("batch_id"))
+        ]
 
     def cancel_job(self, job_id: str) -> Job:
         return self._request_job("POST", f"{_get_job_path(job_id)}/cancel")
 
     def delete_job(self, job_id: str) -> None:
-        self._transport.request_json("DELETE", _get_job_path(job_id))
+        # This reports an unknown job, which a retried DELETE cannot tell from its own effect.
+        self.get_job(job_id)
+        try:
+            self._transport.request_json("DELETE", _get_job_path(job_id))
+        except WinnowError as error:
+            if error.code != "JOB_NOT_FOUND":
+                raise
 
     def download_result(self, job: Job, output_file: str | Path, table: str = "result") -> None:
         """Writes a table as Parquet if output_file ends in .parquet, else as CSV.

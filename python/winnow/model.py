@@ -14,6 +14,10 @@ class WinnowError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
+        self._message = message
+
+    def __reduce__(self) -> tuple[type[WinnowError], tuple[str, str], dict[str, Any]]:
+        return type(self), (self.code, self._message), self.__dict__
 
 
 @dataclass(frozen=True)

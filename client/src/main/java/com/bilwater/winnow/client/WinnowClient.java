@@ -164,7 +164,10 @@ public final class WinnowClient {
   /** Returns the job with this request id, or the jobs of the batch with this id. */
   public List<JobStatus> listJobs(String requestId) throws InterruptedException {
     String path = "/v1/jobs?request_id=" + URLEncoder.encode(requestId, StandardCharsets.UTF_8);
-    return coordinators.requestJson(new Request("GET", path), JobList.class).jobs();
+    // A coordinator of release 1.0.0 ignores the parameter.
+    return coordinators.requestJson(new Request("GET", path), JobList.class).jobs().stream()
+        .filter(job -> requestId.equals(job.requestId()) || requestId.equals(job.batchId()))
+        .toList();
   }
 
   /** Returns the progress and the estimated finish time of each batch that has retained jobs. */
@@ -180,7 +183,15 @@ public final class WinnowClient {
 
   /** Deletes a finished job's record and result. */
   public void deleteJob(String jobId) throws InterruptedException {
-    coordinators.sendRequest(new Request("DELETE", getJobPath(jobId)), InputStream::readAllBytes);
+    // This reports an unknown job, which a retried DELETE cannot tell from its own effect.
+    var _ = getJob(jobId);
+    try {
+      coordinators.sendRequest(new Request("DELETE", getJobPath(jobId)), InputStream::readAllBytes);
+    } catch (WinnowException e) {
+      if (e.getCode() != ErrorCode.JOB_NOT_FOUND) {
+        throw e;
+      }
+    }
   }
 
   public ClusterStatus getClusterStatus() throws InterruptedException {

@@ -61,6 +61,11 @@ public final class Units {
       throw new IllegalArgumentException(
           "'" + text + "' is not a duration such as 500ms, 30s, 10m, 2h or 7d");
     }
+    if (text.endsWith("M")) {
+      throw new IllegalArgumentException(
+          "'%s' can mean minutes or months; write %sm for minutes, or a number of days such as 30d"
+              .formatted(text, matcher.group(1)));
+    }
     long unitMillis =
         switch (matcher.group(2)) {
           case "ms" -> 1;

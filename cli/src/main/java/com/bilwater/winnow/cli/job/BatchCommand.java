@@ -138,14 +138,17 @@ public final class BatchCommand implements Callable<Integer> {
         .orElse(ExitStatus.SUCCESS);
   }
 
-  /** Frees the request ids of the manifest's jobs that have ended without a result. */
+  /**
+   * Frees the request ids of the manifest's jobs that did not succeed. A job with {@code
+   * RESULT_LOST} stays, because a worker may return with its replicas.
+   */
   private void deleteFailedJobs(WinnowClient client, List<JobSpec> jobs)
       throws InterruptedException {
     Set<String> names = jobs.stream().map(JobSpec::name).collect(Collectors.toSet());
     for (JobStatus job : client.listJobs(submission.getRequestId())) {
       Reason reason = job.reason();
       if (reason != null
-          && (job.state() != JobState.SUCCEEDED || job.isResultLost())
+          && job.state() != JobState.SUCCEEDED
           && job.batchId() != null
           && names.contains(job.name())) {
         System.err.println(

@@ -1,0 +1,88 @@
+package com.bilwater.winnow.cli.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands cancel and delete only the jobs that the user selected. */
+@Timeout(120)
+class JobRemovalTest {
+  private static final String BATCH =
+      "batch DIR/night.json --output DIR/results --request-id night";
+
+  @TempDir Path directory;
+  private MockCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new MockCluster(directory);
+    Files.writeString(
+        directory.resolve("night.json"),
+        """
+        {"jobs": [{"name": "forest", "type": "msf", "input": "links.csv"}]}
+        """);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private JsonObject getJob() {
+    return Objects.requireNonNull(cluster.jobsByRequestId.get("night/forest"));
+  }
+
+  @Test
+  void cancelsOnlyItsOwnBatchIfTheServerIgnoresTheFilter() {
+    assertThat(cluster.runCommand(BATCH)).isZero();
+    getJob().addProperty("state", "RUNNING");
+
+    assertThat(cluster.runCommand("cancel --request-id other")).isEqualTo(ExitStatus.FAILURE);
+    assertThat(getJob().get("state").getAsString()).isEqualTo("RUNNING");
+
+    assertThat(cluster.runCommand("cancel --request-id night")).isZero();
+    assertThat(getJob().get("state").getAsString()).isEqualTo("CANCELLED");
+  }
+
+  @Test
+  void retryContinuesAfterTheResponseToItsDeletionIsLost() {
+    cluster.submissionState = JobState.REFUSED;
+    assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.REFUSED);
+    cluster.submissionState = JobState.SUCCEEDED;
+    AtomicBoolean responseLost = new AtomicBoolean();
+    cluster.requestHook =
+        request -> {
+          if (request.startsWith("DELETE") && !responseLost.getAndSet(true)) {
+            throw new IOException("The response is lost");
+          }
+        };
+
+    assertThat(cluster.runCommand(BATCH + " --retry-failed")).isZero();
+    assertThat(responseLost).isTrue();
+  }
+
+  @Test
+  void retryKeepsASucceededJobWhoseResultIsUnavailable() {
+    assertThat(cluster.runCommand(BATCH)).isZero();
+    JsonObject job = getJob();
+    job.add("reason", ApiJson.GSON.toJsonTree(new Reason(ErrorCode.RESULT_LOST, "No replica")));
+
+    assertThat(cluster.runCommand(BATCH + " --retry-failed")).isZero();
+    assertThat(getJob()).isSameAs(job);
+  }
+}
