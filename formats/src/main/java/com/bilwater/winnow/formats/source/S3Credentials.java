@@ -51,10 +51,21 @@ record S3Credentials(String accessKey, String secretKey, String sessionToken) {
   private static Optional<S3Credentials> parseVariables(Map<String, String> variables) {
     return Optional.of(
             new S3Credentials(
-                S3Settings.getVariable(variables, "AWS_ACCESS_KEY_ID"),
-                S3Settings.getVariable(variables, "AWS_SECRET_ACCESS_KEY"),
-                S3Settings.getVariable(variables, "AWS_SESSION_TOKEN")))
+                getKey(variables, "AWS_ACCESS_KEY_ID"),
+                getKey(variables, "AWS_SECRET_ACCESS_KEY"),
+                getKey(variables, "AWS_SESSION_TOKEN")))
         .filter(keys -> !keys.accessKey.isEmpty() && !keys.secretKey.isEmpty());
+  }
+
+  /** Refuses a value that the HTTP library would quote in its exception. */
+  private static String getKey(Map<String, String> variables, String name) {
+    String value = S3Settings.getVariable(variables, name);
+    if (value.chars().anyMatch(Character::isISOControl)) {
+      throw new WinnowException(
+          ErrorCode.INPUT_NOT_ALLOWED,
+          name + " has a line break or another control character; write the value on one line");
+    }
+    return value;
   }
 
   /** Returns the settings of one section, with upper-case names. */

@@ -1,10 +1,13 @@
 package com.bilwater.winnow.formats.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class S3SettingsTest {
   @ParameterizedTest
@@ -31,5 +34,17 @@ class S3SettingsTest {
                 "AWS_SECRET_ACCESS_KEY",
                 "test-secret"));
     assertThat(settings.formatUrl(settings.region(), bucket, "key")).isEqualTo(expectedUrl);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"})
+  void refusesAKeyWithALineBreakWithoutQuotingIt(String name) {
+    Map<String, String> environment =
+        new HashMap<>(Map.of("AWS_ACCESS_KEY_ID", "key", "AWS_SECRET_ACCESS_KEY", "secret"));
+    environment.put(name, "confidential\nconfidential");
+
+    assertThatThrownBy(() -> S3Credentials.readCredentials(environment))
+        .hasMessageContaining(name)
+        .hasMessageNotContaining("confidential");
   }
 }

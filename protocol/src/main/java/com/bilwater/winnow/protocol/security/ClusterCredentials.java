@@ -26,6 +26,7 @@ public final class ClusterCredentials {
   private final @Nullable Path directory;
   private final String clusterId;
   private volatile Generations generations;
+  private volatile boolean filesValid = true;
   private @Nullable NodeKeyManager keyManager;
   private @Nullable SSLContext sslContext;
 
@@ -90,15 +91,17 @@ public final class ClusterCredentials {
   /** Loads the files in {@code directory}. Certificates are parsed on first use. */
   public static ClusterCredentials load(Path directory) throws IOException {
     List<CredentialSet> sets = CredentialSet.readGenerations(directory);
-    String clusterId =
-        Files.exists(CredentialFile.CLUSTER_ID.resolvePath(directory))
-            ? CredentialFile.CLUSTER_ID.read(directory)
-            : sets.getFirst().deriveClusterId();
     try {
-      return new ClusterCredentials(directory, clusterId, sets);
+      return new ClusterCredentials(directory, readClusterId(directory, sets), sets);
     } catch (IllegalArgumentException e) {
       throw new IOException("Invalid node.key in " + directory + ": " + e.getMessage(), e);
     }
+  }
+
+  static String readClusterId(Path directory, List<CredentialSet> sets) throws IOException {
+    return Files.exists(CredentialFile.CLUSTER_ID.resolvePath(directory))
+        ? CredentialFile.CLUSTER_ID.read(directory)
+        : sets.getFirst().deriveClusterId();
   }
 
   /** Applies every later change of the files, until the result is closed. */
@@ -117,10 +120,16 @@ public final class ClusterCredentials {
       }
       for (CredentialSet set : sets) {
         getCertificate(set).checkKeyPair();
+        var _ = TlsSettings.parseCertificates(getCertificate(set).authoritiesPem());
+        var _ = getCertificate(set).getIssuerPem();
       }
       keyManager.replaceCertificate(getCertificate(sets.getFirst()));
     }
     generations = replacement;
+  }
+
+  void setFilesValid(boolean filesValid) {
+    this.filesValid = filesValid;
   }
 
   /** Returns the paths of the credential files, some of which may not exist. */
@@ -138,9 +147,12 @@ public final class ClusterCredentials {
     return clusterId;
   }
 
-  /** Returns a public fingerprint of the credentials; {@code CURRENT+NEXT} during a rotation. */
+  /**
+   * Returns a public fingerprint of the credentials; {@code CURRENT+NEXT} during a rotation. It
+   * ends with {@code +invalid} while this node could not restart from its files.
+   */
   public String getCredentialsId() {
-    return generations.id();
+    return generations.id() + (filesValid ? "" : "+invalid");
   }
 
   /** Returns the bearer token of the HTTP API. */

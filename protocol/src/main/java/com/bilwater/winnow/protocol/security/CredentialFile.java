@@ -64,6 +64,12 @@ enum CredentialFile {
           "Credential file %s has %d characters but needs at least %d"
               .formatted(path, content.length(), minLength));
     }
+    // The HTTP library would quote the token in its exception.
+    if (this == CLIENT_TOKEN && !content.chars().allMatch(code -> code >= ' ' && code <= '~')) {
+      throw new IOException(
+          "Credential file %s must have one line of printable ASCII characters; replace it with the cluster's client.token"
+              .formatted(path));
+    }
     return content;
   }
 

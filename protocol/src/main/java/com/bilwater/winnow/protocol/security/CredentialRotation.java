@@ -29,8 +29,6 @@ public final class CredentialRotation {
   /** Holds {@code next} while it is written or deleted, so that nodes never see a part of it. */
   private static final String STAGING_NAME = ".next.tmp";
 
-  private static final String PEM_END = "-----END CERTIFICATE-----";
-
   private CredentialRotation() {}
 
   /**
@@ -89,11 +87,12 @@ public final class CredentialRotation {
     }
     CredentialSet next = CredentialSet.readFiles(nextDirectory);
     NodeCertificate certificate = next.certificate();
-    if (certificate != null
-        && !certificate.authoritiesPem().equals(CredentialFile.AUTHORITY.read(directory))) {
-      String pem = certificate.authoritiesPem();
-      certificate =
-          certificate.withAuthorities(pem.substring(0, pem.indexOf(PEM_END) + PEM_END.length()));
+    if (certificate != null) {
+      try {
+        certificate = certificate.withAuthorities(certificate.getIssuerPem());
+      } catch (GeneralSecurityException e) {
+        throw new IOException("Invalid certificate in " + nextDirectory + ": " + e.getMessage(), e);
+      }
     }
     writeSet(new CredentialSet(next.nodeSecret(), next.clientToken(), certificate), directory);
     deleteNext(directory);

@@ -52,20 +52,17 @@ record CredentialSet(String nodeSecret, String clientToken, @Nullable NodeCertif
   }
 
   /**
-   * With TLS it depends on {@code node.key} too, so replacing either file locks out the old one.
+   * It depends on the node secret, the client token and, with TLS, {@code node.key}. A node that
+   * accepts only a replaced credential therefore cannot connect to the others.
    */
   NodeKey deriveNodeKey(boolean tlsEnabled) {
-    if (!tlsEnabled) {
-      return new NodeKey(nodeSecret.getBytes(UTF_8));
-    }
+    byte[] privateKey = tlsEnabled ? Objects.requireNonNull(certificate).decodeKey() : new byte[0];
     return new NodeKey(
-        computeMac(
-            "node-key "
-                + HexFormat.of().formatHex(Objects.requireNonNull(certificate).decodeKey())));
+        computeMac("node-key " + HexFormat.of().formatHex(privateKey) + " " + clientToken));
   }
 
   private byte[] computeMac(String text) {
-    return deriveNodeKey(false).computeMac(text.getBytes(UTF_8));
+    return new NodeKey(nodeSecret.getBytes(UTF_8)).computeMac(text.getBytes(UTF_8));
   }
 
   @Override

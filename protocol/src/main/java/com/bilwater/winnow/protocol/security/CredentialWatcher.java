@@ -45,6 +45,10 @@ final class CredentialWatcher implements AutoCloseable {
   private void checkFiles() {
     try {
       List<CredentialSet> sets = CredentialSet.readGenerations(directory);
+      if (!ClusterCredentials.readClusterId(directory, sets).equals(credentials.getClusterId())) {
+        throw new IOException(
+            "cluster.id is missing, or differs from " + credentials.getClusterId());
+      }
       if (sets.equals(lastReadSets) && !sets.equals(appliedSets)) {
         credentials.replaceSets(sets);
         appliedSets = sets;
@@ -63,6 +67,7 @@ final class CredentialWatcher implements AutoCloseable {
       }
       lastProblem = problem;
     }
+    credentials.setFilesValid(lastProblem.isEmpty());
   }
 
   @Override

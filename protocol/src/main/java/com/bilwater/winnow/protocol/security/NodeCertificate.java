@@ -70,6 +70,26 @@ record NodeCertificate(String certificatePem, String keyPem, String authoritiesP
     }
   }
 
+  /** Returns the authority that signed the certificate, or throws if there is none. */
+  String getIssuerPem() throws GeneralSecurityException {
+    X509Certificate certificate = parseCertificate();
+    for (String pem : authoritiesPem.split("(?<=-----END CERTIFICATE-----)", 0)) {
+      if (isSignedBy(certificate, TlsSettings.parseCertificates(pem).getFirst())) {
+        return pem;
+      }
+    }
+    throw new GeneralSecurityException("ca.pem lacks the authority that signed node.pem");
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
   /** Returns the DNS names and IP addresses of the certificate. */
   List<String> listHostNames() throws GeneralSecurityException {
     Collection<List<?>> names = parseCertificate().getSubjectAlternativeNames();

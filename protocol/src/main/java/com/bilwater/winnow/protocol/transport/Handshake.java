@@ -147,7 +147,7 @@ final class Handshake {
     }
     throw new TransportException(
         Kind.AUTHENTICATION_FAILED,
-        "The peer has another node secret or node key; give all nodes the same credentials"
-            + " directory");
+        "The peer has another node secret, client token or node key; give all nodes the same"
+            + " credentials directory");
   }
 }

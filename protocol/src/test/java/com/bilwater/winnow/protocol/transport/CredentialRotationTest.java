@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.security.CredentialRotation;
 import com.bilwater.winnow.protocol.security.CredentialRotation.Credential;
 import com.bilwater.winnow.protocol.transport.TransportException.Kind;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class CredentialRotationTest {
@@ -118,5 +120,73 @@ class CredentialRotationTest {
     CredentialRotation.addNext(directory, Set.of(Credential.TOKEN), null);
     assertThatThrownBy(() -> CredentialRotation.addNext(directory, Set.of(Credential.TOKEN), null))
         .hasMessageContaining("credentials promote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsANodeThatAcceptsOnlyARevokedToken(boolean tlsEnabled) throws IOException {
+    TransportOptions options = TransportOptions.createDefault(tlsEnabled);
+    CredentialRotation.addNext(directory, Set.of(Credential.TOKEN), null);
+    ClusterCredentials rotating = ClusterCredentials.load(directory);
+    CredentialRotation.promoteNext(directory);
+    ClusterCredentials promoted = ClusterCredentials.load(directory);
+    assertThat(promoted.isClientToken(original.getClientToken())).isFalse();
+    String address = startServer(promoted, options);
+
+    for (String peer : List.of(address, startServer(original, options))) {
+      assertThat(fixture.createClient(rotating, options).call(peer, "request", TIMEOUT))
+          .isEqualTo("request");
+    }
+    assertFailure(
+        Kind.AUTHENTICATION_FAILED,
+        () -> fixture.createClient(original, options).call(address, "request", TIMEOUT));
+  }
+
+  @Test
+  void removesTheOldAuthorityFromADirectoryThatGotTheClientFiles() throws IOException {
+    Path authorityFile = directory.resolve("ca.pem");
+    String oldAuthority = Files.readString(authorityFile).strip();
+    CredentialRotation.addNext(directory, EnumSet.allOf(Credential.class), null);
+    Files.writeString(authorityFile, Files.readString(directory.resolve("next/ca.pem")));
+    assertThat(authorityFile).content().contains(oldAuthority);
+
+    CredentialRotation.promoteNext(directory);
+
+    assertThat(authorityFile).content().containsOnlyOnce("BEGIN").doesNotContain(oldAuthority);
+  }
+
+  @Test
+  void refusesATokenWithALineBreakWithoutQuotingIt() throws IOException {
+    String token = original.getClientToken();
+    Files.writeString(directory.resolve("client.token"), token + "\n" + token);
+
+    assertThatThrownBy(() -> ClientCredentials.load(directory))
+        .hasMessageContaining("client.token")
+        .hasMessageNotContaining(token);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ca.pem", "cluster.id"})
+  void reportsFilesFromWhichItCouldNotRestart(String fileName) throws Exception {
+    original.getSslContext();
+    String originalId = original.getCredentialsId();
+    CredentialRotation.addNext(directory, EnumSet.allOf(Credential.class), null);
+    CredentialRotation.promoteNext(directory);
+    Path file = directory.resolve(fileName);
+    String content = Files.readString(file);
+    if (fileName.equals("ca.pem")) {
+      Files.writeString(file, content.substring(0, 300));
+    } else {
+      Files.delete(file);
+    }
+
+    try (var _ = original.watchFiles()) {
+      while (original.getCredentialsId().equals(originalId)) {
+        Thread.sleep(20);
+      }
+      assertThat(original.getCredentialsId()).isEqualTo(originalId + "+invalid");
+      Files.writeString(file, content);
+      awaitReload(original);
+    }
   }
 }

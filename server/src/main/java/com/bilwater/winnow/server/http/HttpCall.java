@@ -24,6 +24,13 @@ public final class HttpCall {
   private final HttpExchange exchange;
   private final StallWatchdog.Deadline deadline;
   private Map<String, String> pathParameters = Map.of();
+  private AccessCheck accessCheck = () -> {};
+
+  /** Throws, which closes the connection, once the request's credential is revoked. */
+  @FunctionalInterface
+  interface AccessCheck {
+    void requireAccess() throws IOException;
+  }
 
   HttpCall(HttpExchange exchange, StallWatchdog.Deadline deadline) {
     this.exchange = exchange;
@@ -76,7 +83,7 @@ public final class HttpCall {
 
   /** Returns the request body; the caller must limit its size. */
   public InputStream openRequestBody() {
-    return deadline.guardInput(exchange.getRequestBody());
+    return deadline.guardInput(exchange.getRequestBody(), accessCheck);
   }
 
   /** Sets a response header. */
@@ -92,6 +99,7 @@ public final class HttpCall {
    */
   public OutputStream startResponse(int status, String contentType, long byteCount)
       throws IOException {
+    accessCheck.requireAccess();
     setHeader("Content-Type", contentType);
     setHeader("X-Content-Type-Options", "nosniff");
     setHeader("Cache-Control", "no-store");
@@ -107,7 +115,7 @@ public final class HttpCall {
     // To the JDK, 0 means an unknown size and -1 means an empty body.
     exchange.sendResponseHeaders(status, byteCount > 0 ? byteCount : -1 - byteCount);
     deadline.disarm();
-    return deadline.guardOutput(exchange.getResponseBody());
+    return deadline.guardOutput(exchange.getResponseBody(), accessCheck);
   }
 
   /** Sends a complete response. */
@@ -161,6 +169,11 @@ public final class HttpCall {
     json.addProperty("code", reason.code().name());
     json.addProperty("message", reason.message());
     sendJson(status, json.toString());
+  }
+
+  /** Runs {@code accessCheck} after each later read and before each later write. */
+  void setAccessCheck(AccessCheck accessCheck) {
+    this.accessCheck = accessCheck;
   }
 
   void setPathParameters(Map<String, String> pathParameters) {

@@ -163,14 +163,22 @@ public final class HttpEndpoint implements AutoCloseable {
   private void requireBearerToken(HttpCall call) {
     String prefix = "Bearer ";
     String header = call.getExchange().getRequestHeaders().getFirst("Authorization");
-    if (header == null
-        || !header.regionMatches(true, 0, prefix, 0, prefix.length())
-        || !credentials.isClientToken(header.substring(prefix.length()).strip())) {
+    String token =
+        header != null && header.regionMatches(true, 0, prefix, 0, prefix.length())
+            ? header.substring(prefix.length()).strip()
+            : "";
+    if (!credentials.isClientToken(token)) {
       call.setHeader("WWW-Authenticate", "Bearer");
       throw new WinnowException(
           ErrorCode.UNAUTHENTICATED,
           "The request lacks the cluster's current client.token; send it as 'Authorization: Bearer"
               + " TOKEN'");
     }
+    call.setAccessCheck(
+        () -> {
+          if (!credentials.isClientToken(token)) {
+            throw new IOException("The request's client.token has been revoked");
+          }
+        });
   }
 }

@@ -76,7 +76,7 @@ final class StallWatchdog {
       armed = false;
     }
 
-    InputStream guardInput(InputStream stream) {
+    InputStream guardInput(InputStream stream, HttpCall.AccessCheck accessCheck) {
       return new FilterInputStream(stream) {
         @Override
         public int read() throws IOException {
@@ -89,6 +89,7 @@ final class StallWatchdog {
           arm();
           int byteCount = in.read(bytes, offset, length);
           disarm();
+          accessCheck.requireAccess();
           return byteCount;
         }
 
@@ -97,7 +98,7 @@ final class StallWatchdog {
       };
     }
 
-    OutputStream guardOutput(OutputStream stream) {
+    OutputStream guardOutput(OutputStream stream, HttpCall.AccessCheck accessCheck) {
       return new FilterOutputStream(stream) {
         // The JDK keeps a buffer of twice the largest write for the life of the connection.
         private static final int MAX_WRITE_BYTES = 32 << 10;
@@ -110,6 +111,7 @@ final class StallWatchdog {
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
           for (int start = 0; start < length; start += MAX_WRITE_BYTES) {
+            accessCheck.requireAccess();
             arm();
             out.write(bytes, offset + start, Math.min(MAX_WRITE_BYTES, length - start));
           }

@@ -4,12 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.protocol.security.CredentialRotation;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class HttpEndpointTest {
@@ -25,6 +35,54 @@ class HttpEndpointTest {
         sendRequest(endpoint, "/incomplete");
       }
       assertThat(sendRequest(endpoint, "/complete")).startsWith("HTTP/1.1 200").endsWith("ok");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/upload", "/poll", "/download"})
+  void endsAnOpenRequestWhoseTokenIsRevoked(String path, @TempDir Path directory) throws Exception {
+    ClusterCredentials credentials = ClusterCredentials.generate(directory);
+    String token = credentials.getClientToken();
+    // The first phase ends when the handler runs, and the second when the token is revoked.
+    Phaser phaser = new Phaser(2);
+    List<Integer> receivedBytes = new CopyOnWriteArrayList<>();
+    try (HttpEndpoint endpoint = HttpEndpoint.bind("127.0.0.1:0", credentials, false);
+        var _ = credentials.watchFiles();
+        Socket socket = new Socket("127.0.0.1", endpoint.getPort())) {
+      endpoint.addRoute(
+          "POST",
+          path,
+          call -> {
+            OutputStream body =
+                path.equals("/download") ? call.startResponse(200, "text/plain", -1) : null;
+            phaser.arriveAndAwaitAdvance();
+            phaser.arriveAndAwaitAdvance();
+            switch (path) {
+              case "/upload" -> receivedBytes.add(call.openRequestBody().read());
+              case "/poll" -> call.sendText(200, "confidential");
+              default -> body.write("confidential".getBytes(UTF_8));
+            }
+          });
+      endpoint.start();
+      String request = "POST %s HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: 1\r\n\r\n";
+      socket.getOutputStream().write(request.formatted(path, token).getBytes(UTF_8));
+      phaser.arriveAndAwaitAdvance();
+      CredentialRotation.addNext(directory, Set.of(CredentialRotation.Credential.TOKEN), null);
+      CredentialRotation.promoteNext(directory);
+      while (credentials.isClientToken(token)) {
+        Thread.sleep(20);
+      }
+      socket.getOutputStream().write('x');
+      phaser.arrive();
+
+      var response = new ByteArrayOutputStream();
+      try {
+        socket.getInputStream().transferTo(response);
+      } catch (SocketException _) {
+        // Closing a connection with unread input resets it.
+      }
+      assertThat(response.toString(UTF_8)).doesNotContain("confidential");
+      assertThat(receivedBytes).isEmpty();
     }
   }
 
