@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 public sealed interface Message
     permits Message.Ack,
         Message.Failure,
+        Message.ForProcess,
         Message.Forward,
         Message.Probe,
         Message.Unreachable,
@@ -38,13 +39,24 @@ public sealed interface Message
    */
   record Forward(String address, byte[] request, long timeoutMillis) implements Message {}
 
+  /**
+   * Carries an encoded {@code request} for one worker process. Any other process at the address
+   * replies with {@link Unreachable}.
+   */
+  record ForProcess(long incarnation, byte[] request) implements Message {
+    public static ForProcess wrapRequest(WorkerInfo worker, Message request) {
+      return new ForProcess(worker.incarnation(), encodeMessage(request));
+    }
+  }
+
   /** The receiver rejected the request. A stale lease gives {@code STALE_EPOCH}. */
   record Failure(Reason reason) implements Message {}
 
   /**
    * Stands for a reply that did not arrive; the request may or may not have taken effect.
    *
-   * @param timedOut false if the connection was refused or reset
+   * @param timedOut false if the connection was refused or reset, or another process has the
+   *     address
    */
   record Unreachable(boolean timedOut) implements Message {}
 }

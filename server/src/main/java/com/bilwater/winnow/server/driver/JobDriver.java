@@ -112,6 +112,9 @@ public final class JobDriver {
 
   private void advanceJob() {
     job.workers.refreshWorkers();
+    if (job.context.isEnding()) {
+      return;
+    }
     job.context.setAdvanceDelayMillis(
         Math.min(
             MAX_ADVANCE_DELAY_MILLIS,

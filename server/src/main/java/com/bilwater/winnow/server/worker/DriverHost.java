@@ -200,10 +200,11 @@ final class DriverHost implements AutoCloseable {
         WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
       ClusterView view = getClusterView();
       Duration timeout = Duration.ofMillis(timeoutMillis);
+      Message call = Message.ForProcess.wrapRequest(worker, request);
       var _ =
           (settings.requestLimits().requiresDispatchers(view.workers().size())
-                  ? dispatch.dispatchCall(view, worker, request, timeout)
-                  : dispatch.getClient().callAsync(worker.address(), request, timeout))
+                  ? dispatch.dispatchCall(view, worker, call, timeout)
+                  : dispatch.getClient().callAsync(worker.address(), call, timeout))
               .whenComplete(
                   (reply, failure) -> {
                     Message message = failure == null ? reply : convertFailure(failure);

@@ -289,6 +289,10 @@ public final class WorkerNode implements AutoCloseable {
   private Reply<Message> handleRequest(Message request, BodyReader body) throws Exception {
     try {
       return switch (request) {
+        case Message.ForProcess(long incarnation, byte[] encodedRequest) ->
+            incarnation == workerInfo.incarnation()
+                ? handleRequest(Message.decodeMessage(encodedRequest), body)
+                : Reply.of(new Message.Unreachable(false));
         case BlockMessage message -> storage.handleRequest(message, body);
         case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
           workerInfo.requireIncarnation(incarnation);

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /** A worker's data directory, which outlives its processes. */
 final class SimulatedDisk {
-  final String machineId;
+  String machineId;
   long capacityBytes;
 
   /** The number of active faults that make every write fail. */

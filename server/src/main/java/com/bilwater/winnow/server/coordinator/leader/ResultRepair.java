@@ -211,7 +211,8 @@ final class ResultRepair {
     private final int blockIndex;
     private final BlockInfo block;
     private final List<String> previousIds;
-    private final List<Holder> verifiedHolders = new ArrayList<>();
+    private final Set<Holder> verifiedHolders = new HashSet<>();
+    private final Set<Holder> suspectHolders = new HashSet<>();
     private final List<Holder> keptHolders = new ArrayList<>();
     private final List<Holder> deletedHolders = new ArrayList<>();
     private final Set<String> triedTargetIds = new HashSet<>();
@@ -281,7 +282,8 @@ final class ResultRepair {
       List<Holder> sources = listSources();
       keptHolders.removeIf(holder -> !sources.contains(holder));
       for (Holder holder : sources) {
-        if (!verifiedHolders.contains(holder) && (verifyingAll || isRetaining(holder))) {
+        if (!verifiedHolders.contains(holder)
+            && (verifyingAll || isRetaining(holder) || suspectHolders.contains(holder))) {
           verifyReplica(holder);
           return;
         }
@@ -387,10 +389,14 @@ final class ResultRepair {
 
     private void applyStoreOutcome(
         Holder holder, List<Holder> sources, BlockMessage.StoreOutcome outcome) {
+      // Another process may have answered at the address, so the source itself is asked.
       for (ReplicaFailure failure : outcome.replicaFailures()) {
-        sources.stream()
-            .filter(source -> failure.missing() && source.info.address().equals(failure.address()))
-            .forEach(source -> source.blocksById.remove(block.blockId()));
+        for (Holder source : sources) {
+          if (failure.missing() && source.info.address().equals(failure.address())) {
+            verifiedHolders.remove(source);
+            suspectHolders.add(source);
+          }
+        }
       }
       if (outcome.stored()) {
         holder.blocksById.put(block.blockId(), block);

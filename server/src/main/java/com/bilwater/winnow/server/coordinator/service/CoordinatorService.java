@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -372,9 +373,14 @@ public final class CoordinatorService implements AutoCloseable {
     @Override
     public void callWorker(
         WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+      // StartDriver has its own incarnation, and its upload offer is too large for another copy.
+      Message call =
+          request instanceof DriverMessage.StartDriver
+              ? request
+              : Message.ForProcess.wrapRequest(worker, request);
       var _ =
           workerClient
-              .callAsync(worker.address(), request, Duration.ofMillis(timeoutMillis))
+              .callAsync(worker.address(), call, Duration.ofMillis(timeoutMillis))
               .exceptionally(CallFailures::convertFailure)
               .thenAcceptAsync(reply -> runEvent(() -> onReply.accept(reply)), eventThread);
     }

@@ -293,6 +293,11 @@ public final class DriverContext {
     environment.stopDriver();
   }
 
+  /** Returns whether the driver has stopped, or is committing the job's last log entry. */
+  public boolean isEnding() {
+    return ending;
+  }
+
   public static boolean hasCode(Message reply, ErrorCode code) {
     return reply instanceof Message.Failure failure && failure.reason().code() == code;
   }

@@ -127,7 +127,8 @@ public final class WorkerTable {
   private void applyMembership(Map<String, WorkerInfo> workers) {
     membership = workers;
     for (WorkerInfo info : workers.values()) {
-      if (!workersById.containsKey(info.id())) {
+      WorkerState knownWorker = workersById.get(info.id());
+      if (knownWorker == null) {
         MachineLedger machine =
             machines.computeIfAbsent(info.machineId(), _ -> new MachineLedger(spareWorkers));
         WorkerState worker =
@@ -135,6 +136,9 @@ public final class WorkerTable {
         workersById.put(info.id(), worker);
         ring.add(worker);
         workersByIndex.add(worker);
+      } else if (!knownWorker.getInfo().machineId().equals(info.machineId())) {
+        // The worker's replicas and reservations are charged to the ledger of its former machine.
+        context.stopDriver("worker %s moved to machine %s".formatted(info.id(), info.machineId()));
       }
     }
     severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;

@@ -121,7 +121,7 @@ final class FallbackCall {
                     reply.completeExceptionally(failure);
                     return;
                   }
-                  if (!reply.isDone()) {
+                  if (!reply.isDone() && !(message instanceof Message.Unreachable)) {
                     paths.recordDispatcherFault();
                   }
                   reply.complete(message);

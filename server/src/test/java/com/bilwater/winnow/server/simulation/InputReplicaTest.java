@@ -1,0 +1,53 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Faults of the two holders of a running job's only input block. */
+class InputReplicaTest extends ScriptedScenario {
+  private SimulatedBlock block;
+
+  /** Does not host the driver. */
+  private SimulatedWorker firstHolder;
+
+  private SimulatedWorker secondHolder;
+
+  private void startJob(int machineCount) {
+    startCluster(machineCount, 1, LARGE_DISK_BYTES);
+    cluster.driverSettings =
+        new DriverSettings(120_000, 1_000_000, DriverSettings.DEFAULTS.requestLimits());
+    delayTasks(_ -> true, 60_000);
+    submitJob(new JobShape(1, 1, 1, 10, false, 8), 300_000, 1);
+    waitForAcceptance();
+    loop.advanceTime(1000);
+    assertThat(job.essentialBlocks).hasSize(1);
+    block = job.essentialBlocks.iterator().next();
+    List<SimulatedWorker> holders = new ArrayList<>(getHolders(block));
+    assertThat(holders).hasSize(2);
+    holders.sort(Comparator.comparing(getDriverHost()::equals));
+    firstHolder = holders.getFirst();
+    secondHolder = holders.getLast();
+  }
+
+  @Test
+  void copiesABlockWhoseHolderMovesToTheMachineOfTheOther() {
+    startJob(3);
+    firstHolder.killProcess();
+    firstHolder.disk.machineId = secondHolder.disk.machineId;
+    cluster.restartWorker(firstHolder);
+    assertThat(countDurableMachines()).isEqualTo(1);
+
+    loop.advanceTime(5000);
+    assertThat(countDurableMachines()).isEqualTo(2);
+  }
+
+  private int countDurableMachines() {
+    assertThat(getEntry().isFinished()).isFalse();
+    return block.countMachines(replica -> replica.isIntact() && replica.durable);
+  }
+}
