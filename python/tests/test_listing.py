@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import os
 import tempfile
 import unittest
 from pathlib import Path
 
 from winnow import WinnowError
-from winnow.listing import list_parts
+from winnow.listing import has_marker, list_parts
 
 
 class ListingTest(unittest.TestCase):
@@ -22,6 +23,30 @@ class ListingTest(unittest.TestCase):
         directory = self.create_directory("b.csv", "c.csv.1.gz", "_temporary", "_SUCCESS")
         (directory / "a.csv").symlink_to("b.csv")
         self.assertEqual([part.name for part in list_parts(str(directory))], ["b.csv", "c.csv.1.gz"])
+
+    def test_refuses_a_partition_of_a_table_or_of_an_unfinished_export(self) -> None:
+        for name in ("_delta_log", "_temporary"):
+            partition = self.create_directory(name) / "day=1"
+            partition.mkdir()
+            (partition / "part-0").write_text("1,2\n")
+            with self.subTest(name), self.assertRaisesRegex(WinnowError, name):
+                list_parts(str(partition))
+
+    def test_reports_a_lookup_error_instead_of_absent_parts(self) -> None:
+        directory = self.create_directory()
+        (directory / "disk").symlink_to("disk")
+        with self.assertRaises(OSError):
+            list_parts(f"{directory}/d*/*.csv")
+
+    def test_ignores_the_marker_of_an_earlier_export(self) -> None:
+        directory = self.create_directory("part-0", "_SUCCESS")
+        self.assertTrue(has_marker(str(directory)))
+        os.utime(directory / "_SUCCESS", (0, 0))
+        self.assertFalse(has_marker(str(directory)))
+
+    def test_refuses_a_part_with_two_compressions(self) -> None:
+        with self.assertRaisesRegex(WinnowError, "part-0.zst"):
+            list_parts(str(self.create_directory("part-0.gz", "part-0.zst")))
 
     def test_refuses_files_that_are_not_parts_of_a_complete_export(self) -> None:
         for name, expected_text in [

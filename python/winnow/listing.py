@@ -2,14 +2,22 @@
 
 from __future__ import annotations
 
+import errno
 import heapq
+import os
 import re
+import stat
+from collections.abc import Callable
 from pathlib import Path
 
 from .globs import GLOB_CHARACTER, WHOLE_DIRECTORY, GlobState
 from .model import WinnowError
 
 MARKER_NAME = "_SUCCESS"
+TEMPORARY_NAME = "_temporary"
+# A copy of a directory may write the marker before the parts, and clocks differ.
+MAX_PART_DELAY_NANOS = 60 * 10**9
+PARTITION_NAME = re.compile(r"[^=]+=")
 TABLE_LOG_NAMES = ("_delta_log", ".hoodie", "_spark_metadata")
 COMPRESSION_SUFFIX = re.compile(r"\.(gz|gzip|zst|zstd)$", re.IGNORECASE)
 COMPANION = re.compile(r"^readme|manifest$|sums$")
@@ -17,26 +25,57 @@ EXTENSION = re.compile(r".*(\.[a-z]+~?)[0-9._-]*")
 
 
 def has_marker(location: str) -> bool:
-    """Returns whether _SUCCESS is in the directory of a file, in a directory, or where a glob starts."""
-    path = Path(location)
-    if path.is_file():
-        return path.with_name(MARKER_NAME).exists()
-    directory = Path()
-    for name in path.parts:
-        if GLOB_CHARACTER.search(name) and not (directory / name).exists():
-            break
-        directory /= name
-    return (directory / MARKER_NAME).exists()
+    """Returns whether the input has a _SUCCESS that is not much older than its parts."""
+    marker = _find_metadata(_resolve_marker(Path(location)))
+    if marker is None:
+        return False
+    parts = _find_parts(location, _Listing(location).scan_parts)
+    return all(
+        metadata.st_mtime_ns <= marker.st_mtime_ns + MAX_PART_DELAY_NANOS
+        for metadata in map(_find_metadata, parts)
+        if metadata
+    )
 
 
 def list_parts(location: str) -> list[Path]:
     """Returns the files of a file, directory or glob in name order, and refuses what is not one complete export."""
+    return _find_parts(location, _Listing(location).collect_parts)
+
+
+def _find_metadata(path: Path, follow_symlinks: bool = True) -> os.stat_result | None:
+    """Returns None only if path is proven absent. Path.exists also hides other errors."""
+    try:
+        return os.stat(path, follow_symlinks=follow_symlinks)
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG):
+            return None
+        raise
+
+
+def _is_directory(path: Path) -> bool:
+    metadata = _find_metadata(path)
+    return metadata is not None and stat.S_ISDIR(metadata.st_mode)
+
+
+def _resolve_marker(path: Path) -> Path:
+    """_SUCCESS is in the directory of a file, in a directory, or where a glob starts."""
+    if _find_metadata(path) and not _is_directory(path):
+        return path.with_name(MARKER_NAME)
+    directory = Path()
+    for name in path.parts:
+        if GLOB_CHARACTER.search(name) and not _find_metadata(directory / name):
+            break
+        directory /= name
+    return directory / MARKER_NAME
+
+
+def _find_parts(location: str, list_directory: Callable[[Path, GlobState], list[Path]]) -> list[Path]:
     path = Path(location).absolute()
-    base = next(candidate for candidate in (path, *path.parents) if candidate.exists())
-    if not base.is_dir():
+    base = next(candidate for candidate in (path, *path.parents) if _find_metadata(candidate))
+    if not _is_directory(base):
         return [path] if base == path else []
     glob = "" if base == path else str(path.relative_to(base)) + ("/" if location.endswith("/") else "")
-    return _Listing(location).collect_parts(base, GlobState.parse_glob(glob))
+    return list_directory(base, GlobState.parse_glob(glob))
 
 
 class _Listing:
@@ -47,43 +86,76 @@ class _Listing:
         self._parts_by_real_path: dict[Path, Path] = {}
         # The non-empty files whose extension the glob does not state.
         self._implicit_parts: list[Path] = []
-        self._temporary_directories: list[tuple[Path, GlobState]] = []
+        self._temporary_directories: dict[Path, GlobState] = {}
+        self._committed_directories: set[Path] = set()
+        self._table_logs: list[Path] = []
         self._pending_links: list[tuple[str, int, Path, GlobState]] = []
         self._link_count = 0
         self._visited_targets: set[tuple[Path, GlobState]] = set()
 
     def collect_parts(self, base: Path, state: GlobState) -> list[Path]:
+        # A table has its metadata above its KEY=VALUE directories.
+        directory = base
+        while PARTITION_NAME.match(directory.name):
+            directory = directory.parent
+            self._probe_directory(directory, state)
+        parts = self.scan_parts(base, state)
+        while self._confirm_commits(parts):
+            parts = self.scan_parts(base, state)
+        _check_same_kind(self._location, sorted(self._implicit_parts))
+        _check_no_compressed_copy(self._location, [str(part) for part in parts])
+        return parts
+
+    def scan_parts(self, base: Path, state: GlobState) -> list[Path]:
+        self._parts_by_real_path.clear()
+        self._implicit_parts.clear()
+        self._visited_targets.clear()
         self._visit_directory(base, base.resolve(), state)
         while self._pending_links:
             name, _, real_directory, state = heapq.heappop(self._pending_links)
             link = Path(name)
-            real_path = link.resolve() if link.exists() else link
+            real_path = link.resolve() if _find_metadata(link) else link
             if not real_directory.is_relative_to(real_path):
                 self._visit_entry(link, real_path, state, is_link=True)
         # Workers compare names by their UTF-16 code units.
-        parts = sorted(self._parts_by_real_path.values(), key=lambda part: str(part).encode("utf-16-be", "replace"))
-        for directory, state in self._temporary_directories:
+        return sorted(self._parts_by_real_path.values(), key=lambda part: str(part).encode("utf-16-be", "replace"))
+
+    def _confirm_commits(self, parts: list[Path]) -> bool:
+        """Refuses a table or an unfinished export. Returns whether a _SUCCESS was found only after the last scan."""
+        if self._table_logs:
+            raise WinnowError(
+                "INPUT_AMBIGUOUS",
+                f"Input {self._location} has the transaction log {self._table_logs[0]}, so some of its files may be "
+                "obsolete. Export the table, or select its files with a glob such as **/*.parquet",
+            )
+        previous_count = len(self._committed_directories)
+        for directory, state in self._temporary_directories.items():
             selected = state.list_file_patterns() or any(part.is_relative_to(directory) for part in parts)
-            if selected and not (directory / MARKER_NAME).exists():
+            if not selected:
+                continue
+            if not _find_metadata(directory / MARKER_NAME):
                 raise WinnowError(
                     "INPUT_INCOMPLETE",
                     f"{directory} has _temporary and no _SUCCESS, so its export is running or has failed. "
                     "Submit the job with wait_for_input, or once the export is complete; if it is, delete _temporary",
                 )
-        _check_same_kind(self._location, sorted(self._implicit_parts))
-        _check_no_compressed_copy(self._location, [str(part) for part in parts])
-        return parts
+            self._committed_directories.add(directory)
+        return len(self._committed_directories) > previous_count
+
+    def _probe_directory(self, directory: Path, state: GlobState) -> None:
+        """Runs before directory is read, because an export that commits meanwhile deletes _temporary."""
+        if WHOLE_DIRECTORY in state.segments:
+            logs = (directory / name for name in TABLE_LOG_NAMES)
+            self._table_logs += [log for log in logs if _find_metadata(log, follow_symlinks=False)]
+        if _find_metadata(directory / TEMPORARY_NAME, follow_symlinks=False):
+            self._temporary_directories[directory] = state
 
     def _visit_directory(self, directory: Path, real_directory: Path, state: GlobState) -> None:
+        self._probe_directory(directory, state)
         for entry in directory.iterdir():
-            if entry.name in TABLE_LOG_NAMES and WHOLE_DIRECTORY in state.segments:
-                raise WinnowError(
-                    "INPUT_AMBIGUOUS",
-                    f"Input {self._location} has the transaction log {entry}, so some of its files may be obsolete. "
-                    "Export the table, or select its files with a glob such as **/*.parquet",
-                )
-            if entry.name == "_temporary":
-                self._temporary_directories.append((directory, state))
+            selected = any(pattern.matches_name(entry.name) for pattern in state.list_file_patterns())
+            if not selected and not state.enter_directory(entry.name).segments:
+                continue
             if entry.is_symlink():
                 self._link_count += 1
                 heapq.heappush(self._pending_links, (str(entry), self._link_count, real_directory, state))
@@ -91,7 +163,7 @@ class _Listing:
                 self._visit_entry(entry, real_directory / entry.name, state, is_link=False)
 
     def _visit_entry(self, entry: Path, real_path: Path, state: GlobState, is_link: bool) -> None:
-        if entry.is_dir():
+        if _is_directory(entry):
             next_state = state.enter_directory(entry.name)
             if next_state.segments and not (is_link and (real_path, next_state) in self._visited_targets):
                 if is_link:
@@ -116,12 +188,14 @@ def _check_same_kind(location: str, parts: list[Path]) -> None:
 
 
 def _check_no_compressed_copy(location: str, names: list[str]) -> None:
-    originals = {COMPRESSION_SUFFIX.sub("", name) for name in names if COMPRESSION_SUFFIX.search(name)}
-    if copies := sorted(originals.intersection(names)):
-        raise WinnowError(
-            "INPUT_AMBIGUOUS",
-            f"Input {location} has {copies[0]} both compressed and uncompressed. Remove or rename one of them",
-        )
+    names_by_part: dict[str, str] = {}
+    for name in names:
+        original = names_by_part.setdefault(COMPRESSION_SUFFIX.sub("", name), name)
+        if original != name:
+            raise WinnowError(
+                "INPUT_AMBIGUOUS",
+                f"Input {location} has both {original} and its compressed copy {name}. Remove or rename one of them",
+            )
 
 
 def _get_kind(name: str) -> str:

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.InputTree;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,8 @@ class InputListingTest {
           d                  ; d/part-0.c000 d/part-0.c001                ; d/_SUCCESS d/_temporary/0/a
           d/*.{csv,txt}      ; d/a.csv d/b.txt                            ; d/a.csv.md5
           d/**/*.csv         ; d/a.csv                                    ; d/_delta_log/0.json
+          d/day=1/*.csv      ; d/day=1/a.csv                              ; d/_delta_log/0.json d/_SUCCESS d/_temporary/0/a
+          d/copy             ; d/copy/a                                   ; d/_delta_log/0.json d/_temporary/0/a
           day=1/*            ; day=1/a                                    ; day=2/_temporary/0/a
           **/edges/*         ; edges/a                                    ; other/_temporary/0/a
           """)
@@ -76,6 +80,8 @@ class InputListingTest {
           .as(base + glob)
           .containsExactly(expectedNames.split(" +"));
     }
+    InputPattern.checkMergedFiles(
+        directory + "/" + glob, store.listFiles(directory + "/" + glob), false);
   }
 
   @ParameterizedTest
@@ -88,6 +94,9 @@ class InputListingTest {
           d/part-*    ; d/part-0 d/_temporary/0/part-1            ; INPUT_INCOMPLETE ; d/ has _temporary
           d/day=*     ; d/day=1/a d/_temporary/0/day=2/a          ; INPUT_INCOMPLETE ; d/ has _temporary
           */part-*    ; d/part-0 d/_SUCCESS e/_temporary/0/part-1 ; INPUT_INCOMPLETE ; e/ has _temporary
+          d/a=1/b=2   ; d/a=1/b=2/p d/_temporary/0/a=1/b=2/q      ; INPUT_INCOMPLETE ; d/ has _temporary
+          d/day=1     ; d/day=1/a d/_delta_log/0.json             ; INPUT_AMBIGUOUS  ; _delta_log
+          d           ; d/a.csv.gz d/a.csv.zst                    ; INPUT_AMBIGUOUS  ; a.csv.zst
           d           ; d/a.txt d/a.txt.md5                       ; INPUT_AMBIGUOUS  ; a.txt.md5
           d/*         ; d/a.txt d/a.txt.sha256                    ; INPUT_AMBIGUOUS  ; a.txt.sha256
           d           ; d/0000_part_00 d/manifest                 ; INPUT_AMBIGUOUS  ; d/manifest
@@ -132,14 +141,36 @@ class InputListingTest {
 
   @Test
   void acceptsExactlyTheMaxFileCount() {
-    InputPattern pattern = new InputPattern("/", "", Long.MAX_VALUE);
-    for (int index = 0; index < 100_000; index++) {
-      pattern.addObject(new InputFile("/" + index, 1, ""));
-    }
-    assertThat(pattern.getFiles(_ -> false)).hasSize(100_000);
+    assertThat(listGeneratedFiles(100_000)).hasSize(100_000);
     MemoryInput.assertRefused(
-        () -> pattern.addObject(new InputFile("/last", 1, "")),
-        ErrorCode.INPUT_LIMIT_EXCEEDED,
-        "100000 files");
+        () -> listGeneratedFiles(100_001), ErrorCode.INPUT_LIMIT_EXCEEDED, "100000 files");
+  }
+
+  private static List<InputFile> listGeneratedFiles(int fileCount) {
+    return new InputPattern("/", "", Long.MAX_VALUE)
+        .listFiles(
+            new InputTree() {
+              @Override
+              public void scanEntries(InputPattern pattern) {
+                for (int index = 0; index < fileCount; index++) {
+                  pattern.addObject(new InputFile("/" + index, 1, ""), Instant.EPOCH);
+                }
+              }
+
+              @Override
+              public boolean hasFile(String location) {
+                return false;
+              }
+
+              @Override
+              public boolean hasSubdirectory(String parent, String name) {
+                return false;
+              }
+
+              @Override
+              public boolean isAccessible(String parent) {
+                return false;
+              }
+            });
   }
 }

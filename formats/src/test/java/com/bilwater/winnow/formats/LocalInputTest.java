@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -81,17 +83,65 @@ class LocalInputTest {
     Files.deleteIfExists(marker);
     for (String scheme : List.of("", "worker://")) {
       MemoryInput.assertRefused(
-          () -> store.requireMarker(scheme + root + suffix),
+          () -> store.requireMarker(scheme + root + suffix, 10),
           ErrorCode.INPUT_NOT_READY,
           marker.toString());
     }
     Files.createDirectories(marker.getParent());
     Files.createFile(marker);
-    store.requireMarker(root + suffix);
+    store.requireMarker(root + suffix, 10);
     MemoryInput.assertRefused(
-        () -> store.requireMarker(directory.toString()),
+        () -> store.requireMarker(directory.toString(), 10),
         ErrorCode.INPUT_NOT_ALLOWED,
         "input roots");
+  }
+
+  /** ELOOP stands for EIO, which a test cannot cause without privileges. */
+  @ParameterizedTest
+  @ValueSource(strings = {"disk2/export", "disk*/export/*.csv"})
+  void reportsALookupErrorInsteadOfAbsentParts(String suffix) throws IOException {
+    Files.writeString(
+        Files.createDirectories(root.resolve("disk1/export")).resolve("a.csv"), "1,2\n");
+    Files.createSymbolicLink(root.resolve("disk2"), Path.of("disk2"));
+
+    MemoryInput.assertRefused(
+        () -> LocalInputFiles.listFiles(root + "/" + suffix), ErrorCode.INPUT_UNREADABLE, "disk2");
+    MemoryInput.assertRefused(
+        () -> store.listFiles(root + "/a.csv/export"), ErrorCode.INPUT_NOT_FOUND, "a.csv/export");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"other.csv", "absent.csv"})
+  void refusesAMarkerLinkThatLeavesTheRoots(String targetName) throws IOException {
+    Files.delete(root.resolve("_SUCCESS"));
+    Files.createSymbolicLink(root.resolve("_SUCCESS"), directory.resolve(targetName));
+
+    MemoryInput.assertRefused(
+        () -> store.listFiles(root.toString()), ErrorCode.INPUT_NOT_ALLOWED, "input roots");
+  }
+
+  @Test
+  void doesNotExamineATableRootOutsideTheRoots() throws IOException {
+    Files.createDirectory(root.resolve("_delta_log"));
+    String partition = root + "/day=1";
+
+    assertThat(new InputStores(List.of(partition), List.of(), Map.of()).listFiles(partition))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/a.csv", "/day=*"})
+  void requiresAMarkerThatIsNotMuchOlderThanTheParts(String suffix) throws IOException {
+    Path marker = root.resolve("_SUCCESS");
+    Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minusSeconds(20)));
+    assertThat(store.listFiles(root + suffix, Long.MAX_VALUE, true)).isNotEmpty();
+
+    Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minusSeconds(3600)));
+    MemoryInput.assertRefused(
+        () -> store.listFiles(root + suffix, Long.MAX_VALUE, true),
+        ErrorCode.INPUT_NOT_READY,
+        "not older than");
+    assertThat(store.listFiles(root + suffix)).isNotEmpty();
   }
 
   @Test

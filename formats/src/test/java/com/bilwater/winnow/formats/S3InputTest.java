@@ -84,14 +84,14 @@ class S3InputTest {
         Stream.of("", "/", "/a.csv", "/day=*/*.csv").map("s3://bucket/export"::concat).toList();
     for (String location : locations) {
       MemoryInput.assertRefused(
-          () -> store.requireMarker(location),
+          () -> store.requireMarker(location, 10),
           ErrorCode.INPUT_NOT_READY,
           "s3://bucket/export/_SUCCESS");
     }
     SERVER.putObject("export/_SUCCESS", "");
-    locations.forEach(store::requireMarker);
+    locations.forEach(location -> store.requireMarker(location, 10));
     MemoryInput.assertRefused(
-        () -> createStore("s3://bucket", "wrong").requireMarker("s3://bucket/export"),
+        () -> createStore("s3://bucket", "wrong").requireMarker("s3://bucket/export", 10),
         ErrorCode.INPUT_NOT_ALLOWED,
         "SignatureDoesNotMatch");
   }

@@ -3,13 +3,19 @@ package com.bilwater.winnow.core.job;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the part files of a directory or glob, on a file system or in an object store.
@@ -42,6 +48,8 @@ public final class InputPattern {
   /** The directory in which Hadoop and Spark write the parts of an export until it is complete. */
   public static final String TEMPORARY_NAME = "_temporary";
 
+  private static final Pattern PARTITION_DIRECTORY = Pattern.compile("(.*/)[^/=]+=[^/]*/");
+
   private final String location;
   private final String baseDirectory;
   private final GlobState baseState;
@@ -52,6 +60,12 @@ public final class InputPattern {
 
   /** The directories with {@code _temporary}, and whether the glob selects files directly there. */
   private final Map<String, Boolean> temporaryDirectories = new TreeMap<>();
+
+  /** The directories whose {@code _SUCCESS} was found before the current scan read them. */
+  private final Set<String> committedDirectories = new HashSet<>();
+
+  /** If set, selected files are compared with this marker, and not recorded. */
+  private @Nullable SuccessMarker marker;
 
   private final long maxListingBytes;
   private long listingBytes;
@@ -77,12 +91,27 @@ public final class InputPattern {
     baseState = GlobState.parseGlob(glob);
   }
 
+  /**
+   * Returns a pattern that records nothing, and throws for a part that is newer than {@code
+   * marker}.
+   */
+  public static InputPattern createMarkerCheck(
+      String baseDirectory, String glob, SuccessMarker marker) {
+    InputPattern pattern = new InputPattern(baseDirectory, glob, 0);
+    pattern.marker = marker;
+    return pattern;
+  }
+
+  boolean isRecording() {
+    return marker == null;
+  }
+
   GlobState getBaseState() {
     return baseState;
   }
 
   /** Considers an object of a flat listing. A location that ends in a slash marks a directory. */
-  public void addObject(InputFile object) {
+  public void addObject(InputFile object, Instant modificationTime) {
     String path = object.location();
     GlobState state = baseState;
     for (int start = baseDirectory.length(); path.startsWith(baseDirectory); ) {
@@ -91,7 +120,7 @@ public final class InputPattern {
       checkEntry(path.substring(0, start), state, name);
       if (end < 0) {
         if (!name.isEmpty() && state.selectsFile(name)) {
-          addFile(object, state.selectsFileByEnding(name));
+          addFile(object, modificationTime, state.selectsFileByEnding(name));
         }
         return;
       }
@@ -110,6 +139,32 @@ public final class InputPattern {
     }
     if (name.equals(TEMPORARY_NAME) && state.hasSegments()) {
       temporaryDirectories.put(directory, state.selectsFiles());
+    }
+  }
+
+  /**
+   * Looks for {@code _temporary} before {@code directory} is read. An export that commits during
+   * the scan deletes it, so the scan may miss both it and the last parts.
+   */
+  void probeDirectory(InputTree tree, String directory, GlobState state) {
+    if (tree.hasSubdirectory(directory, TEMPORARY_NAME)) {
+      checkEntry(directory, state, TEMPORARY_NAME);
+    }
+  }
+
+  /**
+   * Examines the directories above {@code KEY=VALUE} directories, where a table has its metadata.
+   */
+  private void probeTableRoots(InputTree tree) {
+    Matcher partition = PARTITION_DIRECTORY.matcher(baseDirectory);
+    while (partition.matches() && tree.isAccessible(partition.group(1))) {
+      String directory = partition.group(1);
+      probeDirectory(tree, directory, baseState);
+      TABLE_LOG_NAMES.stream()
+          .filter(
+              name -> baseState.selectsWholeDirectory() && tree.hasSubdirectory(directory, name))
+          .forEach(name -> checkEntry(directory, baseState, name));
+      partition.reset(directory);
     }
   }
 
@@ -137,7 +192,11 @@ public final class InputPattern {
   /**
    * Records a selected file, and refuses an input whose file count or listing exceeds its limit.
    */
-  void addFile(InputFile file, boolean selectedByEnding) {
+  void addFile(InputFile file, Instant modificationTime, boolean selectedByEnding) {
+    if (marker != null) {
+      marker.requireCurrent(file, modificationTime);
+      return;
+    }
     listingBytes += getListingBytes(file);
     if (files.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes) {
       throw new WinnowException(
@@ -156,27 +215,20 @@ public final class InputPattern {
     }
   }
 
-  public boolean hasFiles() {
-    return !files.isEmpty();
-  }
-
   /**
    * Returns the recorded files in name order. Refuses an input that has none, an unfinished export,
    * and files that are not parts.
-   *
-   * @param existenceCheck tells whether the store has a file at a location
    */
-  public List<InputFile> getFiles(Predicate<String> existenceCheck) {
-    temporaryDirectories.forEach(
-        (directory, selected) -> {
-          if ((selected || files.stream().anyMatch(file -> file.location().startsWith(directory)))
-              && !existenceCheck.test(directory + SuccessMarker.NAME)) {
-            throw new WinnowException(
-                ErrorCode.INPUT_INCOMPLETE,
-                "%s has %s and no _SUCCESS, so its export is running or has failed. Submit the job with --wait-for-input, or once the export is complete; if it is, delete %2$s"
-                    .formatted(directory, TEMPORARY_NAME));
-          }
-        });
+  public List<InputFile> listFiles(InputTree tree) {
+    probeTableRoots(tree);
+    probeDirectory(tree, baseDirectory, baseState);
+    confirmCommits(tree);
+    do {
+      files.clear();
+      implicitFiles.clear();
+      listingBytes = 0;
+      tree.scanEntries(this);
+    } while (confirmCommits(tree));
     if (files.isEmpty()) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
@@ -188,5 +240,69 @@ public final class InputPattern {
     PartNames.checkSameKind(location, implicitFiles);
     PartNames.checkNoCompressedCopy(location, files);
     return List.copyOf(files);
+  }
+
+  /**
+   * Refuses an unfinished export. Returns whether a {@code _SUCCESS} was found only now, so that
+   * its export may have been unfinished during the last scan.
+   */
+  private boolean confirmCommits(InputTree tree) {
+    int previousCount = committedDirectories.size();
+    temporaryDirectories.forEach(
+        (directory, selected) -> {
+          if (!selected
+              && files.stream().noneMatch(file -> file.location().startsWith(directory))) {
+            return;
+          }
+          if (!tree.hasFile(directory + SuccessMarker.NAME)) {
+            throw new WinnowException(
+                ErrorCode.INPUT_INCOMPLETE,
+                "%s has %s and no _SUCCESS, so its export is running or has failed. Submit the job with --wait-for-input, or once the export is complete; if it is, delete %2$s"
+                    .formatted(directory, TEMPORARY_NAME));
+          }
+          committedDirectories.add(directory);
+        });
+    return committedDirectories.size() > previousCount;
+  }
+
+  /**
+   * Applies the name checks of one listing to the union of several machines' listings of {@code
+   * path}.
+   *
+   * @param distinct whether equal names on different machines are different parts
+   */
+  public static void checkMergedFiles(String path, List<InputFile> files, boolean distinct) {
+    Path location = Path.of(path);
+    Map<Integer, GlobState> statesByLiteralCount = new HashMap<>();
+    List<InputFile> implicitFiles = new ArrayList<>();
+    for (InputFile file : files) {
+      Path filePath = Path.of(file.location());
+      // A name that the file's path repeats exists, so it is literal.
+      int index = 0;
+      int lastIndex = filePath.getNameCount() - 1;
+      while (index < Math.min(location.getNameCount(), lastIndex)
+          && location.getName(index).equals(filePath.getName(index))) {
+        index++;
+      }
+      GlobState state =
+          statesByLiteralCount.computeIfAbsent(
+              index,
+              count ->
+                  GlobState.parseGlob(
+                      count == location.getNameCount() || filePath.equals(location)
+                          ? ""
+                          : location.subpath(count, location.getNameCount()).toString()));
+      for (; index < lastIndex; index++) {
+        state = state.enterDirectory(filePath.getName(index).toString());
+      }
+      if (file.sizeBytes() > 0
+          && !state.selectsFileByEnding(filePath.getName(lastIndex).toString())) {
+        implicitFiles.add(file);
+      }
+    }
+    PartNames.checkSameKind(path, implicitFiles);
+    if (!distinct) {
+      PartNames.checkNoCompressedCopy(path, files);
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
@@ -23,8 +24,71 @@ import java.util.function.Consumer;
  * paths is listed once, under a path without links if there is one.
  */
 public final class LocalInputFiles {
+  /** A location, as its longest existing path and the glob that follows it. */
+  private record Tree(Path base, String glob, Consumer<Path> accessCheck) implements InputTree {
+    static Tree resolveLocation(String location, Consumer<Path> accessCheck) {
+      Path path = parsePath(location, accessCheck);
+      Path base = path;
+      for (Path parent = path.getParent();
+          parent != null && !FileLookup.isPresent(base);
+          parent = parent.getParent()) {
+        base = parent;
+      }
+      String glob =
+          base.equals(path)
+              ? ""
+              : path.subpath(base.getNameCount(), path.getNameCount())
+                  + (location.endsWith("/") ? "/" : "");
+      return new Tree(base, glob, accessCheck);
+    }
+
+    boolean isSingleFile() {
+      return glob.isEmpty() && !FileLookup.isDirectory(base);
+    }
+
+    @Override
+    public void scanEntries(InputPattern pattern) {
+      scanEntries(pattern, Long.MAX_VALUE);
+    }
+
+    void scanEntries(InputPattern pattern, long maxEntryCount) {
+      try {
+        if (FileLookup.isDirectory(base)) {
+          new LocalInputFiles(this, pattern, maxEntryCount).collectFiles(base);
+        }
+      } catch (IOException | DirectoryIteratorException e) {
+        throw createUnreadable(base.toString(), e);
+      }
+    }
+
+    @Override
+    public boolean hasFile(String location) {
+      return FileLookup.isPresent(parsePath(location, accessCheck));
+    }
+
+    /** Any entry counts, as in a scan; following a link would show whether its target exists. */
+    @Override
+    public boolean hasSubdirectory(String directory, String name) {
+      return FileLookup.isPresent(parsePath(directory + name, _ -> {}), LinkOption.NOFOLLOW_LINKS);
+    }
+
+    @Override
+    public boolean isAccessible(String directory) {
+      try {
+        accessCheck.accept(Path.of(directory));
+        return true;
+      } catch (WinnowException e) {
+        if (e.getCode() != ErrorCode.INPUT_NOT_ALLOWED) {
+          throw e;
+        }
+        return false;
+      }
+    }
+  }
+
+  private final Tree tree;
   private final InputPattern pattern;
-  private final Consumer<Path> accessCheck;
+  private long remainingEntryCount;
   private final Set<Path> listedRealPaths = new HashSet<>();
   private final Set<LinkTarget> visitedTargets = new HashSet<>();
   private final Queue<Link> pendingLinks = new PriorityQueue<>(Comparator.comparing(Link::path));
@@ -34,9 +98,10 @@ public final class LocalInputFiles {
 
   private record LinkTarget(Path realPath, GlobState state) {}
 
-  private LocalInputFiles(InputPattern pattern, Consumer<Path> accessCheck) {
+  private LocalInputFiles(Tree tree, InputPattern pattern, long maxEntryCount) {
+    this.tree = tree;
     this.pattern = pattern;
-    this.accessCheck = accessCheck;
+    remainingEntryCount = maxEntryCount;
   }
 
   /** Returns the files of a file, directory or glob, with absolute paths, in name order. */
@@ -50,37 +115,64 @@ public final class LocalInputFiles {
    */
   public static List<InputFile> listFiles(
       String location, long maxListingBytes, Consumer<Path> accessCheck) {
+    Tree tree = Tree.resolveLocation(location, accessCheck);
+    try {
+      return tree.isSingleFile()
+          ? List.of(describeFile(tree.base()))
+          : new InputPattern(tree.base().toString(), tree.glob(), maxListingBytes).listFiles(tree);
+    } catch (IOException e) {
+      throw createUnreadable(location, e);
+    }
+  }
+
+  /**
+   * Throws {@code INPUT_NOT_READY} if the input lacks its {@link SuccessMarker}, or if a part among
+   * the first {@code maxEntryCount} directory entries shows the marker to be stale.
+   */
+  public static void requireMarker(
+      String location, long maxEntryCount, Consumer<Path> accessCheck) {
+    Tree tree = Tree.resolveLocation(location, accessCheck);
+    Path path = SuccessMarker.resolvePath(Path.of(location));
+    accessCheck.accept(path);
+    SuccessMarker marker =
+        FileLookup.findAttributes(path)
+            .map(found -> new SuccessMarker(path.toString(), found.lastModifiedTime().toInstant()))
+            .orElseThrow(() -> SuccessMarker.createNotReady(path.toString()));
+    try {
+      if (tree.isSingleFile()) {
+        marker.requireCurrent(
+            describeFile(tree.base()), Files.getLastModifiedTime(tree.base()).toInstant());
+      } else if (maxEntryCount > 0) {
+        tree.scanEntries(
+            InputPattern.createMarkerCheck(tree.base().toString(), tree.glob(), marker),
+            maxEntryCount);
+      }
+    } catch (IOException e) {
+      throw createUnreadable(location, e);
+    }
+  }
+
+  private static Path parsePath(String location, Consumer<Path> accessCheck) {
     try {
       Path path = Path.of(location).toAbsolutePath();
       accessCheck.accept(path);
-      Path base = path;
-      for (Path parent = path.getParent();
-          parent != null && !Files.exists(base);
-          parent = parent.getParent()) {
-        base = parent;
-      }
-      String glob = "";
-      if (!base.equals(path)) {
-        glob =
-            path.subpath(base.getNameCount(), path.getNameCount())
-                + (location.endsWith("/") ? "/" : "");
-      } else if (!Files.isDirectory(path)) {
-        return List.of(describeFile(path));
-      }
-      InputPattern pattern = new InputPattern(base.toString(), glob, maxListingBytes);
-      if (Files.isDirectory(base)) {
-        new LocalInputFiles(pattern, accessCheck).collectFiles(base);
-      }
-      return pattern.getFiles(marker -> Files.exists(Path.of(marker)));
-    } catch (IOException | DirectoryIteratorException | InvalidPathException e) {
-      throw new WinnowException(
-          ErrorCode.INPUT_UNREADABLE, "Cannot list input %s: %s".formatted(location, e), e);
+      return path;
+    } catch (InvalidPathException e) {
+      throw createUnreadable(location, e);
     }
+  }
+
+  private static WinnowException createUnreadable(String location, Exception cause) {
+    return new WinnowException(
+        ErrorCode.INPUT_UNREADABLE, "Cannot list input %s: %s".formatted(location, cause), cause);
   }
 
   /** Returns the current size and version of the regular file at {@code path}. */
   public static InputFile describeFile(Path path) throws IOException {
-    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    return describeFile(path, Files.readAttributes(path, BasicFileAttributes.class));
+  }
+
+  private static InputFile describeFile(Path path, BasicFileAttributes attributes) {
     if (!attributes.isRegularFile()) {
       throw new WinnowException(
           ErrorCode.INPUT_UNREADABLE,
@@ -97,7 +189,7 @@ public final class LocalInputFiles {
     while (!pendingLinks.isEmpty()) {
       Link link = pendingLinks.remove();
       // A dangling link is reported if it is selected as a file.
-      Path realPath = Files.exists(link.path()) ? link.path().toRealPath() : link.path();
+      Path realPath = FileLookup.isPresent(link.path()) ? link.path().toRealPath() : link.path();
       if (!link.realDirectory().startsWith(realPath)) {
         visitEntry(link.path(), realPath, link.state(), true);
       }
@@ -107,13 +199,19 @@ public final class LocalInputFiles {
   private void visitDirectory(Path directory, Path realDirectory, GlobState state)
       throws IOException {
     String directoryName = directory.toString().replaceFirst("/?$", "/");
+    pattern.probeDirectory(tree, directoryName, state);
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
+        if (remainingEntryCount-- <= 0) {
+          return;
+        }
         String name = String.valueOf(entry.getFileName());
         pattern.checkEntry(directoryName, state, name);
         if (state.selectsFile(name) || state.enterDirectory(name).hasSegments()) {
-          accessCheck.accept(entry);
-          if (Files.isSymbolicLink(entry)) {
+          tree.accessCheck().accept(entry);
+          if (FileLookup.findAttributes(entry, LinkOption.NOFOLLOW_LINKS)
+              .filter(BasicFileAttributes::isSymbolicLink)
+              .isPresent()) {
             pendingLinks.add(new Link(entry, realDirectory, state));
           } else {
             visitEntry(entry, realDirectory.resolve(entry.getFileName()), state, false);
@@ -127,14 +225,19 @@ public final class LocalInputFiles {
   private void visitEntry(Path entry, Path realPath, GlobState state, boolean link)
       throws IOException {
     String name = String.valueOf(entry.getFileName());
-    if (Files.isDirectory(entry)) {
+    if (FileLookup.isDirectory(entry)) {
       GlobState nextState = state.enterDirectory(name);
       if (nextState.hasSegments()
           && (!link || visitedTargets.add(new LinkTarget(realPath, nextState)))) {
         visitDirectory(entry, realPath, nextState);
       }
-    } else if (state.selectsFile(name) && listedRealPaths.add(realPath)) {
-      pattern.addFile(describeFile(entry), state.selectsFileByEnding(name));
+    } else if (state.selectsFile(name)
+        && (!pattern.isRecording() || listedRealPaths.add(realPath))) {
+      BasicFileAttributes attributes = Files.readAttributes(entry, BasicFileAttributes.class);
+      pattern.addFile(
+          describeFile(entry, attributes),
+          attributes.lastModifiedTime().toInstant(),
+          state.selectsFileByEnding(name));
     }
   }
 }

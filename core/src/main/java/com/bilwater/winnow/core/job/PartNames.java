@@ -2,10 +2,10 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,12 +54,12 @@ final class PartNames {
     return extension.matches() ? extension.group(1) : "";
   }
 
-  /** Refuses a part that is present both compressed and uncompressed. */
+  /** Refuses a part that is present both compressed and uncompressed, or with two compressions. */
   static void checkNoCompressedCopy(String input, List<InputFile> files) {
-    Set<String> locations = files.stream().map(InputFile::location).collect(Collectors.toSet());
+    Map<String, String> locationsByPart = new HashMap<>();
     for (InputFile file : files) {
-      String original = removeCompressionSuffix(file);
-      if (!original.equals(file.location()) && locations.contains(original)) {
+      String original = locationsByPart.put(removeCompressionSuffix(file), file.location());
+      if (original != null) {
         throw new WinnowException(
             ErrorCode.INPUT_AMBIGUOUS,
             "Input %s has both %s and %s, which may hold the same records. Remove or rename one, or select the parts with a glob"

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.source;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import java.util.List;
@@ -17,6 +18,29 @@ public interface InputStore extends ByteSourceOpener {
    */
   List<InputFile> listFiles(String location, long maxListingBytes);
 
-  /** Throws {@code INPUT_NOT_READY} unless the input has its {@link SuccessMarker}. */
-  void requireMarker(String location);
+  /**
+   * As {@link #listFiles(String, long)}. With {@code markerRequired}, the marker must exist both
+   * before and after the listing, because an export that starts again removes it first.
+   */
+  default List<InputFile> listFiles(String location, long maxListingBytes, boolean markerRequired) {
+    if (!markerRequired) {
+      return listFiles(location, maxListingBytes);
+    }
+    requireMarker(location, 0);
+    List<InputFile> files;
+    try {
+      files = listFiles(location, maxListingBytes);
+    } catch (WinnowException failure) {
+      requireMarker(location, 0);
+      throw failure;
+    }
+    requireMarker(location, Long.MAX_VALUE);
+    return files;
+  }
+
+  /**
+   * Throws {@code INPUT_NOT_READY} if the input lacks its {@link SuccessMarker}, or if a part among
+   * about the first {@code maxEntryCount} entries shows the marker to be stale.
+   */
+  void requireMarker(String location, long maxEntryCount);
 }

@@ -62,8 +62,9 @@ public final class InputStores implements InputStore {
   }
 
   @Override
-  public void requireMarker(String location) {
-    getStore(location).requireMarker(location.replaceFirst("^" + WorkerPartMode.SCHEME, ""));
+  public void requireMarker(String location, long maxEntryCount) {
+    getStore(location)
+        .requireMarker(location.replaceFirst("^" + WorkerPartMode.SCHEME, ""), maxEntryCount);
   }
 
   @Override

@@ -4,13 +4,10 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
-import com.bilwater.winnow.core.job.SuccessMarker;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -45,21 +42,8 @@ public final class LocalInputStore implements InputStore {
   }
 
   @Override
-  public void requireMarker(String location) {
-    try {
-      resolveAllowedPath(Path.of(location));
-      Path marker = SuccessMarker.resolvePath(Path.of(location));
-      resolveAllowedPath(marker);
-      // Files.exists would hide that the directory is unreadable.
-      Files.readAttributes(marker, BasicFileAttributes.class);
-    } catch (NoSuchFileException e) {
-      throw SuccessMarker.createNotReady(String.valueOf(e.getFile()));
-    } catch (IOException | InvalidPathException e) {
-      throw new WinnowException(
-          ErrorCode.INPUT_UNREADABLE,
-          "Cannot look for the marker of %s: %s".formatted(location, e),
-          e);
-    }
+  public void requireMarker(String location, long maxEntryCount) {
+    LocalInputFiles.requireMarker(location, maxEntryCount, this::resolveAllowedPath);
   }
 
   @Override

@@ -6,12 +6,15 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.InputTree;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +22,9 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The objects at {@code s3://BUCKET/KEY} locations under the input roots. */
 final class S3InputStore implements InputStore {
@@ -43,52 +49,91 @@ final class S3InputStore implements InputStore {
     Optional<InputFile> object =
         name.key().isEmpty() || location.endsWith("/")
             ? Optional.empty()
-            : findObject(client, location);
+            : ignoreDenial(() -> findObject(client, location)).map(ListedObject::file);
     // An empty object may be the marker of a directory with the same name.
     if (object.isPresent() && object.get().sizeBytes() > 0) {
       return List.of(object.get());
     }
-    String base = findBaseDirectory(client, location);
-    String glob = location.substring(Math.min(base.length(), location.length()));
-    InputPattern pattern = new InputPattern(base, glob, maxListingBytes);
-    String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
-    if (!prefix.equals(base)) {
-      findFirstObject(client, base + InputPattern.TEMPORARY_NAME + "/")
-          .ifPresent(pattern::addObject);
-    }
-    String continuationToken = "";
-    for (int page = 0; page == 0 || !continuationToken.isEmpty(); page++) {
-      if (page == MAX_PAGE_COUNT) {
-        throw InputErrors.createLimitExceeded(
-            location,
-            "more than %d objects have this prefix; pass a longer prefix"
-                .formatted(MAX_PAGE_COUNT * KEYS_PER_PAGE));
+    Tree tree = new Tree(client, location);
+    try {
+      return new InputPattern(tree.base, tree.glob, maxListingBytes).listFiles(tree);
+    } catch (WinnowException e) {
+      if (object.isEmpty() || e.getCode() != ErrorCode.INPUT_NOT_FOUND) {
+        throw e;
       }
-      Listing listing =
-          listPage(client, S3Location.parseLocation(prefix), KEYS_PER_PAGE, continuationToken);
-      listing.objects().forEach(pattern::addObject);
-      continuationToken = listing.continuationToken();
+      return List.of(object.get());
     }
-    return object.isPresent() && !pattern.hasFiles()
-        ? List.of(object.get())
-        : pattern.getFiles(marker -> findObject(client, marker).isPresent());
   }
 
   @Override
-  public void requireMarker(String location) {
+  public void requireMarker(String location, long maxEntryCount) {
     S3Location name = parseAllowedLocation(location);
     S3Client client = createClient(name);
-    boolean singleObject =
-        !name.key().isEmpty()
-            && findObject(client, location).filter(object -> object.sizeBytes() > 0).isPresent();
-    String marker =
-        (singleObject
-                ? location.substring(0, location.lastIndexOf('/') + 1)
-                : findBaseDirectory(client, location))
-            + SuccessMarker.NAME;
-    if (listPage(client, parseAllowedLocation(marker), 1, "").objects().stream()
-        .noneMatch(object -> object.location().equals(marker))) {
-      throw SuccessMarker.createNotReady(marker);
+    Optional<ListedObject> singleObject =
+        name.key().isEmpty()
+            ? Optional.empty()
+            : ignoreDenial(() -> findObject(client, location))
+                .filter(object -> object.file().sizeBytes() > 0);
+    if (singleObject.isPresent()) {
+      fetchMarker(client, location.substring(0, location.lastIndexOf('/') + 1))
+          .requireCurrent(singleObject.get().file(), singleObject.get().modificationTime());
+    } else {
+      Tree tree = new Tree(client, location);
+      SuccessMarker marker = fetchMarker(client, tree.base);
+      if (maxEntryCount > 0) {
+        tree.scanEntries(
+            InputPattern.createMarkerCheck(tree.base, tree.glob, marker), maxEntryCount);
+      }
+    }
+  }
+
+  private SuccessMarker fetchMarker(S3Client client, String directory) {
+    String location = directory + SuccessMarker.NAME;
+    parseAllowedLocation(location);
+    return findObject(client, location)
+        .map(object -> new SuccessMarker(location, object.modificationTime()))
+        .orElseThrow(() -> SuccessMarker.createNotReady(location));
+  }
+
+  /** A location, as its longest literal directory and the glob that follows it. */
+  private final class Tree implements InputTree {
+    private final S3Client client;
+    private final String base;
+    private final String glob;
+
+    Tree(S3Client client, String location) {
+      this.client = client;
+      base = findBaseDirectory(client, location);
+      glob = location.substring(Math.min(base.length(), location.length()));
+    }
+
+    @Override
+    public void scanEntries(InputPattern pattern) {
+      scanEntries(pattern, Long.MAX_VALUE);
+    }
+
+    void scanEntries(InputPattern pattern, long maxEntryCount) {
+      listPages(client, base + GLOB_CHARACTER.split(glob, 2)[0], KEYS_PER_PAGE)
+          .limit(Math.ceilDiv(maxEntryCount, KEYS_PER_PAGE))
+          .flatMap(page -> page.objects().stream())
+          .forEach(object -> pattern.addObject(object.file(), object.modificationTime()));
+    }
+
+    @Override
+    public boolean hasFile(String location) {
+      return findObject(client, location).isPresent();
+    }
+
+    @Override
+    public boolean hasSubdirectory(String directory, String name) {
+      Supplier<Optional<ListedObject>> lookup =
+          () -> findFirstObject(client, directory + name + "/");
+      return (directory.startsWith(base) ? lookup.get() : ignoreDenial(lookup)).isPresent();
+    }
+
+    @Override
+    public boolean isAccessible(String directory) {
+      return isAllowed(directory);
     }
   }
 
@@ -96,9 +141,10 @@ final class S3InputStore implements InputStore {
   private String findBaseDirectory(S3Client client, String location) {
     String directory = location.endsWith("/") ? location : location + "/";
     while (GLOB_CHARACTER.matcher(directory).find()) {
+      String prefix = directory;
       String parent =
           directory.substring(0, directory.lastIndexOf('/', directory.length() - 2) + 1);
-      if (!isAllowed(parent) || findFirstObject(client, directory).isPresent()) {
+      if (!isAllowed(parent) || ignoreDenial(() -> findFirstObject(client, prefix)).isPresent()) {
         break;
       }
       directory = parent;
@@ -107,19 +153,24 @@ final class S3InputStore implements InputStore {
   }
 
   /** An object sorts first among the keys that start with its key. */
-  private static Optional<InputFile> findObject(S3Client client, String location) {
-    return findFirstObject(client, location).filter(object -> object.location().equals(location));
+  private static Optional<ListedObject> findObject(S3Client client, String location) {
+    return findFirstObject(client, location)
+        .filter(object -> object.file().location().equals(location));
   }
 
-  private static Optional<InputFile> findFirstObject(S3Client client, String prefix) {
+  private static Optional<ListedObject> findFirstObject(S3Client client, String prefix) {
     S3Location name = S3Location.parseLocation(prefix);
     if (name.key().getBytes(StandardCharsets.UTF_8).length > S3Location.MAX_KEY_BYTES) {
       return Optional.empty();
     }
+    return listPages(client, prefix, 1).flatMap(page -> page.objects().stream()).findFirst();
+  }
+
+  /** For lookups outside the input's directory, because a policy may allow only that directory. */
+  private static Optional<ListedObject> ignoreDenial(Supplier<Optional<ListedObject>> lookup) {
     try {
-      return listPage(client, name, 1, "").objects().stream().findFirst();
+      return lookup.get();
     } catch (WinnowException e) {
-      // A policy may allow only the prefix of the main listing.
       if (e.getCode() == ErrorCode.INPUT_NOT_ALLOWED) {
         return Optional.empty();
       }
@@ -127,8 +178,33 @@ final class S3InputStore implements InputStore {
     }
   }
 
-  /** One page of ListObjectsV2. The last has an empty token. */
-  private record Listing(List<InputFile> objects, String continuationToken) {}
+  private record ListedObject(InputFile file, Instant modificationTime) {}
+
+  /** One page of ListObjectsV2. The last has an empty token; any page may be short or empty. */
+  private record Listing(List<ListedObject> objects, String continuationToken) {}
+
+  /** Returns the pages of {@code prefix}. Those after the first are requested when consumed. */
+  private static Stream<Listing> listPages(S3Client client, String prefix, int keysPerPage) {
+    S3Location name = S3Location.parseLocation(prefix);
+    AtomicInteger pageCount = new AtomicInteger();
+    return Stream.iterate(
+            Optional.of(listPage(client, name, keysPerPage, "")),
+            Optional::isPresent,
+            previous -> {
+              String token = previous.orElseThrow().continuationToken();
+              if (token.isEmpty()) {
+                return Optional.empty();
+              }
+              if (pageCount.incrementAndGet() == MAX_PAGE_COUNT) {
+                throw InputErrors.createLimitExceeded(
+                    prefix,
+                    "more than %d objects have this prefix; pass a longer prefix"
+                        .formatted(MAX_PAGE_COUNT * KEYS_PER_PAGE));
+              }
+              return Optional.of(listPage(client, name, keysPerPage, token));
+            })
+        .map(Optional::orElseThrow);
+  }
 
   private static Listing listPage(
       S3Client client, S3Location prefix, int maxKeyCount, String continuationToken) {
@@ -160,20 +236,28 @@ final class S3InputStore implements InputStore {
   private static Listing parseListing(String bucket, byte[] body) throws IOException {
     try {
       XmlElement result = XmlElement.parse(new String(body, StandardCharsets.UTF_8), false);
-      List<InputFile> objects = new ArrayList<>();
+      List<ListedObject> objects = new ArrayList<>();
       for (XmlElement entry : result.childrenWithName("Contents")) {
         objects.add(
-            new InputFile(
-                new S3Location(bucket, entry.content("Key")).formatLocation(),
-                Long.parseLong(entry.content("Size")),
-                entry.content("ETag")));
+            new ListedObject(
+                new InputFile(
+                    new S3Location(bucket, entry.content("Key")).formatLocation(),
+                    Long.parseLong(entry.content("Size")),
+                    entry.content("ETag")),
+                entry.childrenWithName("LastModified").stream()
+                    .findFirst()
+                    .map(time -> Instant.parse(time.content()))
+                    .orElse(Instant.EPOCH)));
       }
       return new Listing(
           objects,
           Boolean.parseBoolean(result.content("IsTruncated"))
               ? result.content("NextContinuationToken")
               : "");
-    } catch (XmlParseException | NoSuchElementException | IllegalArgumentException e) {
+    } catch (XmlParseException
+        | NoSuchElementException
+        | IllegalArgumentException
+        | DateTimeParseException e) {
       throw new IOException("the listing is truncated or malformed: " + e.getMessage(), e);
     }
   }

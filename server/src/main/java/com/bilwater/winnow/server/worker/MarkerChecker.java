@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.worker;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -8,6 +10,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Answers the leader's repeated checks. A hung mount occupies one thread per job. */
 final class MarkerChecker {
+  /** Keeps a check short. The driver's listing compares the marker with every part. */
+  private static final int MAX_CHECKED_ENTRIES = 1000;
+
   private final InputStore inputs;
   private final Set<Long> pendingJobIds = ConcurrentHashMap.newKeySet();
 
@@ -20,10 +25,22 @@ final class MarkerChecker {
       return new Message.Unreachable(true);
     }
     try {
-      inputs.requireMarker(request.location());
+      inputs.requireMarker(request.location(), 0);
+      requireCurrentMarker(request.location());
       return new Message.Ack();
     } finally {
       pendingJobIds.remove(request.jobId());
+    }
+  }
+
+  private void requireCurrentMarker(String location) {
+    try {
+      inputs.requireMarker(location, MAX_CHECKED_ENTRIES);
+    } catch (WinnowException failure) {
+      // The driver's listing reports any other failure, without waiting for the job's deadline.
+      if (failure.getCode() == ErrorCode.INPUT_NOT_READY) {
+        throw failure;
+      }
     }
   }
 }

@@ -14,11 +14,11 @@ record PartLister(InputStore inputs) {
   private static final int MAX_FILE_COUNT = 64;
 
   TaskMessage.PartList listParts(TaskMessage.ListParts request) {
-    if (request.markerRequired()) {
-      inputs.requireMarker(request.path());
-    }
+
     try {
-      List<InputFile> files = inputs.listFiles(request.path(), InputPattern.SMALL_LISTING_BYTES);
+      List<InputFile> files =
+          inputs.listFiles(
+              request.path(), InputPattern.SMALL_LISTING_BYTES, request.markerRequired());
       if (files.size() > MAX_FILE_COUNT) {
         throw new WinnowException(
             ErrorCode.INPUT_LIMIT_EXCEEDED,

@@ -88,6 +88,14 @@ final class SimulatedInput {
     parts.put(part.file().location(), new Part(part.file(), part.byteOffset(), addresses));
   }
 
+  /** Appends a file named {@code fileLocation} with the content of the first part. */
+  void addCopy(String fileLocation, List<String> addresses) {
+    InputFile file = parts.values().iterator().next().file();
+    parts.put(
+        fileLocation,
+        new Part(new InputFile(fileLocation, file.sizeBytes(), file.version()), 0, addresses));
+  }
+
   long getUploadBytes() {
     return location == Location.CLIENT ? rows.recordCount() * rowBytes : 0;
   }

@@ -216,14 +216,13 @@ public final class SourceLoader {
       new UnlistedWorkerMonitor(context, scheduler, lineage, locator.getSkippedWorkers())
           .scheduleCheck();
     }
+    // The layout must not depend on the holders, so the task reads other workers' parts too.
     // Parts without rows say nothing about the column types, so the largest part is included.
     SourcePart largest = found.getLargestPart();
     List<SourcePart> parts =
         Stream.concat(
                 found.parts().stream()
-                    .filter(
-                        part ->
-                            part.file().sizeBytes() > 0 && part.holders().equals(largest.holders()))
+                    .filter(part -> part.file().sizeBytes() > 0)
                     .limit(MAX_INSPECTED_FILES),
                 Stream.of(largest))
             .distinct()
@@ -234,7 +233,7 @@ public final class SourceLoader {
     stage.tasks.add(
         new SourceTask(
             stage,
-            describeSource(List.of(new SourceSet.FileRange(largest, 0, 0)), 0),
+            describeSource(List.of(new SourceSet.FileRange(parts.getFirst(), 0, 0)), 0),
             worker ->
                 new TaskWork.InspectInput(
                     parts.stream()

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
@@ -111,6 +112,12 @@ final class WorkerPartListing {
               + (skippedWorkers.isEmpty() ? "" : ", but " + getSkippedIds() + " did not answer"));
     }
     // A reload is compared with the digest of the accepted records instead.
+    if (purpose != ListingPurpose.RELOAD) {
+      InputPattern.checkMergedFiles(
+          location.substring(WorkerPartMode.SCHEME.length()),
+          sources.getFiles(),
+          sources.distinct());
+    }
     if (mode != WorkerPartMode.COPIES && purpose != ListingPurpose.RELOAD) {
       comparison = new CopyComparison(scheduler, stage, sources);
       stepStartMillis = context.getTimeMillis();

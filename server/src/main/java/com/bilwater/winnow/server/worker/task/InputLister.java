@@ -35,13 +35,11 @@ final class InputLister {
 
   /** Returns an encoded {@link FileListing}. An interrupt ends the wait for a permit. */
   byte[] listInput(TaskWork.ListInput work) {
-    if (work.markerRequired()) {
-      store.requireMarker(work.location());
-    }
+
     long smallBytes = Math.min(work.maxListingBytes(), InputPattern.SMALL_LISTING_BYTES);
     try {
       // Without a permit, so that a store that hangs does not block the listings of other stores.
-      return encodeListing(work.location(), smallBytes);
+      return encodeListing(work, smallBytes);
     } catch (WinnowException failure) {
       if (failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED
           || smallBytes == work.maxListingBytes()) {
@@ -57,7 +55,7 @@ final class InputLister {
     ThreadStateProbe probe = new ThreadStateProbe();
     Thread watchdog = Thread.startVirtualThread(() -> releasePermitOnStall(probe));
     try {
-      return encodeListing(work.location(), work.maxListingBytes());
+      return encodeListing(work, work.maxListingBytes());
     } finally {
       watchdog.interrupt();
     }
@@ -78,8 +76,10 @@ final class InputLister {
     }
   }
 
-  private byte[] encodeListing(String location, long maxListingBytes) {
+  private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
     return RecordCodec.encode(
-        FileListing.class, FileListing.compressFiles(store.listFiles(location, maxListingBytes)));
+        FileListing.class,
+        FileListing.compressFiles(
+            store.listFiles(work.location(), maxListingBytes, work.markerRequired())));
   }
 }

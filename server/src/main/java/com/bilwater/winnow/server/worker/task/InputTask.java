@@ -38,7 +38,7 @@ final class InputTask {
   private final InputReader reader;
 
   /** The files that are being read, by location. */
-  private final Map<String, TaskWork.SourceFile> sourcesByLocation = new HashMap<>();
+  private final Map<InputFile, TaskWork.SourceFile> sourcesByFile = new HashMap<>();
 
   private @Nullable MemorySegment uploadBuffer;
 
@@ -168,13 +168,13 @@ final class InputTask {
   }
 
   private InputFile registerFile(TaskWork.SourceFile source) {
-    sourcesByLocation.put(source.file().location(), source);
+    sourcesByFile.put(source.file(), source);
     return source.file();
   }
 
   private ByteSource openFile(InputFile file) throws IOException {
     context.checkCancellation();
-    TaskWork.SourceFile source = Objects.requireNonNull(sourcesByLocation.get(file.location()));
+    TaskWork.SourceFile source = Objects.requireNonNull(sourcesByFile.get(file));
     if (source.remoteCopies() != null) {
       return new RemotePartSource(file, source.remoteCopies(), splitEndByte, client);
     }

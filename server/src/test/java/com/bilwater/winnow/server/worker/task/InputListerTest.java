@@ -105,7 +105,7 @@ class InputListerTest {
   /** A location that starts with "large" exceeds the small limit, and its full listing blocks. */
   private final class BlockingStore implements InputStore {
     @Override
-    public void requireMarker(String location) {}
+    public void requireMarker(String location, long maxEntryCount) {}
 
     @Override
     public List<InputFile> listFiles(String location, long maxListingBytes) {

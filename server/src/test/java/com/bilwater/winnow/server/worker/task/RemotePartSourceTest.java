@@ -117,7 +117,7 @@ class RemotePartSourceTest {
     }
 
     @Override
-    public void requireMarker(String location) {
+    public void requireMarker(String location, long maxEntryCount) {
       throw new AssertionError("A read required the marker of " + location);
     }
 

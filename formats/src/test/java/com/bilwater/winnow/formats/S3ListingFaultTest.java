@@ -1,0 +1,129 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lists an unfinished export from a scripted ListObjectsV2 server on loopback. */
+class S3ListingFaultTest {
+  private static final String TEMPORARY_KEY = "pings/_temporary/0/part-1";
+
+  private final Map<String, Instant> timesByKey = new ConcurrentSkipListMap<>();
+  private volatile boolean emptyFirstPages;
+  private volatile boolean commitAfterListing;
+  private volatile String deniedPrefix = "none";
+  private HttpServer server;
+  private InputStore store;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    timesByKey.put("pings/part-0", Instant.EPOCH);
+    timesByKey.put(TEMPORARY_KEY, Instant.EPOCH);
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::sendListing);
+    server.start();
+    store =
+        InputStores.createUnrestricted(
+            Map.of(
+                "AWS_ENDPOINT_URL", "http://127.0.0.1:" + server.getAddress().getPort(),
+                "AWS_ACCESS_KEY_ID", "test-key",
+                "AWS_SECRET_ACCESS_KEY", "test-secret"));
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pings", "p*/part-*"})
+  void neverReturnsTheListingFromBeforeACommit(String key) {
+    commitAfterListing = true;
+    try {
+      assertThat(store.listFiles("s3://bucket/" + key)).hasSize(2);
+    } catch (WinnowException refusal) {
+      assertThat(refusal.getCode()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+      assertThat(timesByKey).containsKey(TEMPORARY_KEY);
+    }
+  }
+
+  @Test
+  void followsEmptyTruncatedPages() {
+    emptyFirstPages = true;
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings/part-*"),
+        ErrorCode.INPUT_INCOMPLETE,
+        "_temporary");
+
+    commitExport();
+    assertThat(store.listFiles("s3://bucket/pings/part-*", Long.MAX_VALUE, true)).hasSize(2);
+    assertThat(store.listFiles("s3://bucket/pings/part-0", Long.MAX_VALUE, true)).hasSize(1);
+  }
+
+  @Test
+  void doesNotTakeADeniedLookupForAFinishedExport() {
+    deniedPrefix = "pings/_temporary/";
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings/part-*"),
+        ErrorCode.INPUT_NOT_ALLOWED,
+        "AccessDenied");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pings", "pings/part-0"})
+  void rejectsTheMarkerOfAnEarlierExport(String key) {
+    commitExport();
+    timesByKey.put("pings/part-0", Instant.EPOCH.plusSeconds(3600));
+    MemoryInput.assertRefused(
+        () -> store.requireMarker("s3://bucket/" + key, 10), ErrorCode.INPUT_NOT_READY, "part-0");
+  }
+
+  private void commitExport() {
+    timesByKey.put("pings/part-1", Instant.EPOCH);
+    timesByKey.remove(TEMPORARY_KEY);
+    timesByKey.put("pings/_SUCCESS", Instant.EPOCH);
+  }
+
+  private void sendListing(HttpExchange exchange) throws IOException {
+    String query = exchange.getRequestURI().getQuery();
+    String prefix = query.replaceFirst(".*prefix=([^&]*).*", "$1");
+    String content =
+        emptyFirstPages && !query.contains("continuation-token")
+            ? "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>"
+            : timesByKey.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(prefix))
+                .map(
+                    entry ->
+                        "<Contents><Key>%s</Key><Size>4</Size><ETag>1</ETag><LastModified>%s</LastModified></Contents>"
+                            .formatted(entry.getKey(), entry.getValue()))
+                .collect(Collectors.joining("", "<IsTruncated>false</IsTruncated>", ""));
+    if (commitAfterListing && content.contains("pings/part-0")) {
+      commitExport();
+    }
+    boolean denied = prefix.equals(deniedPrefix);
+    String body =
+        denied
+            ? "<Error><Code>AccessDenied</Code><Message>Denied</Message></Error>"
+            : "<ListBucketResult>" + content + "</ListBucketResult>";
+    try (exchange) {
+      exchange.sendResponseHeaders(denied ? 403 : 200, body.length());
+      exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The {@code worker://} parts of several holders are treated like those of one directory. */
+class MergedListingTest {
+  private static final JobShape SHAPE = new JobShape(2, 8, 4, 30, false, 8);
+
+  private final EventLoop loop = new EventLoop(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(loop, new SimulatedCluster.Topology(8, 1, 0, 1, 1L << 40));
+  private final SimulatedInput input =
+      new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_001, 2);
+
+  @BeforeEach
+  void separateHolders() {
+    input.setHolders(0, cluster.addresses.subList(0, 1));
+    input.setHolders(1, cluster.addresses.subList(1, 2));
+  }
+
+  @Test
+  void inspectsPartsInNameOrderWhateverTheirHolders() {
+    Set<String> inspectedLocations = new LinkedHashSet<>();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.InspectInput work) {
+            work.files().forEach(source -> inspectedLocations.add(source.file().location()));
+          }
+        };
+
+    assertThat(runJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(inspectedLocations).containsExactly("/input/part-00000", "/input/part-00001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/input/part-00000.gz", "/input/part-00000.bak"})
+  void refusesACopyUnderAnotherNameOnAnotherWorker(String location) {
+    input.addCopy(location, cluster.addresses.subList(2, 3));
+
+    Reason reason = runJob().getReason();
+
+    assertThat(reason.code()).isEqualTo(ErrorCode.INPUT_AMBIGUOUS);
+    assertThat(reason.message()).contains(location);
+  }
+
+  private JobEntry runJob() {
+    cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
+    assertThat(
+            loop.runUntil(
+                () -> cluster.catalog.getJobs().stream().anyMatch(JobEntry::isFinished), 600_000))
+        .isTrue();
+    return cluster.catalog.getJobs().iterator().next();
+  }
+}
