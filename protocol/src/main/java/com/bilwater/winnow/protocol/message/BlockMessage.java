@@ -36,8 +36,9 @@ public sealed interface BlockMessage extends Message {
   /**
    * Deletes blocks, and aborts writes and copies of them that are in progress or arrive late.
    *
-   * @param irreplaceableIds the blocks without another replica. A file of one that could not be
-   *     read is kept, because the error may pass.
+   * @param irreplaceableIds those of {@code blockIds} that the job still needs, and that are not
+   *     proven surplus. The worker keeps a complete or unreadable file of one. The reply is a
+   *     {@link BlockList} of the complete ones, or {@link Message.Ack} if there is none.
    */
   record DeleteBlocks(
       JobLease lease, List<Long> blockIds, List<Long> irreplaceableIds, long sequence)

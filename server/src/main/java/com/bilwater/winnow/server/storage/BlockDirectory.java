@@ -17,6 +17,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -49,6 +51,7 @@ public final class BlockDirectory {
   private final long sharedDeviceId;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong lastFileNumber = new AtomicLong();
+  private final Map<Path, Long> undeletedBytesByFile = new ConcurrentHashMap<>();
 
   /** A complete block file. */
   public record BlockFile(Path path, long jobId, BlockInfo info) {}
@@ -137,13 +140,35 @@ public final class BlockDirectory {
     }
   }
 
-  /** Deletes {@code file} and releases its reservation. */
+  /**
+   * Deletes {@code file} and releases its reservation, or leaves that to {@link #retryDeletions}.
+   */
   void deleteFile(Path file, long reservedBytes) {
+    try {
+      unlinkFile(file, reservedBytes);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}, which will be retried: {}", file, e.toString());
+      undeletedBytesByFile.put(file, reservedBytes);
+    }
+  }
+
+  /** Repeats the deletions that have failed. Only one thread may call it. */
+  void retryDeletions() {
+    undeletedBytesByFile.forEach(
+        (file, reservedBytes) -> {
+          try {
+            unlinkFile(file, reservedBytes);
+            undeletedBytesByFile.remove(file);
+          } catch (IOException e) {
+            LOG.debug("Cannot delete {}", file, e);
+          }
+        });
+  }
+
+  private void unlinkFile(Path file, long reservedBytes) throws IOException {
     try (DiskPermit _ = DiskPermit.acquirePermit()) {
       Files.deleteIfExists(file);
       usedBytes.addAndGet(-reservedBytes);
-    } catch (IOException e) {
-      LOG.warn("Cannot delete {}: {}", file, e.toString());
     }
   }
 

@@ -28,6 +28,7 @@ import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.transport.Body;
 import com.bilwater.winnow.protocol.transport.BodyReader;
+import com.bilwater.winnow.protocol.transport.BodyWriter;
 import com.bilwater.winnow.protocol.transport.Reply;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -99,8 +100,8 @@ final class BlockRequestHandler {
       }
       case DeleteBlocks request -> {
         environment.checkLease(request.lease());
-        store.deleteBlocks(request);
-        yield new Ack();
+        BlockList keptBlocks = store.deleteBlocks(request);
+        yield keptBlocks.blocks().isEmpty() ? new Ack() : keptBlocks;
       }
       case VerifyBlock(long jobId, long blockId) -> {
         verifier.verifyBlock(store.getBlock(new BlockKey(jobId, blockId)));
@@ -132,8 +133,9 @@ final class BlockRequestHandler {
     try {
       PageRange range = block.trailer().selectPages(request);
       long byteCount = range.isWithinLimits(request) ? range.byteCount() : 0;
+      Body pages = Body.ofFile(block.file(), block.trailer().getFileOffset(range), byteCount);
       return new Reply<>(
-          range, Body.ofFile(block.file(), block.trailer().getFileOffset(range), byteCount));
+          range, new PageBody(pages, () -> verifier.verifyRange(storedBlock, range)));
     } catch (RuntimeException e) {
       block.file().close();
       throw e;
@@ -209,6 +211,14 @@ final class BlockRequestHandler {
     if (durable) {
       awaitDisk(key, syncer.syncBlock(block));
     }
+    if (!block.isVerified()) {
+      // The file was rewritten after a failed fsync.
+      try {
+        verifier.verifyBlock(block);
+      } catch (MissingBlockException e) {
+        return null;
+      }
+    }
     return block.equals(store.findBlock(key)) ? block : null;
   }
 
@@ -270,6 +280,29 @@ final class BlockRequestHandler {
   private static void awaitDisk(BlockKey key, Future<?> operation) throws IOException {
     if (!Waits.awaitCompletion(operation, STORE_TIMEOUT)) {
       throw new IOException("Storing %s took over %d s".formatted(key, STORE_TIMEOUT.toSeconds()));
+    }
+  }
+
+  /** A transfer does not tell a read error from a socket error, so a failed one reads the pages. */
+  private record PageBody(Body pages, Runnable verification) implements Body {
+    @Override
+    public long getSizeBytes() {
+      return pages.getSizeBytes();
+    }
+
+    @Override
+    public void writeTo(BodyWriter writer) throws IOException {
+      try {
+        pages.writeTo(writer);
+      } catch (IOException e) {
+        verification.run();
+        throw e;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      pages.close();
     }
   }
 }

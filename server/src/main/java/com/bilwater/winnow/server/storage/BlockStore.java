@@ -7,7 +7,6 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,15 +37,14 @@ final class BlockStore {
   private final StorageEnvironment environment;
   private final Map<Long, JobBlocks> jobs = new HashMap<>();
   private final Set<Long> damagedJobIds = new TreeSet<>();
+  private long damageCount;
 
   private static final class JobBlocks {
     final Map<Long, StoredBlock> blocks = new TreeMap<>();
     final Map<Long, BlockWriter> writers = new HashMap<>();
     final BlockRequestOrder requestOrder = new BlockRequestOrder();
 
-    /**
-     * Not replicas any more. The error may pass, so the files stay for the next start to verify.
-     */
+    /** Not replicas any more. The error may pass, so the files stay and are read again. */
     final Map<Long, StoredBlock> unreadableBlocksByFileNumber = new HashMap<>();
 
     /** The epoch of the last driver that listed the blocks. */
@@ -80,7 +78,49 @@ final class BlockStore {
 
   private synchronized void addUnreadableBlock(StoredBlock block) {
     getJob(block.getKey().jobId()).unreadableBlocksByFileNumber.put(block.getFileNumber(), block);
-    damagedJobIds.add(block.getKey().jobId());
+    reportDamage(block.getKey().jobId());
+  }
+
+  private synchronized void reportDamage(long jobId) {
+    damagedJobIds.add(jobId);
+    damageCount++;
+  }
+
+  /** Returns how often a replica was discarded, or has become readable again. */
+  synchronized long getDamageCount() {
+    return damageCount;
+  }
+
+  synchronized List<StoredBlock> getUnreadableBlocks() {
+    return jobs.values().stream()
+        .flatMap(job -> job.unreadableBlocksByFileNumber.values().stream())
+        .toList();
+  }
+
+  /**
+   * Replaces {@code unreadableBlock} with {@code verifiedBlock}, unless the store has a newer file.
+   */
+  synchronized void restoreBlock(StoredBlock unreadableBlock, StoredBlock verifiedBlock) {
+    BlockKey key = verifiedBlock.getKey();
+    JobBlocks job = jobs.get(key.jobId());
+    if (job != null
+        && !job.blocks.containsKey(key.blockId())
+        && !job.writers.containsKey(key.blockId())
+        && job.unreadableBlocksByFileNumber.remove(
+            unreadableBlock.getFileNumber(), unreadableBlock)) {
+      job.blocks.put(key.blockId(), verifiedBlock);
+      reportDamage(key.jobId());
+    }
+  }
+
+  void deleteUnreadableBlock(StoredBlock block) {
+    synchronized (this) {
+      JobBlocks job = jobs.get(block.getKey().jobId());
+      if (job == null || !job.unreadableBlocksByFileNumber.remove(block.getFileNumber(), block)) {
+        return;
+      }
+    }
+    directory.deleteFile(block);
   }
 
   BlockDirectory getDirectory() {
@@ -100,27 +140,39 @@ final class BlockStore {
     return block;
   }
 
-  /** Opens a block's file. One that is absent, truncated or of another block is discarded. */
+  /**
+   * Opens a block's file. One that is absent, unreadable, truncated or of another block is
+   * discarded.
+   */
   OpenBlock openBlock(StoredBlock block) throws IOException {
     try {
-      FileChannel file;
-      try (DiskPermit _ = DiskPermit.acquirePermit()) {
-        file = FileChannel.open(directory.getFilePath(block));
-      }
-      try {
-        BlockTrailer trailer = BlockTrailer.readFrom(file);
-        if (!trailer.getKey().equals(block.getKey())) {
-          throw new CorruptBlockException("The file holds " + trailer.getKey());
-        }
-        return new OpenBlock(file, trailer);
-      } catch (IOException | RuntimeException e) {
-        file.close();
-        throw e;
-      }
+      return openFile(block);
     } catch (UnreadableBlockException | CorruptBlockException | NoSuchFileException e) {
       throw discardBlock(block, e);
-    } catch (AccessDeniedException e) {
+    } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()
+          || String.valueOf(e.getMessage()).contains("Too many open files")) {
+        throw e;
+      }
       throw discardBlock(block, new UnreadableBlockException(e));
+    }
+  }
+
+  /** Opens a block's file and verifies its trailer, without discarding it on failure. */
+  OpenBlock openFile(StoredBlock block) throws IOException {
+    FileChannel file;
+    try (DiskPermit _ = DiskPermit.acquirePermit()) {
+      file = FileChannel.open(directory.getFilePath(block));
+    }
+    try {
+      BlockTrailer trailer = BlockTrailer.readFrom(file);
+      if (!trailer.getKey().equals(block.getKey())) {
+        throw new CorruptBlockException("The file holds " + trailer.getKey());
+      }
+      return new OpenBlock(file, trailer);
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
     }
   }
 
@@ -146,7 +198,7 @@ final class BlockStore {
       if (job == null || !job.blocks.remove(key.blockId(), block)) {
         return new MissingBlockException(key);
       }
-      damagedJobIds.add(key.jobId());
+      reportDamage(key.jobId());
       if (unreadable) {
         addUnreadableBlock(block);
       }
@@ -224,6 +276,10 @@ final class BlockStore {
       replicas = job.blocks.values().stream().filter(block -> !block.isCacheOnly()).toList();
     }
     staleWriters.forEach(BlockWriter::close);
+    return describeBlocks(replicas);
+  }
+
+  private static BlockMessage.BlockList describeBlocks(List<StoredBlock> replicas) {
     return new BlockMessage.BlockList(
         replicas.stream().map(StoredBlock::getInfo).toList(),
         replicas.stream()
@@ -236,19 +292,31 @@ final class BlockStore {
     getJob(key.jobId()).requestOrder.recordStore(key.blockId(), sequence);
   }
 
-  void deleteBlocks(BlockMessage.DeleteBlocks request) {
+  /** Returns the replicas that are kept because {@code request} lists them as irreplaceable. */
+  BlockMessage.BlockList deleteBlocks(BlockMessage.DeleteBlocks request) {
     JobLease lease = request.lease();
     Set<Long> blockIds = new HashSet<>(request.blockIds());
+    List<StoredBlock> keptBlocks = new ArrayList<>();
     BlockRequestOrder order;
     synchronized (this) {
-      order = getJob(lease.jobId()).requestOrder;
+      JobBlocks job = getJob(lease.jobId());
+      order = job.requestOrder;
+      for (long blockId : request.irreplaceableIds()) {
+        StoredBlock block = job.blocks.get(blockId);
+        if (block != null && !block.isCacheOnly()) {
+          keptBlocks.add(block);
+          blockIds.remove(blockId);
+          order.recordStore(blockId, request.sequence());
+        }
+      }
       order.recordDeletions(blockIds, request.sequence());
     }
     deleteMatching(
         lease,
         blockId -> blockIds.contains(blockId) && order.isDeleted(blockId),
-        request.irreplaceableIds(),
+        Set.copyOf(request.irreplaceableIds()),
         false);
+    return describeBlocks(keptBlocks);
   }
 
   /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */
@@ -256,7 +324,7 @@ final class BlockStore {
     deleteMatching(
         new JobLease(jobId, Integer.MAX_VALUE),
         id -> !retainedBlockIds.contains(id),
-        List.of(),
+        Set.of(),
         true);
   }
 
@@ -299,7 +367,7 @@ final class BlockStore {
   }
 
   private void deleteMatching(
-      JobLease lease, LongPredicate blockIds, List<Long> irreplaceableIds, boolean retiring) {
+      JobLease lease, LongPredicate blockIds, Set<Long> irreplaceableIds, boolean retiring) {
     List<BlockWriter> writers;
     List<StoredBlock> blocks;
     synchronized (this) {
@@ -312,17 +380,13 @@ final class BlockStore {
             ErrorCode.STALE_EPOCH, lease + " is superseded by epoch " + job.listedEpoch);
       }
       writers = removeValues(job.writers, writer -> blockIds.test(writer.getKey().blockId()));
-      blocks =
-          removeValues(
-              job.blocks,
-              block ->
-                  blockIds.test(block.getKey().blockId()) || (retiring && block.isCacheOnly()));
-      blocks.addAll(
-          removeValues(
-              job.unreadableBlocksByFileNumber,
-              block ->
-                  blockIds.test(block.getKey().blockId())
-                      && !irreplaceableIds.contains(block.getKey().blockId())));
+      Predicate<StoredBlock> deletable =
+          block ->
+              blockIds.test(block.getKey().blockId())
+                  && !(irreplaceableIds.contains(block.getKey().blockId())
+                      && block.isPossiblyDurable());
+      blocks = removeValues(job.blocks, deletable.or(block -> retiring && block.isCacheOnly()));
+      blocks.addAll(removeValues(job.unreadableBlocksByFileNumber, deletable));
       if (retiring
           && job.blocks.isEmpty()
           && job.unreadableBlocksByFileNumber.isEmpty()

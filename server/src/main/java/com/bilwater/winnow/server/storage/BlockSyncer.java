@@ -2,9 +2,14 @@ package com.bilwater.winnow.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -31,6 +36,7 @@ final class BlockSyncer implements AutoCloseable {
 
   private final BlockStore store;
   private final BlockDirectory directory;
+  private final FileSync fileSync;
   private final FairExecutor largeFileThreads;
   private final FairExecutor smallFileThreads;
   private final FairExecutor directoryThread = new FairExecutor("directory-sync", 1);
@@ -40,7 +46,14 @@ final class BlockSyncer implements AutoCloseable {
   /** The directory sync that has not started, and so covers every existing file. */
   private @Nullable CompletableFuture<?> queuedDirectorySync;
 
-  BlockSyncer(BlockStore store, int threadCount) {
+  /** The fsync of a file, which a test replaces. */
+  @FunctionalInterface
+  interface FileSync {
+    void syncFile(FileChannel file) throws IOException;
+  }
+
+  BlockSyncer(BlockStore store, int threadCount, FileSync fileSync) {
+    this.fileSync = fileSync;
     this.store = store;
     directory = store.getDirectory();
     largeFileThreads = new FairExecutor("block-sync", threadCount);
@@ -84,17 +97,36 @@ final class BlockSyncer implements AutoCloseable {
       largeFilePermits.acquireUninterruptibly();
     }
     try {
-      file.force(false);
+      if (block.isRewriteRequired()) {
+        rewriteFile(block, file);
+      }
+      fileSync.syncFile(file);
     } catch (IOException e) {
       Waits.checkInterrupt(e);
       // Linux marks pages clean after a failed writeback, so another fsync would falsely succeed.
-      var _ = store.discardBlock(block, e);
+      if (block.isRecovered()) {
+        block.requireRewrite();
+      } else {
+        var _ = store.discardBlock(block, e);
+      }
       throw e;
     } finally {
       if (large) {
         largeFilePermits.release();
       }
     }
+  }
+
+  /** Overwrites the file with its own bytes, so that the next fsync has to write every page. */
+  private void rewriteFile(StoredBlock block, FileChannel source) throws IOException {
+    try (OutputStream target =
+        Files.newOutputStream(directory.getFilePath(block), StandardOpenOption.WRITE)) {
+      // The buffer prevents a kernel copy, which rejects overlapping ranges of one file.
+      OutputStream buffered = new BufferedOutputStream(target);
+      Channels.newInputStream(source.position(0)).transferTo(buffered);
+      buffered.flush();
+    }
+    block.markRewritten();
   }
 
   private synchronized CompletableFuture<?> requestDirectorySync() {

@@ -1,8 +1,10 @@
 package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.transport.BodyReader;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -61,6 +63,57 @@ final class BlockVerifier implements AutoCloseable {
           });
     }
     block.markVerified();
+  }
+
+  /** Discards {@code block} if the pages of {@code range} are unreadable or corrupt. */
+  void verifyRange(StoredBlock block, BlockMessage.PageRange range) {
+    try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
+      store.readBlock(
+          block,
+          (file, trailer) -> {
+            BodyReader pages =
+                new FileRangeReader(file, trailer.getFileOffset(range), range.byteCount());
+            PageStreams.verifyPages(block.getKey(), range.firstRecord(), pages, buffer.segment());
+            return trailer;
+          });
+    } catch (IOException | WinnowException e) {
+      LOG.debug("Cannot verify {}", block.getKey(), e);
+    }
+  }
+
+  /**
+   * Restores the unreadable files that prove intact, and deletes the corrupt or superseded ones.
+   */
+  void retryUnreadableBlocks() {
+    for (StoredBlock block : store.getUnreadableBlocks()) {
+      StoredBlock replacement = store.findBlock(block.getKey());
+      try {
+        if (replacement == null) {
+          store.restoreBlock(block, verifyFile(block));
+        } else if (replacement.isDurable()) {
+          store.deleteUnreadableBlock(block);
+        }
+      } catch (CorruptBlockException e) {
+        store.deleteUnreadableBlock(block);
+      } catch (IOException | WinnowException e) {
+        LOG.debug("{} is still unreadable", block.getKey(), e);
+      }
+    }
+  }
+
+  /** Returns {@code block} as its trailer describes it, which may not have been read before. */
+  private StoredBlock verifyFile(StoredBlock block) throws IOException {
+    BlockKey key = block.getKey();
+    BlockStore.OpenBlock open = store.openFile(block);
+    try (FileChannel file = open.file();
+        BufferPool.Buffer buffer = buffers.acquireBuffer()) {
+      PageStreams.verifyPages(
+          key, 0, new FileRangeReader(file, 0, open.trailer().getPageBytes()), buffer.segment());
+    }
+    StoredBlock verifiedBlock =
+        new StoredBlock(key.jobId(), open.trailer().getInfo(), block.getFileNumber(), false, false);
+    verifiedBlock.markVerified();
+    return verifiedBlock;
   }
 
   @Override

@@ -72,7 +72,7 @@ public final class StorageService implements AutoCloseable {
     peerHealth = new PeerHealth(environment);
     store = new BlockStore(new BlockDirectory(blockDirectory, maxDiskBytes), environment);
     copier = new BlockCopier(store, this::createReplicaClient, threadCount);
-    syncer = new BlockSyncer(store, 2 * threadCount);
+    syncer = new BlockSyncer(store, 2 * threadCount, file -> file.force(false));
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
     replicationEnvironment = new RpcReplicationEnvironment(rpcClient, environment);
@@ -143,8 +143,17 @@ public final class StorageService implements AutoCloseable {
     return store.countReplicas(jobId);
   }
 
+  /**
+   * Finds the files that have disappeared, and retries the reads and deletions that have failed.
+   */
+  public void scanFiles() {
+    discardMissingBlocks();
+    verifier.retryUnreadableBlocks();
+    store.getDirectory().retryDeletions();
+  }
+
   /** Discards the blocks whose file no longer exists, which reports their jobs as damaged. */
-  public void discardMissingBlocks() {
+  private void discardMissingBlocks() {
     for (StoredBlock block : store.getBlocks()) {
       Path file = store.getDirectory().getFilePath(block);
       if (Files.notExists(file)) {
@@ -180,6 +189,11 @@ public final class StorageService implements AutoCloseable {
   /** Returns the jobs that lost a block to corruption, until {@link #clearDamagedJobIds}. */
   public List<Long> getDamagedJobIds() {
     return store.getDamagedJobIds();
+  }
+
+  /** Returns how often the replicas have changed without a request. */
+  public long getDamageCount() {
+    return store.getDamageCount();
   }
 
   public void clearDamagedJobIds(List<Long> jobIds) {

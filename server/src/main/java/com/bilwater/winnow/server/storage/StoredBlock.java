@@ -15,6 +15,7 @@ final class StoredBlock {
   private volatile boolean verified;
   private volatile boolean cacheOnly;
   private volatile boolean evictedAfterScans;
+  private volatile boolean rewriteRequired;
   private @Nullable CompletableFuture<?> sync;
 
   StoredBlock(long jobId, BlockInfo info, long fileNumber, boolean verified, boolean cacheOnly) {
@@ -83,7 +84,29 @@ final class StoredBlock {
     return recovered || sync != null;
   }
 
-  /** Allows another fsync, after one that failed before it reached the file. */
+  /**
+   * Returns whether the file was found at start or after a read error, and so may have been
+   * durable.
+   */
+  boolean isRecovered() {
+    return recovered;
+  }
+
+  /** Returns whether an fsync has failed, so that another one proves nothing by itself. */
+  boolean isRewriteRequired() {
+    return rewriteRequired;
+  }
+
+  void requireRewrite() {
+    rewriteRequired = true;
+  }
+
+  void markRewritten() {
+    verified = false;
+    rewriteRequired = false;
+  }
+
+  /** Allows another fsync after a failed one. */
   synchronized void resetSync() {
     sync = null;
   }

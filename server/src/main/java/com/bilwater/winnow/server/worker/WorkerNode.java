@@ -240,8 +240,7 @@ public final class WorkerNode implements AutoCloseable {
                 .sendTo(call));
     endpoint.start();
     server.start(this::handleRequest);
-    health.start(
-        configuration.dataDirectory(), configuration.memoryBytes(), storage::discardMissingBlocks);
+    health.start(configuration.dataDirectory(), configuration.memoryBytes(), storage::scanFiles);
     if (!Addresses.isLoopback(workerInfo.address())) {
       health.startLossMeter();
     }

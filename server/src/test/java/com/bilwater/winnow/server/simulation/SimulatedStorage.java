@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.server.storage.BlockRequestOrder;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,9 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The model of a worker's block service. Reads check reachability instead of sending messages. */
@@ -46,13 +45,20 @@ final class SimulatedStorage {
       case BlockMessage.DeleteBlocks delete -> {
         SimulatedJob job = checkLease(delete.lease());
         BlockRequestOrder order = getRequestOrder(job);
-        order.recordDeletions(delete.blockIds(), delete.sequence());
-        delete.blockIds().stream()
+        BlockMessage.BlockList keptBlocks =
+            describeBlocks(delete.irreplaceableIds().stream().map(job.blocks::get).toList());
+        List<Long> deletedIds = new ArrayList<>(delete.blockIds());
+        for (BlockInfo kept : keptBlocks.blocks()) {
+          deletedIds.remove(Long.valueOf(kept.blockId()));
+          order.recordStore(kept.blockId(), delete.sequence());
+        }
+        order.recordDeletions(deletedIds, delete.sequence());
+        deletedIds.stream()
             .filter(order::isDeleted)
             .map(job.blocks::get)
             .filter(Objects::nonNull)
             .forEach(disk::deleteReplica);
-        onReply.accept(new Message.Ack());
+        onReply.accept(keptBlocks.blocks().isEmpty() ? new Message.Ack() : keptBlocks);
       }
       case BlockMessage.WritePages write -> writeBlock(write.lease(), write.blockId(), onReply);
       case BlockMessage.PutRawBlock put -> {
@@ -98,18 +104,22 @@ final class SimulatedStorage {
     disk.listBlocks(replica -> !replica.complete && replica.writerEpoch < lease.epoch()).stream()
         .filter(block -> block.job.equals(job))
         .forEach(disk::removeReplica);
-    return new BlockMessage.BlockList(
-        listJobBlocks(job, replica -> replica.complete).toList(),
-        listJobBlocks(job, replica -> replica.complete && replica.durable)
-            .map(BlockInfo::blockId)
-            .collect(Collectors.toCollection(TreeSet::new)));
+    return describeBlocks(
+        disk.listBlocks(_ -> true).stream().filter(block -> block.job.equals(job)).toList());
   }
 
-  private Stream<BlockInfo> listJobBlocks(
-      SimulatedJob job, Predicate<SimulatedBlock.Replica> filter) {
-    return disk.listBlocks(filter).stream()
-        .filter(block -> block.job.equals(job))
-        .map(block -> block.info);
+  /** Lists those of {@code blocks} that are complete on this disk. */
+  private BlockMessage.BlockList describeBlocks(List<SimulatedBlock> blocks) {
+    List<SimulatedBlock> completeBlocks =
+        blocks.stream()
+            .filter(block -> block.replicas.containsKey(disk) && block.replicas.get(disk).complete)
+            .toList();
+    return new BlockMessage.BlockList(
+        completeBlocks.stream().map(block -> block.info).toList(),
+        completeBlocks.stream()
+            .filter(block -> block.replicas.get(disk).durable)
+            .map(block -> block.info.blockId())
+            .collect(Collectors.toCollection(TreeSet::new)));
   }
 
   /** Writes a replica without fsync. The write fails if the replica is deleted before its end. */

@@ -371,7 +371,7 @@ final class ResultRepair {
     private void storeReplica(Holder holder, List<Holder> sources) {
       List<String> addresses = sources.stream().map(source -> source.info.address()).toList();
       // The replica counts against the cap from now on.
-      holder.blocksById.put(block.blockId(), block);
+      boolean copying = holder.blocksById.put(block.blockId(), block) == null;
       callHolder(
           holder,
           new BlockMessage.StoreBlock(lease, block.blockId(), addresses, true, ++lastSequence),
@@ -380,7 +380,9 @@ final class ResultRepair {
               applyStoreOutcome(holder, sources, outcome);
             } else if (reply instanceof Message.Failure) {
               holder.rejectingCopies = true;
-              holder.blocksById.remove(block.blockId());
+              if (copying) {
+                holder.blocksById.remove(block.blockId());
+              }
             } else {
               holder.failed = true;
             }

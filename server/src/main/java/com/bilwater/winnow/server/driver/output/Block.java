@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.output;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,9 +77,14 @@ public final class Block {
     return info.recordCount() == 0 && info.byteCount() > 0;
   }
 
-  /** Returns whether the block is needed, cannot be recomputed, and has no confirmed replica. */
-  boolean isIrreplaceable() {
-    return durable && !retired && countConfirmedMachines() == 0;
+  /** Returns whether the worker must keep {@code replica}, which is being deleted, if it has it. */
+  boolean isIrreplaceable(Replica replica) {
+    return complete
+        && !retired
+        && (!replica.surplus
+            || (durable
+                && countConfirmedMachines()
+                    < Math.min(targetReplicaCount, ReplicaCounts.MIN_DURABLE_REPLICAS)));
   }
 
   /** Lowers the block's replication, which makes its further replicas surplus. */

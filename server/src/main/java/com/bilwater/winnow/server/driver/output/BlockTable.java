@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,7 +163,15 @@ public final class BlockTable {
     }
   }
 
-  /** Stops using {@code replica}. Its machine stays charged until the deletion is confirmed. */
+  void deleteSurplusReplica(Block block, Replica replica) {
+    replica.surplus = true;
+    deleteReplica(block, replica);
+  }
+
+  /**
+   * Stops using {@code replica}. Its machine stays charged until the deletion is confirmed. If the
+   * block is needed and the worker has it after all, the replica is restored instead.
+   */
   void deleteReplica(Block block, Replica replica) {
     if (replica.state != Replica.State.DELETING) {
       replica.state = Replica.State.DELETING;
@@ -258,23 +267,46 @@ public final class BlockTable {
         new BlockMessage.DeleteBlocks(
             context.lease,
             blockIds,
-            batch.stream().filter(Block::isIrreplaceable).map(Block::getId).toList(),
+            batch.stream()
+                .filter(block -> block.isIrreplaceable(requireNonNull(block.findReplica(worker))))
+                .map(Block::getId)
+                .toList(),
             context.createId());
     context.callWorker(
         worker,
         request,
         DELETE_TIMEOUT_MILLIS,
         reply -> {
-          if (reply instanceof Message.Ack) {
+          if (reply instanceof Message.Ack || reply instanceof BlockMessage.BlockList) {
             deletingWorkers.remove(worker);
             queue.blocks().removeAll(batch);
             queue.reservations().subList(0, revoked.size()).clear();
             revoked.forEach(this::releaseReservation);
             batch.forEach(block -> removeReplica(block, worker));
+            if (reply instanceof BlockMessage.BlockList keptBlocks) {
+              restoreReplicas(worker, batch, keptBlocks);
+            }
           } else {
             context.scheduleAction(DriverContext.TICK_MILLIS, () -> deletingWorkers.remove(worker));
           }
         });
+  }
+
+  private void restoreReplicas(
+      WorkerState worker, Set<Block> batch, BlockMessage.BlockList keptBlocks) {
+    Set<Long> keptIds =
+        keptBlocks.blocks().stream().map(BlockInfo::blockId).collect(Collectors.toSet());
+    for (Block block : batch) {
+      if (keptIds.contains(block.getId())) {
+        addReplica(block, worker, Replica.State.PRESENT).durable =
+            keptBlocks.durableIds().contains(block.getId());
+        changedBlocks.add(block);
+        if (block.retired) {
+          blocks.putIfAbsent(block.getId(), block);
+          retireBlock(block);
+        }
+      }
+    }
   }
 
   private List<Long> listUnplacedIds(Reservation reservation) {

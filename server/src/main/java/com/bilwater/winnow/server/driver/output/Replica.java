@@ -26,6 +26,12 @@ final class Replica {
   /** Whether a copy request has ended without a reply, so that the copy may be complete. */
   boolean replyMissed;
 
+  /** Whether its last fsync failed, so that it is only a source for other replicas. */
+  boolean syncFailed;
+
+  /** Whether it is deleted because enough other replicas exist, and not because it seems lost. */
+  boolean surplus;
+
   Replica(WorkerState worker, State state, long sequence) {
     this.sequence = sequence;
     this.worker = worker;

@@ -181,11 +181,14 @@ public final class Replicator {
     }
   }
 
-  /** Deletes the copies whose reply was missed, once {@code block} has enough other replicas. */
+  /**
+   * Deletes the replicas whose reply was missed or whose fsync failed, once {@code block} has
+   * enough other replicas.
+   */
   private void deleteUnneededCopies(Block block) {
     for (Replica replica : block.replicas) {
-      if (replica.replyMissed
-          && replica.state == Replica.State.WRITING
+      if (((replica.replyMissed && replica.state == Replica.State.WRITING)
+              || (replica.syncFailed && replica.state == Replica.State.PRESENT))
           && !replica.requestPending
           && !needsReplica(block)) {
         surplusDeleter.deleteReplicas(block, List.of(replica));
@@ -216,6 +219,7 @@ public final class Replicator {
           && worker.isRetainingReplicas()
           && worker.isResponsive()) {
         if (!replica.requestPending
+            && !(replica.syncFailed && now < worker.disk.getUnwritableUntilMillis())
             && pendingRequests.getValue(worker).storeCount < 2 * MAX_COPIES_PER_WORKER) {
           sendRequest(block, replica);
         }
@@ -223,7 +227,7 @@ public final class Replicator {
             && now - replica.requestMillis > latency.getHedgeMillis(block.info.byteCount())) {
           worker.disk.recordSlowStore(now);
         }
-        if (worker.isStoringSlowly(now)) {
+        if (replica.syncFailed || worker.isStoringSlowly(now)) {
           slowCount++;
         } else {
           expectedMachines.add(worker.machine);
@@ -319,6 +323,7 @@ public final class Replicator {
           }
           replica.state = Replica.State.PRESENT;
           replica.durable |= request.durable();
+          replica.syncFailed = false;
         }
         return;
       }
@@ -344,10 +349,8 @@ public final class Replicator {
       return;
     }
     // A replica that could not be fsynced may be the last one, so it stays until others exist.
-    boolean replaceable =
-        reply instanceof BlockMessage.StoreOutcome
-            || (reply instanceof Message.Failure && block.countConfirmedMachines() > 0);
-    if (replica.state == Replica.State.WRITING || replaceable) {
+    replica.syncFailed |= reply instanceof Message.Failure;
+    if (replica.state == Replica.State.WRITING || reply instanceof BlockMessage.StoreOutcome) {
       blocks.deleteReplica(block, replica);
     }
   }

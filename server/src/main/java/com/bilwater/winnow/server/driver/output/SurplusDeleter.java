@@ -27,7 +27,7 @@ final class SurplusDeleter {
   /** Deletes nothing if a verification fails or too many are pending; the caller asks again. */
   void deleteReplicas(Block block, List<Replica> surplusReplicas) {
     if (!block.durable) {
-      surplusReplicas.forEach(replica -> blocks.deleteReplica(block, replica));
+      surplusReplicas.forEach(replica -> blocks.deleteSurplusReplica(block, replica));
       return;
     }
     List<Replica> keptReplicas =
@@ -51,7 +51,7 @@ final class SurplusDeleter {
           if (intact
               && block.targetReplicaCount <= targetCount
               && keptReplicas.stream().allMatch(block::isConfirmed)) {
-            surplusReplicas.forEach(replica -> blocks.deleteReplica(block, replica));
+            surplusReplicas.forEach(replica -> blocks.deleteSurplusReplica(block, replica));
           }
         });
   }
