@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "check",
     description =
-        "Read and verify every replica of the retained results, and restore missing ones.")
+        "Verify and repair the results, and wait until every accepted input is replicated.")
 final class ClusterCheckCommand implements Callable<Integer> {
   private static final int POLL_MILLIS = 250;
 
@@ -24,7 +24,7 @@ final class ClusterCheckCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     WinnowClient client = connection.createClient();
     ReplicaCheck check = client.startReplicaCheck();
-    System.err.println("Checking " + check.resultCount() + " results");
+    System.err.println("Checking " + check.resultCount() + " results and unfinished jobs");
     while (check.pendingResultCount() > 0) {
       Thread.sleep(POLL_MILLIS);
       ReplicaCheck progress = client.getReplicaCheck();
@@ -40,7 +40,7 @@ final class ClusterCheckCommand implements Callable<Integer> {
   private static String describeCheck(ReplicaCheck check) {
     StringBuilder text =
         new StringBuilder(
-            "Checked %d results: %d replicas intact, %d absent or corrupt\n"
+            "Checked %d results and unfinished jobs: %d replicas intact, %d absent or corrupt\n"
                 .formatted(
                     check.resultCount(),
                     check.verifiedReplicaCount(),
@@ -56,7 +56,8 @@ final class ClusterCheckCommand implements Callable<Integer> {
               .formatted(String.join(", ", check.lostJobIds())));
     }
     if (check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty()) {
-      text.append("Every result has its full replication");
+      text.append(
+          "Every result has its full replication, and every accepted input is on 2 machines");
     }
     return text.toString();
   }

@@ -56,6 +56,10 @@ public sealed interface CatalogMessage extends Message {
   record RecordUpload(JobLease lease, String tableName, ObjectUpload upload)
       implements DriverRequest {}
 
+  /** Sets the holders of the blocks of an EXPORTING job's result. */
+  record RecordReplicas(JobLease lease, List<ResultManifest.Replicas> blocks)
+      implements DriverRequest {}
+
   /** Moves a job from EXPORTING to SUCCEEDED and ends the lease. */
   record FinishExport(JobLease lease, JobCounters counters) implements DriverRequest {}
 

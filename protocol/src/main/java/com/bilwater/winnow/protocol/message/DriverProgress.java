@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploading whether the client must upload chunks
  * @param underReplicatedBlockCount blocks with too few replicas on workers that are up
  * @param inputBytes the size of the input once this driver has listed it, and otherwise 0
+ * @param replicaReport null until the driver knows the blocks that the job cannot recompute
  */
 public record DriverProgress(
     JobLease lease,
@@ -20,4 +21,12 @@ public record DriverProgress(
     boolean uploading,
     int underReplicatedBlockCount,
     JobCounters counters,
-    long inputBytes) {}
+    long inputBytes,
+    @Nullable ReplicaReport replicaReport) {
+  /**
+   * The replication of the job's committed input and manifests, or of its published result.
+   *
+   * @param fingerprint that of the {@link DiskView} under which the replicas were counted
+   */
+  public record ReplicaReport(long fingerprint, int underReplicatedBlockCount) {}
+}

@@ -65,6 +65,7 @@ public sealed interface MembershipMessage extends Message {
    * What a worker currently uses.
    *
    * @param fileSystemId equal for the workers that share their free disk space, or 0
+   * @param damageCount how often the replicas of this process have changed without a request
    */
   record WorkerUsage(
       int runningTaskCount,
@@ -73,7 +74,8 @@ public sealed interface MembershipMessage extends Message {
       long storedBytes,
       long freeDiskBytes,
       long fileSystemId,
-      String credentialsId) {}
+      String credentialsId,
+      long damageCount) {}
 
   /**
    * The leader's reply. Without a view, its size does not grow with the fleet.
@@ -114,7 +116,8 @@ public sealed interface MembershipMessage extends Message {
       List<String> degradedWorkerIds,
       List<BrokenPath> brokenPaths,
       List<String> idleWorkerIds,
-      int activeJobCount) {}
+      int activeJobCount,
+      DiskView disks) {}
 
   /**
    * The worker fences epochs up to {@code lastEpoch}, cancels their tasks, and deletes every block

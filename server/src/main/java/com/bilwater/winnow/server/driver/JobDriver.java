@@ -107,7 +107,15 @@ public final class JobDriver {
             uploadReported,
             job.storage.replicator.countUnderReplicatedBlocks(),
             job.context.getCounters(),
-            job.context.getInputBytes()));
+            job.context.getInputBytes(),
+            areReferencesKnown() ? job.storage.reporter.getReport() : null));
+  }
+
+  /** Returns whether the block table has every block that earlier drivers have committed. */
+  private boolean areReferencesKnown() {
+    JobAssignment assignment = job.context.assignment;
+    return (assignment.manifests().isEmpty() && assignment.export() == null)
+        || job.storage.inventory.areReferencesKnown();
   }
 
   private void advanceJob() {

@@ -115,6 +115,11 @@ public final class BlockDirectory {
     return new StoredBlock(jobId, info, fileNumber, false, false);
   }
 
+  /** Corrects the usage by the size of a file that was unreadable at start. */
+  void addUsedBytes(long byteCount) {
+    usedBytes.addAndGet(byteCount);
+  }
+
   long allocateFileNumber() {
     return lastFileNumber.incrementAndGet();
   }

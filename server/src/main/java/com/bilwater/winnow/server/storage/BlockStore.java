@@ -109,6 +109,8 @@ final class BlockStore {
         && job.unreadableBlocksByFileNumber.remove(
             unreadableBlock.getFileNumber(), unreadableBlock)) {
       job.blocks.put(key.blockId(), verifiedBlock);
+      directory.addUsedBytes(
+          verifiedBlock.getInfo().byteCount() - unreadableBlock.getInfo().byteCount());
       reportDamage(key.jobId());
     }
   }

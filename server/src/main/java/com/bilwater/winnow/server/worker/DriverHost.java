@@ -161,7 +161,7 @@ final class DriverHost implements AutoCloseable {
       this.assignment = assignment;
       progress =
           new DriverProgress(
-              assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0);
+              assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0, null);
     }
 
     @Override

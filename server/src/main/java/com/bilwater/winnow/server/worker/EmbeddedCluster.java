@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -180,7 +181,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             Objects.equals(heartbeat.membershipVersion(), 0L) ? getWorkers() : List.of();
         var view =
             new MembershipMessage.ViewUpdate(
-                1, changed, List.of(), List.of(), List.of(), List.of(), 0);
+                1, changed, List.of(), List.of(), List.of(), List.of(), 0, DiskView.EMPTY);
         return new MembershipMessage.HeartbeatReply(
             view,
             List.of(),

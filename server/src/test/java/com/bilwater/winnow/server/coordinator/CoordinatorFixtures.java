@@ -86,7 +86,8 @@ public final class CoordinatorFixtures {
         leases.stream()
             .map(
                 lease ->
-                    new DriverProgress(lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0))
+                    new DriverProgress(
+                        lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0, null))
             .toList();
     return new MembershipMessage.Heartbeat(
         worker.id(),
@@ -94,7 +95,7 @@ public final class CoordinatorFixtures {
         membershipVersion,
         true,
         false,
-        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20, 0, ""),
+        new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1 << 20, 0, "", 0),
         drivers,
         List.of(),
         heldJobs,

@@ -35,7 +35,7 @@ final class HostedDriver implements DriverEnvironment {
     this.assignment = assignment;
     progress =
         new DriverProgress(
-            assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0);
+            assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0, null);
   }
 
   boolean isStarted() {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the two holders of a running job's only input block. */
 class InputReplicaTest extends ScriptedScenario {
@@ -41,6 +43,48 @@ class InputReplicaTest extends ScriptedScenario {
     firstHolder.disk.machineId = secondHolder.disk.machineId;
     cluster.restartWorker(firstHolder);
     assertThat(countDurableMachines()).isEqualTo(1);
+
+    loop.advanceTime(5000);
+    assertThat(countDurableMachines()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void rollingReinstallKeepsTheInput(int machineCount) {
+    startJob(machineCount);
+    reinstallWorkers();
+
+    assertThat(block.lostReplicaCount).isGreaterThanOrEqualTo(2);
+    assertThat(countDurableMachines()).isGreaterThanOrEqualTo(2);
+    assertJobSucceeds();
+  }
+
+  @Test
+  void checkListsAJobWhoseInputCannotBeCopied() {
+    startJob(2);
+    faults.destroyWorker(firstHolder);
+
+    assertThat(runCheck().underReplicatedJobIds()).containsExactly("1");
+    assertThat(cluster.coordinator.leader.getFleet().countUnderReplicatedBlocks()).isPositive();
+  }
+
+  @Test
+  void copiesABlockFromAFailingDisk() {
+    startJob(4);
+    WorkerFault.DISK_ERRORS.injectInto(firstHolder.health);
+    block.corruptReplica(firstHolder.disk);
+
+    loop.advanceTime(5000);
+    assertThat(firstHolder.storage.damageCount).isZero();
+    assertThat(countDurableMachines()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void copiesABlockThatItsHolderFindsDamaged(int machineCount) {
+    startJob(machineCount);
+    block.corruptReplica(firstHolder.disk);
+    assertThat(firstHolder.storage.verifyReplica(block)).isFalse();
 
     loop.advanceTime(5000);
     assertThat(countDurableMachines()).isEqualTo(2);

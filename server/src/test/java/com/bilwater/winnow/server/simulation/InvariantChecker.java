@@ -123,6 +123,15 @@ final class InvariantChecker {
           CatalogMessage.RecordListing _,
           CatalogMessage.RecordUpload _,
           CatalogMessage.FinishExport _ -> {}
+      case CatalogMessage.RecordReplicas record ->
+          record
+              .blocks()
+              .forEach(
+                  replicas ->
+                      addEssentialBlock(
+                          "Repair",
+                          job.blocks.get(replicas.block().blockId()),
+                          replicas.workerIds().size()));
       case CatalogMessage.ReplanJob _ -> {
         // The manifests of the discarded rounds are no longer needed.
         before.execution().manifests().stream()

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -11,6 +12,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.leader.ReplicaAudit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -146,6 +148,24 @@ abstract class ScriptedScenario {
                         .filter(attempt -> workType.isInstance(attempt.work()))
                         .map(_ -> sent.target())
                     : Stream.empty());
+  }
+
+  /** Runs what {@code winnow cluster check} does, and returns its final report. */
+  ReplicaCheck runCheck() {
+    ReplicaAudit audit = cluster.coordinator.leader.getAudit();
+    audit.startCheck();
+    waitUntil("the check ends", () -> audit.getProgress().pendingResultCount() == 0);
+    return audit.getProgress();
+  }
+
+  /** Empties and restarts each worker once the check has passed after the previous one. */
+  void reinstallWorkers() {
+    for (SimulatedWorker worker : List.copyOf(cluster.getWorkers())) {
+      worker.killProcess();
+      worker.disk.restoreSnapshot(List.of());
+      cluster.restartWorker(worker);
+      assertEquals(List.of(), runCheck().underReplicatedJobIds());
+    }
   }
 
   void assertJobSucceeds() {

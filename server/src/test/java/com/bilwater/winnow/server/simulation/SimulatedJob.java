@@ -20,7 +20,7 @@ import java.util.Set;
 final class SimulatedJob {
   final JobShape shape;
   final SimulatedInput input;
-  final JobSpec spec;
+  JobSpec spec;
   final long capRecords;
   final Map<Long, SimulatedBlock> blocks = new LinkedHashMap<>();
   final Map<String, Long> heldRecordsByMachine = new HashMap<>();

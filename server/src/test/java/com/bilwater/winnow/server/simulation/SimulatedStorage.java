@@ -27,6 +27,7 @@ final class SimulatedStorage {
   private static final long BYTES_PER_MILLI = 400_000;
 
   final Set<Long> damagedJobIds = new TreeSet<>();
+  long damageCount;
   private final SimulatedWorker worker;
   private final SimulatedCluster cluster;
   private final SimulatedDisk disk;
@@ -196,7 +197,7 @@ final class SimulatedStorage {
   }
 
   /** Returns whether this worker has an intact replica, and discards a corrupt one. */
-  private boolean verifyReplica(@Nullable SimulatedBlock block) {
+  boolean verifyReplica(@Nullable SimulatedBlock block) {
     SimulatedBlock.Replica replica = block == null ? null : block.replicas.get(disk);
     if (replica != null && worker.health.diskFailing) {
       block.corruptReplica(disk);
@@ -204,6 +205,7 @@ final class SimulatedStorage {
     if (replica != null && replica.corrupt) {
       disk.removeReplica(block);
       damagedJobIds.add(block.job.id);
+      damageCount++;
     }
     return replica != null && replica.isIntact();
   }

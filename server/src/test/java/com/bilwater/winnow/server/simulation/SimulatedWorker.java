@@ -199,7 +199,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
             executor.hasFreeSlot(),
             slowdownFactor >= 10,
             new MembershipMessage.WorkerUsage(
-                0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes(), 0, ""),
+                0, 0, 0, disk.getStoredBytes(), disk.getFreeBytes(), 0, "", storage.damageCount),
             reportedDrivers.stream().map(HostedDriver::getProgress).toList(),
             damagedJobIds,
             heldJobs.selectJobs(),

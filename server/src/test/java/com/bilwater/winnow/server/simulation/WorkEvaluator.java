@@ -9,6 +9,8 @@ import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.FileListing;
+import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.nio.ByteBuffer;
@@ -82,8 +84,14 @@ final class WorkEvaluator {
               .computeResult(
                   readRuns(compute.inputs()) + readRuns(compute.broadcast()),
                   compute.inputs().stream().mapToLong(input -> input.run().recordCount()).sum());
-      case TaskWork.WriteObject _ ->
-          throw new IllegalStateException("No simulated job has an output");
+      case TaskWork.WriteObject write ->
+          write.operation() instanceof ObjectOperation.OpenUpload
+              ? TaskResult.createSummary(
+                  ObjectOperation.UploadState.class,
+                  new ObjectOperation.UploadState(new ObjectUpload("id", "tag"), List.of()))
+              : TaskResult.createSummary(
+                  ObjectOperation.PartSummary.class,
+                  new ObjectOperation.PartSummary(0, new byte[0]));
       case TaskWork.DigestTable table ->
           TaskResult.createSummary(
               TaskWork.TableDigest.class,

@@ -117,6 +117,7 @@ final class JobTransitions {
         case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
         case CatalogMessage.RecordUpload record -> recordUpload(job, record);
+        case CatalogMessage.RecordReplicas record -> recordReplicas(job, record);
         case CatalogMessage.FinishExport finish -> finishExport(job, finish, time);
         case CatalogMessage.FailJob fail -> failJob(job, fail, time);
         case CatalogMessage.CommitBatch batch -> applyBatch(job, batch, time);
@@ -320,6 +321,14 @@ final class JobTransitions {
     Map<String, ObjectUpload> uploads = new HashMap<>(export.uploadsByTable());
     uploads.put(record.tableName(), record.upload());
     return resetAttempts(job).withExport(new JobEntry.Export(export.result(), Map.copyOf(uploads)));
+  }
+
+  private static JobEntry recordReplicas(JobEntry job, CatalogMessage.RecordReplicas record) {
+    JobEntry.Export export = requireExport(job);
+    return resetAttempts(job)
+        .withExport(
+            new JobEntry.Export(
+                export.result().withBlocks(record.blocks()), export.uploadsByTable()));
   }
 
   private static JobEntry finishExport(

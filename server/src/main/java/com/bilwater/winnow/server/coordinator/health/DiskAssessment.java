@@ -34,12 +34,13 @@ final class DiskAssessment {
 
   @Nullable Finding assessDisk(ObservedWorker worker, long nowMillis) {
     HealthReport.Disk disk = worker.report.disk();
+    boolean hung = disk.probeMillis() >= MIN_HUNG_MILLIS && isAboveFleet(worker);
+    worker.diskFailing = disk.error() != null || hung;
     if (disk.error() != null) {
       return new Finding("its disk fails: " + disk.error(), Severity.FAILING);
     }
     worker.slowDiskSinceMillis =
         isSlow(worker) ? Math.min(worker.slowDiskSinceMillis, nowMillis) : Long.MAX_VALUE;
-    boolean hung = disk.probeMillis() >= MIN_HUNG_MILLIS && isAboveFleet(worker);
     if (!hung && nowMillis - PERSISTENCE_MILLIS < worker.slowDiskSinceMillis) {
       return null;
     }

@@ -254,6 +254,12 @@ public final class FleetHealth {
     return avoidedWorkerIds;
   }
 
+  /** Returns whether the worker's disk fails or hangs, whether or not it is excluded. */
+  public boolean hasFailingDisk(WorkerInfo info) {
+    ObservedWorker worker = findWorker(info);
+    return worker != null && worker.diskFailing;
+  }
+
   public boolean isDegraded(WorkerInfo info) {
     return isDegradedSince(info, Long.MAX_VALUE);
   }

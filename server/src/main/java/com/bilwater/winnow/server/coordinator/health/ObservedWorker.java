@@ -57,6 +57,9 @@ final class ObservedWorker {
 
   long lossySinceMillis = Long.MAX_VALUE;
 
+  /** Whether its disk fails or hangs, by the last assessment. */
+  boolean diskFailing;
+
   /** Kept until the worker has been healthy for {@link #readmissionDelayMillis}. */
   @Nullable Finding finding;
 

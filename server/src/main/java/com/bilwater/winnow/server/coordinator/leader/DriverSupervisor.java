@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -286,6 +287,21 @@ final class DriverSupervisor {
   @Nullable DriverProgress findProgress(JobEntry job) {
     WorkerProcess host = job.driver().host();
     return host == null ? null : getState(host, job.getLease()).progress;
+  }
+
+  /**
+   * Returns how many of the blocks that an unfinished job cannot recompute lack a replica. The
+   * count is unknown unless the driver has seen the current membership and disk faults.
+   */
+  OptionalInt countUnderReplicatedBlocks(JobEntry job) {
+    if (job.getState() == JobState.LOADING && job.driver().host() == null) {
+      return OptionalInt.of(0);
+    }
+    DriverProgress progress = findProgress(job);
+    DriverProgress.ReplicaReport report = progress == null ? null : progress.replicaReport();
+    return report != null && report.fingerprint() == detector.getDiskView().fingerprint()
+        ? OptionalInt.of(report.underReplicatedBlockCount())
+        : OptionalInt.empty();
   }
 
   boolean isDriverHost(WorkerProcess process) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
@@ -54,6 +55,10 @@ final class FailureDetector {
   /** What this leader has observed of one worker process. */
   private static final class Liveness {
     long heartbeatMillis;
+
+    /** Unlike {@link #heartbeatMillis}, only a heartbeat advances it. */
+    long reportMillis = Long.MIN_VALUE;
+
     long nextProbeMillis = Long.MIN_VALUE;
     long nextHostProbeMillis = Long.MIN_VALUE;
     int failedHostProbeCount;
@@ -65,6 +70,7 @@ final class FailureDetector {
 
   private final WorkerTable workers;
   private final FleetHealth health;
+  private final DiskFaultTable diskFaults;
   private final LeaderEnvironment environment;
   private final RecordAppender appender;
   private final LongSupplier workerTimeoutMillis;
@@ -88,6 +94,7 @@ final class FailureDetector {
       LongSupplier workerTimeoutMillis) {
     this.workers = workers;
     health = new FleetHealth(workers);
+    diskFaults = new DiskFaultTable(workers);
     this.environment = environment;
     this.appender = appender;
     this.workerTimeoutMillis = workerTimeoutMillis;
@@ -106,6 +113,24 @@ final class FailureDetector {
     health.recordReport(
         worker.getInfo(), heartbeat.health(), heartbeat.slow(), liveness.heartbeatMillis);
     liveness.unresponsive = false;
+    liveness.reportMillis = liveness.heartbeatMillis;
+    diskFaults.recordFault(
+        worker.getProcess(),
+        new DiskView.Fault(
+            heartbeat.usage().damageCount(), health.hasFailingDisk(worker.getInfo())));
+  }
+
+  DiskView getDiskView() {
+    return diskFaults.getView();
+  }
+
+  /** Returns the latest time since which every worker that is not down has sent a heartbeat. */
+  long getOldestHeartbeatMillis() {
+    return workers.getEntries().stream()
+        .filter(worker -> !worker.down())
+        .mapToLong(worker -> getLiveness(worker).reportMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   FleetHealth getHealth() {

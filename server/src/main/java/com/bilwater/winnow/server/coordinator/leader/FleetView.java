@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BrokenPath;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
@@ -24,7 +25,7 @@ import java.util.stream.Collectors;
 /** The workers as an operator sees them: the catalog's entries with their liveness and usage. */
 public final class FleetView {
   private static final MembershipMessage.WorkerUsage UNKNOWN_USAGE =
-      new MembershipMessage.WorkerUsage(0, 0, 0, 0, 0, 0, "");
+      new MembershipMessage.WorkerUsage(0, 0, 0, 0, 0, 0, "", 0);
 
   /** Orders "worker-2" before "worker-10". */
   private static final Comparator<WorkerEntry> ID_ORDER =
@@ -100,6 +101,9 @@ public final class FleetView {
       boolean started = !job.isFinished() && !job.isWaitingForInput();
       if (worker.getProcess().equals(job.driver().host())
           || (result != null && result.isHeldBy(worker.getId()))
+          || (result != null
+              && usage.storedBytes() > 0
+              && repairs.mayDependOn(job, worker.getProcess()))
           || (started && job.id() <= worker.drainJobId() && usage.storedBytes() > 0)) {
         return false;
       }
@@ -107,12 +111,21 @@ public final class FleetView {
     return usage.runningTaskCount() + usage.queuedTaskCount() == 0;
   }
 
-  /** Returns the number of blocks, of jobs and results, with too few confirmed replicas. */
+  /**
+   * Returns the number of blocks, of jobs and results, with too few confirmed replicas. An accepted
+   * job whose replication is unknown counts as one block.
+   */
   public long countUnderReplicatedBlocks() {
     long blockCount = repairs.countUnderReplicatedBlocks();
     for (JobEntry job : catalog.getJobs()) {
-      DriverProgress progress = job.isFinished() ? null : supervisor.findProgress(job);
-      blockCount += progress == null ? 0 : progress.underReplicatedBlockCount();
+      if (!job.isFinished()) {
+        DriverProgress progress = supervisor.findProgress(job);
+        int unknownCount = job.getState() == JobState.LOADING ? 0 : 1;
+        blockCount +=
+            Math.max(
+                progress == null ? 0 : progress.underReplicatedBlockCount(),
+                supervisor.countUnderReplicatedBlocks(job).orElse(unknownCount));
+      }
     }
     return blockCount;
   }

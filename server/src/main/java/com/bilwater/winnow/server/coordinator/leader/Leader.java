@@ -61,12 +61,7 @@ public final class Leader {
     DiskQueue diskQueue = new DiskQueue(catalog, appender, detector);
     supervisor =
         new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
-    repairs =
-        new RepairSupervisor(
-            catalog,
-            environment,
-            appender,
-            new ReplicaTargets(catalog.getWorkers(), detector, environment));
+    repairs = new RepairSupervisor(catalog, environment, appender, supervisor, detector);
     expiry = new JobExpiry(catalog, appender);
     inputs = new InputMonitor(catalog, environment, appender);
     requestHandler =

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
@@ -9,7 +10,9 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,9 @@ final class RepairSupervisor {
     /** Workers outside the manifest that may hold replicas. */
     final Set<String> otherHolderIds = new TreeSet<>();
 
+    /** The draining processes whose replicas the last committed repair has considered. */
+    Set<WorkerProcess> listedProcesses = Set.of();
+
     boolean running;
     boolean retryRequired;
     long requestMillis;
@@ -57,21 +63,27 @@ final class RepairSupervisor {
   private final ReplicaAudit audit;
   private final RepairThrottle throttle;
   private final Map<Long, RepairState> statesByJobId = new HashMap<>();
+
+  /** The failed exports that this leader has checked. Their manifests may have missed a loss. */
+  private final Set<Long> failedExportIds = new HashSet<>();
+
   private int runningCount;
   private boolean racksAvailable;
+  private Set<WorkerProcess> drainingProcesses = Set.of();
   private long nextScanMillis = Long.MIN_VALUE;
 
   RepairSupervisor(
       Catalog catalog,
       LeaderEnvironment environment,
       RecordAppender appender,
-      ReplicaTargets targets) {
+      DriverSupervisor drivers,
+      FailureDetector detector) {
     this.catalog = catalog;
     this.environment = environment;
     this.appender = appender;
-    this.targets = targets;
+    targets = new ReplicaTargets(catalog.getWorkers(), detector, environment);
     census = new ReplicaCensus(catalog, targets);
-    audit = new ReplicaAudit(catalog, census, environment);
+    audit = new ReplicaAudit(catalog, census, environment, targets, drivers, detector);
     throttle = new RepairThrottle(catalog);
   }
 
@@ -93,6 +105,18 @@ final class RepairSupervisor {
       }
     }
     return blockCount;
+  }
+
+  /**
+   * Returns whether {@code process} may have a replica that the job's result needs, although the
+   * manifest does not list it.
+   */
+  boolean mayDependOn(JobEntry job, WorkerProcess process) {
+    RepairState state = statesByJobId.get(job.id());
+    return census.isBelowMinimum(job)
+        && (state == null
+            || job.driver().repairRequested()
+            || !state.listedProcesses.contains(process));
   }
 
   /** Compares the replicas that a worker has after its garbage collection with the manifests. */
@@ -142,11 +166,23 @@ final class RepairSupervisor {
                     && nowMillis - MAX_RETRY_DELAY_MILLIS > state.nextRetryMillis);
     int replicaCount = targets.getReachableReplicaCount();
     racksAvailable = targets.canSpanRacks();
+    failedExportIds.removeIf(jobId -> catalog.findJob(jobId) == null);
+    Set<WorkerProcess> previousProcesses = drainingProcesses;
+    drainingProcesses = targets.listDrainingProcesses();
     for (JobEntry job : catalog.getJobs()) {
       StoredResult result = job.getResult();
+      if (result != null && !drainingProcesses.isEmpty() && census.isBelowMinimum(job)) {
+        RepairState state = getState(job.id());
+        state.retryRequired |= !state.listedProcesses.containsAll(drainingProcesses);
+        if (!previousProcesses.containsAll(drainingProcesses)) {
+          state.nextRetryMillis = Long.MIN_VALUE;
+          state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+        }
+      }
       if (result != null
           && job.driver().host() == null
           && (job.getLoss() != null
+              || (job.getState() == JobState.FAILED && failedExportIds.add(job.id()))
               || result.minReplicaCount() < replicaCount
               || (replicaCount == StoredResult.TARGET_REPLICA_COUNT
                   && !result.holderIds().stream().allMatch(targets::isRetaining)))) {
@@ -181,6 +217,7 @@ final class RepairSupervisor {
     state.running = true;
     if (job.driver().repairRequested() || state.endMillis == Long.MIN_VALUE) {
       state.requestMillis = environment.getTimeMillis();
+      state.listedProcesses = Set.of();
       state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
     }
     runningCount++;
@@ -201,6 +238,12 @@ final class RepairSupervisor {
     LOG.info("job={} epoch={} The leader repairs its result", lease.jobId(), lease.epoch());
     Set<String> workerIds = new LinkedHashSet<>(result.holderIds());
     workerIds.addAll(state.otherHolderIds);
+    if (census.isBelowMinimum(catalog.getJob(lease.jobId()))) {
+      targets.listDrainingProcesses().stream()
+          .map(WorkerProcess::workerId)
+          .sorted()
+          .forEach(workerIds::add);
+    }
     state.retryRequired = false;
     boolean audited = audit.isPending(lease.jobId());
     ResultManifest manifest = result.decodeManifest();
@@ -242,6 +285,9 @@ final class RepairSupervisor {
         rejection -> {
           if (rejection == null && unavailableBlock == null) {
             state.otherHolderIds.clear();
+          }
+          if (rejection == null) {
+            state.listedProcesses = outcome.drainingProcesses();
           }
           if (rejection == null && audited) {
             audit.recordOutcome(lease.jobId(), outcome);

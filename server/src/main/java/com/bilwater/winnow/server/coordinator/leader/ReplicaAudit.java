@@ -4,10 +4,13 @@ import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of {@code winnow cluster check}, for which repairs read every replica. It is not
@@ -17,19 +20,35 @@ public final class ReplicaAudit {
   private final Catalog catalog;
   private final ReplicaCensus census;
   private final LeaderEnvironment environment;
+  private final ReplicaTargets targets;
+  private final DriverSupervisor drivers;
+  private final FailureDetector detector;
   private final Set<Long> jobIds = new TreeSet<>();
   private final Set<Long> pendingJobIds = new HashSet<>();
+  private final Map<Long, UnfinishedJobCheck> checksByJobId = new HashMap<>();
   private long checkId;
   private long verifiedReplicaCount;
   private long damagedReplicaCount;
 
-  ReplicaAudit(Catalog catalog, ReplicaCensus census, LeaderEnvironment environment) {
+  ReplicaAudit(
+      Catalog catalog,
+      ReplicaCensus census,
+      LeaderEnvironment environment,
+      ReplicaTargets targets,
+      DriverSupervisor drivers,
+      FailureDetector detector) {
+    this.targets = targets;
+    this.drivers = drivers;
+    this.detector = detector;
     this.catalog = catalog;
     this.census = census;
     this.environment = environment;
   }
 
-  /** Starts a check of every retained result. A check in progress keeps its id and its counts. */
+  /**
+   * Starts a check of every retained result and unfinished job. A check in progress keeps its id
+   * and its counts.
+   */
   public ReplicaCheck startCheck() {
     if (getProgress().pendingResultCount() == 0) {
       checkId = Math.max(checkId + 1, environment.getWallClockMillis());
@@ -37,32 +56,64 @@ public final class ReplicaAudit {
       damagedReplicaCount = 0;
     }
     catalog.getJobs().stream()
-        .filter(job -> job.getResult() != null)
+        .filter(ReplicaAudit::mayHaveBlocks)
         .forEach(job -> jobIds.add(job.id()));
     pendingJobIds.addAll(jobIds);
+    for (long jobId : jobIds) {
+      JobEntry job = catalog.getJob(jobId);
+      if (!job.isFinished()) {
+        checksByJobId.put(
+            jobId, new UnfinishedJobCheck(job, environment, targets, this::countReplica));
+      }
+    }
     return getProgress();
   }
 
   /** Returns the state of the latest check, which has id 0 if this leader has started none. */
   public ReplicaCheck getProgress() {
-    jobIds.removeIf(jobId -> catalog.findJob(jobId) == null);
+    jobIds.removeIf(jobId -> !mayHaveBlocks(catalog.findJob(jobId)));
+    // A job that finishes while it is pending has its result checked by a repair.
+    checksByJobId
+        .keySet()
+        .removeIf(jobId -> !jobIds.contains(jobId) || catalog.getJob(jobId).isFinished());
+    long oldestHeartbeatMillis = detector.getOldestHeartbeatMillis();
     pendingJobIds.retainAll(jobIds);
     List<String> underReplicatedJobIds = new ArrayList<>();
     List<String> lostJobIds = new ArrayList<>();
+    int stalledCount = 0;
     for (long jobId : jobIds) {
       JobEntry job = catalog.getJob(jobId);
-      if (!isPending(jobId) && census.countUnderReplicatedBlocks(job) > 0) {
+      UnfinishedJobCheck check = checksByJobId.get(jobId);
+      if (check != null) {
+        switch (check.updateState(drivers.countUnderReplicatedBlocks(job), oldestHeartbeatMillis)) {
+          case REPLICATED -> pendingJobIds.remove(jobId);
+          case UNDER_REPLICATED -> {
+            underReplicatedJobIds.add(Long.toString(jobId));
+            stalledCount++;
+          }
+          case PENDING -> {}
+        }
+      } else if (!isPending(jobId) && census.countUnderReplicatedBlocks(job) > 0) {
         (job.getLoss() == null ? underReplicatedJobIds : lostJobIds).add(Long.toString(jobId));
       }
     }
     return new ReplicaCheck(
         checkId,
         jobIds.size(),
-        pendingJobIds.size(),
+        pendingJobIds.size() - stalledCount,
         verifiedReplicaCount,
         damagedReplicaCount,
         underReplicatedJobIds,
         lostJobIds);
+  }
+
+  private static boolean mayHaveBlocks(@Nullable JobEntry job) {
+    return job != null && (job.isFinished() ? job.getResult() != null : !job.isWaitingForInput());
+  }
+
+  private void countReplica(boolean intact) {
+    verifiedReplicaCount += intact ? 1 : 0;
+    damagedReplicaCount += intact ? 0 : 1;
   }
 
   boolean isPending(long jobId) {

@@ -4,11 +4,13 @@ import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the replicas in the manifests of published results, and decodes each one rarely. */
 final class ReplicaCensus {
@@ -22,11 +24,12 @@ final class ReplicaCensus {
     /** Parallel to {@link StoredResult#holderIds}. */
     final int[] replicaCounts;
 
-    /** The holders and the replica target from which the next field was computed. */
+    /** The holders and the replica target from which the next fields were computed. */
     List<String> absentHolderIds = List.of();
 
     int fullReplicaCount = -1;
     long underReplicatedBlockCount;
+    long minReplicaCount;
 
     Counts(StoredResult result, ReplicaTargets targets) {
       this.result = result;
@@ -79,29 +82,44 @@ final class ReplicaCensus {
 
   /** Returns the number of blocks with too few replicas on workers that retain them. */
   long countUnderReplicatedBlocks(JobEntry job) {
+    Counts counts = findShortage(job);
+    // The holders of a lost block may be up, and yet not answer.
+    return Math.max(
+        counts == null ? 0 : counts.underReplicatedBlockCount, job.getLoss() == null ? 0 : 1);
+  }
+
+  /** Returns whether the result is lost, or the loss of one more retaining worker could lose it. */
+  boolean isBelowMinimum(JobEntry job) {
+    Counts counts = findShortage(job);
+    return job.getLoss() != null
+        || (counts != null && counts.minReplicaCount < ResultRepair.MIN_REPLICA_COUNT);
+  }
+
+  /**
+   * Returns the current counts, or null if every block has all its replicas on retaining workers.
+   */
+  private @Nullable Counts findShortage(JobEntry job) {
     StoredResult result = Objects.requireNonNull(job.getResult());
     List<String> absentIds =
         result.holderIds().stream().filter(workerId -> !targets.isRetaining(workerId)).toList();
-    if (absentIds.isEmpty()
-        && result.minReplicaCount() >= StoredResult.TARGET_REPLICA_COUNT
-        && job.getLoss() == null) {
-      return 0;
+    if (absentIds.isEmpty() && result.minReplicaCount() >= StoredResult.TARGET_REPLICA_COUNT) {
+      return null;
     }
     Counts counts = getCounts(job);
     int fullReplicaCount = Math.max(1, targets.getFullReplicaCount());
     if (!absentIds.equals(counts.absentHolderIds) || fullReplicaCount != counts.fullReplicaCount) {
       counts.absentHolderIds = absentIds;
       counts.fullReplicaCount = fullReplicaCount;
-      counts.underReplicatedBlockCount =
+      long[] replicaCounts =
           result.decodeManifest().blocks().stream()
-              .filter(
-                  block ->
-                      block.workerIds().stream().filter(targets::isRetaining).count()
-                          < fullReplicaCount)
-              .count();
+              .mapToLong(block -> block.workerIds().stream().filter(targets::isRetaining).count())
+              .toArray();
+      counts.underReplicatedBlockCount =
+          Arrays.stream(replicaCounts).filter(count -> count < fullReplicaCount).count();
+      counts.minReplicaCount =
+          Arrays.stream(replicaCounts).min().orElse(StoredResult.TARGET_REPLICA_COUNT);
     }
-    // The holders of a lost block may be up, and yet not answer.
-    return Math.max(counts.underReplicatedBlockCount, job.getLoss() == null ? 0 : 1);
+    return counts;
   }
 
   void forgetDeletedJobs() {

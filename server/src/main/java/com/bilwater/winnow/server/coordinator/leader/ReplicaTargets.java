@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +57,19 @@ final class ReplicaTargets {
     return worker != null && worker.mode() == WorkerEntry.Mode.DRAINING;
   }
 
+  Set<WorkerProcess> listDrainingProcesses() {
+    return getRing().stream()
+        .filter(worker -> worker.state() == WorkerInfo.State.DRAINING)
+        .map(worker -> new WorkerProcess(worker.id(), worker.incarnation()))
+        .collect(Collectors.toSet());
+  }
+
   /** Returns whether the worker's replicas count toward a block's replication. */
   boolean isRetaining(String workerId) {
     WorkerEntry worker = workers.findWorker(workerId);
     return worker != null
         && worker.getState() == WorkerInfo.State.UP
+        && !detector.getHealth().hasFailingDisk(worker.getInfo())
         && !detector
             .getHealth()
             .isDegradedSince(

@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.ResultManifest.Replicas;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultRepair {
   private static final int MAX_CONCURRENT_BLOCKS = 8;
   private static final int MAX_TARGETS_PER_BLOCK = 8;
-  private static final int MIN_REPLICA_COUNT = 2;
+  static final int MIN_REPLICA_COUNT = 2;
   private static final long LIST_TIMEOUT_MILLIS = 5_000;
   private static final long BLOCK_TIMEOUT_MILLIS = 30_000;
 
@@ -46,12 +48,14 @@ final class ResultRepair {
    *     holders that did not answer
    * @param unavailableBlock a block that no worker confirmed, if possible one without any holder
    * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
+   * @param drainingProcesses the draining workers that answered every request
    */
   record Outcome(
       List<Replicas> blocks,
       @Nullable Replicas unavailableBlock,
       long verifiedReplicaCount,
-      long damagedReplicaCount) {}
+      long damagedReplicaCount,
+      Set<WorkerProcess> drainingProcesses) {}
 
   /** A worker process that was asked for its replicas. */
   private static final class Holder {
@@ -161,7 +165,15 @@ final class ResultRepair {
     startingBlocks = false;
     if (activeBlockCount == 0) {
       onOutcome.accept(
-          new Outcome(repairedBlocks, unavailableBlock, verifiedReplicaCount, damagedReplicaCount));
+          new Outcome(
+              repairedBlocks,
+              unavailableBlock,
+              verifiedReplicaCount,
+              damagedReplicaCount,
+              holdersById.values().stream()
+                  .filter(holder -> isAnswering(holder) && targets.isDraining(holder.info.id()))
+                  .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
+                  .collect(Collectors.toSet())));
     }
   }
 

@@ -163,7 +163,8 @@ final class WorkerRequestHandler {
         detector.getHealth().getAvoidedWorkerIds(),
         List.copyOf(detector.getHealth().getUnusablePaths()),
         detector.sampleIdleIds(),
-        supervisor.getActiveJobCount());
+        supervisor.getActiveJobCount(),
+        detector.getDiskView());
   }
 
   private CatalogMessage.PublishedResult createPublishedResult(long jobId) {

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.protocol.message.BrokenPath;
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ public record ClusterView(
     Set<String> degradedWorkerIds,
     Set<BrokenPath> brokenPaths,
     List<String> idleWorkerIds,
-    int activeJobCount) {
+    int activeJobCount,
+    DiskView disks) {
   /** Returns false if the leader knows that the two workers cannot reach each other. */
   public boolean isReachable(WorkerInfo worker, WorkerInfo other) {
     return BrokenPath.isReachable(brokenPaths, worker, other);

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.core.job.NetworkModel;
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.Addresses;
 
@@ -45,10 +46,18 @@ public final class WorkerState {
   /** False while the worker may hold other blocks of the job than the driver believes. */
   private boolean inventoried;
 
+  private DiskView.Fault diskFault;
+
   /** Whether the driver has yet to learn what earlier drivers left on the worker. */
   private boolean firstInventoryMissing;
 
-  WorkerState(int index, WorkerInfo info, MachineLedger machine, boolean inventoried) {
+  WorkerState(
+      int index,
+      WorkerInfo info,
+      MachineLedger machine,
+      DiskView.Fault diskFault,
+      boolean inventoried) {
+    this.diskFault = diskFault;
     this.index = index;
     this.info = info;
     this.machine = machine;
@@ -73,6 +82,16 @@ public final class WorkerState {
     inventoried &= info.incarnation() == newInfo.incarnation() && !isDown();
     info = newInfo;
     ringIndex = newRingIndex;
+  }
+
+  /** Applies what the leader knows of its disk. After damage its blocks must be listed again. */
+  void updateDiskFault(DiskView.Fault fault) {
+    inventoried &= fault.damageCount() == diskFault.damageCount();
+    diskFault = fault;
+  }
+
+  public DiskView.Fault getDiskFault() {
+    return diskFault;
   }
 
   /**
@@ -131,7 +150,7 @@ public final class WorkerState {
 
   /** Returns whether its replicas count toward a block's replication. */
   public boolean isRetainingReplicas() {
-    return info.state() == WorkerInfo.State.UP && !isLost();
+    return info.state() == WorkerInfo.State.UP && !isLost() && !diskFault.failing();
   }
 
   /** Returns whether a copy or fsync on it should not be relied on. */
@@ -189,8 +208,9 @@ public final class WorkerState {
     return inventoried;
   }
 
-  public void recordInventory() {
-    inventoried = true;
+  /** Records a listing that was requested when the worker had reported {@code damageCount}. */
+  public void recordInventory(long damageCount) {
+    inventoried = damageCount == diskFault.damageCount();
     if (firstInventoryMissing) {
       firstInventoryMissing = false;
       machine.removeUnaccountedWorker(this);

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The workers and machines of the cluster, as one driver sees them. */
@@ -33,6 +35,7 @@ public final class WorkerTable {
   private final SpareWorkerCounter spareWorkers = new SpareWorkerCounter(ring);
   private Map<String, WorkerInfo> membership = Map.of();
   private Set<String> degradedWorkerIds = Set.of();
+  private DiskView disks = DiskView.EMPTY;
   private boolean degradedWorkersRequired;
   private int upMachineCount;
   private int degradedWorkerCount;
@@ -52,7 +55,9 @@ public final class WorkerTable {
     spareWorkers.invalidateCount();
     ClusterView view = context.environment.getClusterView();
     boolean membershipChanged = view.workers() != membership;
-    fullPass = membershipChanged || context.getTimeMillis() >= nextFullPassMillis;
+    boolean disksChanged = view.disks().fingerprint() != disks.fingerprint();
+    disks = view.disks();
+    fullPass = membershipChanged || disksChanged || context.getTimeMillis() >= nextFullPassMillis;
     if (!fullPass) {
       return;
     }
@@ -66,12 +71,12 @@ public final class WorkerTable {
       applyMembership(view.workers());
     }
     degradedWorkersRequired |= context.getWaitMillis() > MAX_EXCLUSION_WAIT_MILLIS;
-    if (membershipChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
+    if (membershipChanged || disksChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
       degradedWorkerIds = view.degradedWorkerIds();
       upMachineCount =
           Math.max(
-              countUpMachines(degradedWorkerIds),
-              Math.min(ReplicaCounts.MIN_DURABLE_REPLICAS, countUpMachines(Set.of())));
+              countUpMachines(id -> degradedWorkerIds.contains(id) || disks.getFault(id).failing()),
+              Math.min(ReplicaCounts.MIN_DURABLE_REPLICAS, countUpMachines(_ -> false)));
     }
     long now = context.getTimeMillis();
     // The threshold follows the latency of the other workers, so overload is not taken for failure.
@@ -79,6 +84,7 @@ public final class WorkerTable {
         Math.min(MAX_OVERDUE_MILLIS, MIN_OVERDUE_MILLIS + (long) (6 * meanLatencyMillis));
     degradedWorkerCount = 0;
     for (WorkerState worker : ring) {
+      worker.updateDiskFault(disks.getFault(worker.getInfo().id()));
       boolean wasDegraded = worker.isDegraded();
       boolean late = isLate(view, worker);
       boolean degraded = degradedWorkerIds.contains(worker.getInfo().id());
@@ -113,12 +119,10 @@ public final class WorkerTable {
         || !view.isReachable(context.environment.getHost(), worker.getInfo());
   }
 
-  private int countUpMachines(Set<String> omittedWorkerIds) {
+  private int countUpMachines(Predicate<String> isOmitted) {
     return (int)
         membership.values().stream()
-            .filter(
-                info ->
-                    info.state() == WorkerInfo.State.UP && !omittedWorkerIds.contains(info.id()))
+            .filter(info -> info.state() == WorkerInfo.State.UP && !isOmitted.test(info.id()))
             .map(WorkerInfo::machineId)
             .distinct()
             .count();
@@ -132,7 +136,8 @@ public final class WorkerTable {
         MachineLedger machine =
             machines.computeIfAbsent(info.machineId(), _ -> new MachineLedger(spareWorkers));
         WorkerState worker =
-            new WorkerState(ring.size(), info, machine, context.lease.epoch() == 1);
+            new WorkerState(
+                ring.size(), info, machine, disks.getFault(info.id()), context.lease.epoch() == 1);
         workersById.put(info.id(), worker);
         ring.add(worker);
         workersByIndex.add(worker);
@@ -217,6 +222,11 @@ public final class WorkerTable {
   /** Returns how often a worker has become degraded. */
   public int getDegradationCount() {
     return degradationCount;
+  }
+
+  /** Returns the fingerprint of the {@link DiskView} that the workers reflect. */
+  public long getFingerprint() {
+    return disks.fingerprint();
   }
 
   public int getUpMachineCount() {

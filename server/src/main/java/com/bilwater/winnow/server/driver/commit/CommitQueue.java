@@ -186,6 +186,7 @@ public final class CommitQueue {
     }
     Block block = blocks.allocateRawBlock(worker, 0);
     blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true);
+    block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS);
     manifestParts.put(offset, block);
     putPending = true;
     context.callWorker(

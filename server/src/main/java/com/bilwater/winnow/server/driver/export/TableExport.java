@@ -79,7 +79,7 @@ public final class TableExport {
     openUpload();
   }
 
-  /** Starts the export, or returns null while no worker has reported one of the table's blocks. */
+  /** Starts the export, or returns null while one of the table's blocks is unavailable. */
   public static @Nullable TableExport startExport(
       DriverContext context,
       TaskScheduler scheduler,
@@ -88,7 +88,7 @@ public final class TableExport {
     List<BlockRange> rows = new ArrayList<>();
     for (BlockSlice slice : table.slices()) {
       Block block = blocks.findBlock(slice.blockId());
-      if (block == null) {
+      if (block == null || !block.isAvailable()) {
         ObjectTask.reportMissingBlock(context, slice.blockId());
         return null;
       }

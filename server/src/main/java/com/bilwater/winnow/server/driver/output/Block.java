@@ -30,6 +30,9 @@ public final class Block {
   /** Whether the block is committed input, so that no commit waits for its further replicas. */
   boolean accepted;
 
+  /** The replicas that a check requires, or 0 unless the log references it as irreplaceable. */
+  int minReplicaCount;
+
   /** Whether a deletion waits for the verification of the replicas that are kept. */
   boolean verificationPending;
 
@@ -92,6 +95,14 @@ public final class Block {
     targetReplicaCount = Math.min(targetReplicaCount, maxCount);
   }
 
+  /**
+   * Records that a log entry references the block, or is about to, and that it cannot be
+   * recomputed.
+   */
+  public void markReferenced(int newMinReplicaCount) {
+    minReplicaCount = newMinReplicaCount;
+  }
+
   public void markAccepted() {
     accepted = true;
   }
@@ -104,6 +115,12 @@ public final class Block {
   /** Returns the workers with a replica in any state. */
   public List<WorkerState> listWorkers() {
     return replicas.stream().map(replica -> replica.worker).toList();
+  }
+
+  /** Returns whether {@code worker} had a complete replica when it last answered. */
+  public boolean isHeldBy(WorkerState worker) {
+    Replica replica = findReplica(worker);
+    return replica != null && replica.state == Replica.State.PRESENT;
   }
 
   /** Returns one worker with a confirmed replica per machine. */
@@ -182,10 +199,15 @@ public final class Block {
         .toList();
   }
 
-  /**
-   * Returns whether {@code replica} is confirmed, fsynced if required, and on a worker that is up.
-   */
+  /** Returns whether {@code replica} is retained, and nothing has put that in doubt since. */
   boolean isConfirmed(Replica replica) {
+    return isRetained(replica) && replica.worker.isInventoried();
+  }
+
+  /**
+   * Returns whether {@code replica} was stored, fsynced if required, and on a worker that is up.
+   */
+  boolean isRetained(Replica replica) {
     return replica.state == Replica.State.PRESENT
         && (replica.durable || !durable)
         && replica.worker.isRetainingReplicas();

@@ -48,6 +48,11 @@ public final class Inventory {
     }
   }
 
+  /** Returns whether {@link #retainOnly} was called. */
+  public boolean areReferencesKnown() {
+    return referencesKnown;
+  }
+
   /** Returns whether every healthy worker has reported its blocks. */
   public boolean isComplete() {
     return workers.getRing().stream()
@@ -93,6 +98,7 @@ public final class Inventory {
     // Writers report the blocks of their quotas themselves.
     List<Reservation> reservations = blocks.listReservations(worker);
     long requestId = context.createId();
+    long damageCount = worker.getDiskFault().damageCount();
     context.callWorker(
         worker,
         new BlockMessage.ListBlocks(context.lease),
@@ -101,7 +107,7 @@ public final class Inventory {
           requests.getValue(worker).pending = false;
           requests.getValue(worker).nextMillis = context.getTimeMillis() + RETRY_MILLIS;
           if (reply instanceof BlockMessage.BlockList list) {
-            worker.recordInventory();
+            worker.recordInventory(damageCount);
             for (BlockInfo info : list.blocks()) {
               if (knownReplicas.containsKey(info.blockId())) {
                 expectedBlocks.remove(blocks.findBlock(info.blockId()));

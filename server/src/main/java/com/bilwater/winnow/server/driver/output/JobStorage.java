@@ -10,6 +10,7 @@ public final class JobStorage {
   public final Inventory inventory;
   public final Placement placement;
   public final Replicator replicator;
+  public final ReplicaReporter reporter;
   public final QuotaTable quotas;
   public final ReplicaRebalancer replicaRebalancer;
   public final DiskRebalancer diskRebalancer;
@@ -19,6 +20,7 @@ public final class JobStorage {
     inventory = new Inventory(context, workers, blocks);
     placement = new Placement(context, workers);
     replicator = new Replicator(context, workers, blocks, placement);
+    reporter = new ReplicaReporter(context, workers, blocks);
     quotas = new QuotaTable(context, blocks);
     replicaRebalancer = new ReplicaRebalancer(blocks, placement, replicator);
     diskRebalancer = new DiskRebalancer(context, workers, blocks, replicator);

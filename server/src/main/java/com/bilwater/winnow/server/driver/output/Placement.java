@@ -59,6 +59,7 @@ public final class Placement {
 
   public boolean canStore(WorkerState worker, long cappedRecords) {
     return worker.isUsable()
+        && !worker.getDiskFault().failing()
         && context.getTimeMillis() >= worker.disk.getUnwritableUntilMillis()
         && (cappedRecords == 0
             || (getFreeRecords(worker) >= cappedRecords && isAccounted(worker.machine)));

@@ -213,7 +213,7 @@ public final class Replicator {
     int slowCount = 0;
     for (Replica replica : block.replicas) {
       WorkerState worker = replica.worker;
-      if (block.isConfirmed(replica)) {
+      if (block.isRetained(replica)) {
         expectedMachines.add(worker.machine);
       } else if (replica.state != Replica.State.DELETING
           && worker.isRetainingReplicas()

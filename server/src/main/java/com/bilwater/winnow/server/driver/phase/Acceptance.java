@@ -130,6 +130,9 @@ final class Acceptance implements CommitQueue.Commit {
       job.scheduler.withdrawTask(task);
       task.forbidReruns();
     }
+    loadStage
+        .getBlocks(_ -> true)
+        .forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
     return new Manifest.Input(statistics, limits, loadStage.createRecords(), sources);
   }
 

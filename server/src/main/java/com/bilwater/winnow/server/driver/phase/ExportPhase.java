@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the tables of a published result to the job's output, the primary table last. It reads the
- * blocks that the workers' inventories report, and neither copies nor deletes any.
+ * blocks that the workers' inventories report, and keeps them replicated.
  */
 public final class ExportPhase implements Phase {
   private final JobServices job;
   private final Deque<ResultManifest.Table> remainingTables;
+  private final ResultManifest manifest;
+  private @Nullable ExportReplication replication;
   private @Nullable TableExport export;
 
   public ExportPhase(JobServices job, CatalogMessage.PublishedResult result) {
     this.job = job;
+    manifest = result.manifest();
     remainingTables = new ArrayDeque<>(result.manifest().tables());
     long storedRecords = result.manifest().maxStoredRecords();
     // Downloads keep the other half of the buffers.
@@ -31,14 +34,25 @@ public final class ExportPhase implements Phase {
 
   @Override
   public Phase advancePhase() {
+    if (replication == null) {
+      // Copies would otherwise start before all existing replicas are known.
+      if (!job.storage.inventory.isComplete()) {
+        return this;
+      }
+      replication = new ExportReplication(job, manifest);
+    }
+    replication.commitHoldersIfDue();
     if (export != null && export.advanceExport()) {
       export = null;
       remainingTables.removeLast();
     }
     if (remainingTables.isEmpty()) {
-      job.context.endJob(
-          new CatalogMessage.FinishExport(job.context.lease, job.context.getCounters()), () -> {});
-    } else if (export == null && job.storage.inventory.isComplete()) {
+      if (replication.commitHolders()) {
+        job.context.endJob(
+            new CatalogMessage.FinishExport(job.context.lease, job.context.getCounters()),
+            () -> {});
+      }
+    } else if (export == null) {
       export =
           TableExport.startExport(
               job.context, job.scheduler, job.storage.blocks, remainingTables.getLast());

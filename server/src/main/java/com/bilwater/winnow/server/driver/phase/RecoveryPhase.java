@@ -132,6 +132,7 @@ public final class RecoveryPhase implements Phase {
     }
     retainBlocks(loadStage.getBlocks(_ -> true), true);
     loadStage.getBlocks(_ -> true).forEach(Block::markAccepted);
+    referencedBlocks.forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
     retainBlocks(roundBlocks, false);
     job.storage.inventory.retainOnly(referencedBlocks);
     job.context.logEvent("resumes after round " + (manifests.size() - 1));

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.schedule;
 
 import com.bilwater.winnow.core.job.NetworkModel;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerMap;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -192,7 +193,7 @@ final class WorkerSelector {
     if (writer == null
         || !(writer.isDegraded() || (writer.isUsable() && writer.isHealthy()))
         || !writer.isInventoried()
-        || !writer.isRetainingReplicas()
+        || writer.getInfo().state() != WorkerInfo.State.UP
         || loads.getValue(writer).usedSlotCount >= writer.getInfo().slotCount()
         || task.attempts.stream().anyMatch(attempt -> attempt.worker.equals(writer))
         || !task.getRequiredWorkers().isEmpty()

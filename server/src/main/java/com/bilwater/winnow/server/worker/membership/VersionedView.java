@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.worker.membership;
 
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
@@ -15,7 +16,8 @@ import java.util.TreeMap;
  */
 public record VersionedView(long membershipVersion, ClusterView cluster) {
   public static final VersionedView EMPTY =
-      new VersionedView(0, new ClusterView(Map.of(), Set.of(), Set.of(), Set.of(), List.of(), 0));
+      new VersionedView(
+          0, new ClusterView(Map.of(), Set.of(), Set.of(), Set.of(), List.of(), 0, DiskView.EMPTY));
 
   /**
    * Returns the view after {@code update}, which must answer a heartbeat with this view's version.
@@ -36,6 +38,7 @@ public record VersionedView(long membershipVersion, ClusterView cluster) {
             Set.copyOf(update.degradedWorkerIds()),
             Set.copyOf(update.brokenPaths()),
             update.idleWorkerIds(),
-            update.activeJobCount()));
+            update.activeJobCount(),
+            update.disks()));
   }
 }

@@ -74,7 +74,7 @@ class DiskQueueTest {
                         null,
                         true,
                         false,
-                        new MembershipMessage.WorkerUsage(0, 0, 1, 1000, 27_000, 5, ""),
+                        new MembershipMessage.WorkerUsage(0, 0, 1, 1000, 27_000, 5, "", 0),
                         List.of(),
                         List.of(),
                         List.of(),

@@ -83,6 +83,19 @@ class ExportLifeCycleTest {
   }
 
   @Test
+  void checksTheResultOfAFailedExport() {
+    cluster.workers.get("a").store.blocksByJobId.clear();
+    Reason reason = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");
+    cluster.sendAcknowledged(
+        new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO));
+    cluster.advanceTime(2_000);
+
+    assertThat(cluster.workers.values())
+        .filteredOn(worker -> worker.store.hasIntactReplica(jobId))
+        .hasSize(3);
+  }
+
+  @Test
   void refusesAnOutputInsideTheInput() {
     JobSpec spec =
         JobSpec.builder("test", "s3://bucket/edges").output("s3://bucket/edges/part-1.csv").build();

@@ -110,7 +110,7 @@ class JobLifeCycleTest {
             null,
             true,
             false,
-            new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1, 0, ""),
+            new MembershipMessage.WorkerUsage(0, 0, 1, 1, 1, 0, "", 0),
             List.of(),
             List.of(jobId),
             List.of(),

@@ -135,6 +135,34 @@ class ResultRepairTest {
   }
 
   @Test
+  void drainsAWorkerOnlyAfterItsUnlistedLastReplicaIsCopied() {
+    killWorkers("a", "b", "d");
+    assertEquals(List.of("c"), cluster.catalog.getResult(jobId).holderIds());
+    killWorkers("c");
+    List.of("a", "e", "f").forEach(cluster::startWorker);
+    cluster.workers.get("a").unreachable = true;
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(2_000);
+    assertEquals("DRAINING", cluster.getWorkerStates().getFirst());
+
+    cluster.workers.get("a").unreachable = false;
+    cluster.advanceTime(5_000);
+    assertEquals("DRAINED", cluster.getWorkerStates().getFirst());
+    assertEquals(List.of("e", "f"), cluster.catalog.getResult(jobId).holderIds());
+  }
+
+  @Test
+  void lostResultDoesNotBlockTheDrainOfAnotherWorker() {
+    killWorkers("a", "b", "c");
+    cluster.advanceTime(10 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
+
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(2_000);
+    assertEquals("DRAINED", cluster.getWorkerStates().getLast());
+  }
+
+  @Test
   void newLeaderRepeatsAnUnfinishedRepair() throws IOException {
     getStore("a").blocksByJobId.clear();
     cluster.commitRecord(new CatalogRecord.StartRepair(new JobLease(jobId, 2)));

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ class SpareWorkerCounterTest {
     for (int index = 0; index < 12; index++) {
       MachineLedger machine =
           index % 3 == 1 ? workers.getLast().machine : new MachineLedger(counter);
-      workers.add(new WorkerState(index, info, machine, true));
+      workers.add(new WorkerState(index, info, machine, DiskView.Fault.NONE, true));
     }
 
     for (int step = 0; step < 2000; step++) {

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.cluster;
 
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.List;
 
@@ -8,6 +9,7 @@ public final class WorkerFixtures {
   private WorkerFixtures() {}
 
   public static WorkerState createWorker(WorkerInfo info) {
-    return new WorkerState(0, info, new MachineLedger(new SpareWorkerCounter(List.of())), true);
+    return new WorkerState(
+        0, info, new MachineLedger(new SpareWorkerCounter(List.of())), DiskView.Fault.NONE, true);
   }
 }

@@ -3,9 +3,11 @@ package com.bilwater.winnow.server.driver.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -13,12 +15,40 @@ import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.WorkerFixtures;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import com.bilwater.winnow.server.worker.membership.VersionedView;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class BlockTableTest {
+  private final List<Message> requests = new ArrayList<>();
+  private Consumer<Message> replyConsumer;
+
+  /** The driver of an export or a recovery learns of a block before it knows that it is durable. */
+  @Test
+  void restoresAReplicaThatIsReportedLostAndThatItsWorkerHas() {
+    DriverContext context = createContext();
+    BlockTable blocks = new BlockTable(context);
+    Block block = blocks.registerBlock(new BlockInfo(1, 1, 8, true));
+    WorkerState worker =
+        WorkerFixtures.createWorker(
+            new WorkerInfo("a", 1, "a:1", "", "a", "", 1, 1, 1, WorkerInfo.State.UP));
+    blocks.addReplica(block, worker, Replica.State.PRESENT);
+
+    blocks.applyReplicaFailures(List.of(new ReplicaFailure(1, "a:1", true)), context.createId());
+    blocks.sendDeletions();
+    assertThat(block.isAvailable()).isFalse();
+    assertThat(((BlockMessage.DeleteBlocks) requests.getFirst()).irreplaceableIds())
+        .containsExactly(1L);
+
+    replyConsumer.accept(new BlockMessage.BlockList(List.of(block.getInfo()), Set.of()));
+    assertThat(block.getHolders()).containsExactly(worker);
+  }
+
   @Test
   void ignoresAMissingReplicaReportedByARequestThatPrecedesTheReplica() {
     DriverContext context = createContext();
@@ -37,14 +67,23 @@ class BlockTableTest {
     assertThat(replica.state).isEqualTo(Replica.State.DELETING);
   }
 
-  private static DriverContext createContext() {
+  @SuppressWarnings("unchecked")
+  private DriverContext createContext() {
     DriverEnvironment environment =
         (DriverEnvironment)
             Proxy.newProxyInstance(
                 DriverEnvironment.class.getClassLoader(),
                 new Class<?>[] {DriverEnvironment.class},
-                (_, method, _) -> {
-                  assertThat(method.getName()).isEqualTo("getTimeMillis");
+                (_, method, arguments) -> {
+                  assertThat(method.getName())
+                      .isIn("getTimeMillis", "getClusterView", "scheduleAction", "callWorker");
+                  if (method.getName().equals("getClusterView")) {
+                    return VersionedView.EMPTY.cluster();
+                  }
+                  if (method.getName().equals("callWorker")) {
+                    requests.add((Message) arguments[1]);
+                    replyConsumer = (Consumer<Message>) arguments[3];
+                  }
                   return 0L;
                 });
     JobAssignment assignment =

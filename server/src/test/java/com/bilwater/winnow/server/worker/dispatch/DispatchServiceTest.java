@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -107,7 +108,7 @@ class DispatchServiceTest {
       workers.add(new Node("worker-" + index));
       workersById.put("worker-" + index, workers.getLast().info);
     }
-    view = new ClusterView(workersById, Set.of(), Set.of(), Set.of(), List.of(), 1);
+    view = new ClusterView(workersById, Set.of(), Set.of(), Set.of(), List.of(), 1, DiskView.EMPTY);
   }
 
   @AfterEach
@@ -181,7 +182,13 @@ class DispatchServiceTest {
     List<Node> group = getFirstGroup();
     view =
         new ClusterView(
-            view.workers(), Set.of(group.getFirst().info.id()), Set.of(), Set.of(), List.of(), 1);
+            view.workers(),
+            Set.of(group.getFirst().info.id()),
+            Set.of(),
+            Set.of(),
+            List.of(),
+            1,
+            DiskView.EMPTY);
     assertThat(getFirstGroup()).isEqualTo(group.reversed());
   }
 

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ProbePlan;
@@ -50,7 +51,14 @@ class MembershipAgentTest implements MembershipAgent.Participant {
     }
     var view =
         new MembershipMessage.ViewUpdate(
-            7, List.of(registration.worker()), List.of(), List.of(), List.of(), List.of(), 0);
+            7,
+            List.of(registration.worker()),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            DiskView.EMPTY);
     return new MembershipMessage.HeartbeatReply(
         heartbeat.membershipVersion() == null ? null : view,
         List.of("other:1"),

@@ -1,0 +1,46 @@
+package com.bilwater.winnow.server.driver.output;
+
+import com.bilwater.winnow.protocol.message.DriverProgress;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the blocks that the log references, that cannot be recomputed, and that lack a replica.
+ */
+public final class ReplicaReporter {
+  /** Limits the share of the driver's time that the counts take. */
+  private static final int SCANNED_BLOCKS_PER_MILLI = 100;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private final BlockTable blocks;
+  private DriverProgress.@Nullable ReplicaReport report;
+  private long nextScanMillis;
+
+  ReplicaReporter(DriverContext context, WorkerTable workers, BlockTable blocks) {
+    this.context = context;
+    this.workers = workers;
+    this.blocks = blocks;
+  }
+
+  public DriverProgress.ReplicaReport getReport() {
+    if (report == null || context.getTimeMillis() >= nextScanMillis) {
+      nextScanMillis =
+          context.getTimeMillis() + blocks.getBlocks().size() / SCANNED_BLOCKS_PER_MILLI;
+      report =
+          new DriverProgress.ReplicaReport(
+              workers.getFingerprint(),
+              (int) blocks.getBlocks().stream().filter(this::isUnderReplicated).count());
+    }
+    return report;
+  }
+
+  private boolean isUnderReplicated(Block block) {
+    int machineCount = Math.max(ReplicaCounts.MIN_DURABLE_REPLICAS, workers.getUpMachineCount());
+    return block.minReplicaCount > 0
+        && !block.retired
+        && block.countConfirmedMachines() < Math.min(block.minReplicaCount, machineCount);
+  }
+}

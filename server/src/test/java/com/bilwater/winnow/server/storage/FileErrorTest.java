@@ -1,0 +1,117 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Errors of the operating system, which say nothing about a file's content. */
+class FileErrorTest extends StorageFixture {
+  @TempDir private Path otherDirectory;
+  private TestNode holder;
+  private BlockInfo block;
+  private Path file;
+
+  @BeforeEach
+  void storeDurableBlock() throws IOException {
+    holder = startNode();
+    block = writeBlocks(holder, 200_000).getFirst();
+    assertThat(storeBlock(holder, block).stored()).isTrue();
+    file = holder.listFiles().getFirst();
+  }
+
+  @Test
+  void keepsAnIntactReplicaThatIsReportedLost() {
+    List<Long> blockIds = List.of(block.blockId());
+    assertThat(
+            holder.sendRequest(
+                new BlockMessage.DeleteBlocks(LEASE, blockIds, blockIds, Long.MAX_VALUE)))
+        .isEqualTo(new BlockMessage.BlockList(List.of(block), Set.copyOf(blockIds)));
+
+    holder.sendRequest(
+        new BlockMessage.DeleteBlocks(LEASE, blockIds, List.of(), Long.MAX_VALUE - 1));
+    assertThat(holder.listBlocks()).containsExactly(block);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAFileThatCannotBeOpenedAndRestoresItLater(boolean restarting) throws IOException {
+    Path movedFile = Files.move(file, otherDirectory.resolve("block"));
+    Files.createSymbolicLink(file, file);
+    if (restarting) {
+      holder.restartStorage(Long.MAX_VALUE);
+    }
+    assertFailure(
+        holder.sendRequest(new BlockMessage.VerifyBlock(LEASE.jobId(), block.blockId())),
+        ErrorCode.BLOCK_UNAVAILABLE);
+    holder.getStorage().scanFiles();
+    assertThat(holder.listBlocks()).isEmpty();
+    assertThat(holder.getStorage().getDamagedJobIds()).containsExactly(LEASE.jobId());
+    long damageCount = holder.getStorage().getDamageCount();
+
+    Files.delete(file);
+    Files.move(movedFile, file);
+    holder.getStorage().scanFiles();
+    assertThat(holder.listBlocks()).containsExactly(block);
+    assertThat(holder.getStorage().getDamageCount()).isGreaterThan(damageCount);
+    assertThat(holder.getStorage().getStoredBytes()).isEqualTo(block.byteCount());
+  }
+
+  @Test
+  void rewritesARecoveredFileWhoseFsyncFailed() throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    FileTime writeTime = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(file, writeTime);
+    var store = new BlockStore(new BlockDirectory(holder.directory, Long.MAX_VALUE), holder);
+    StoredBlock recovered = store.getBlocks().getFirst();
+    recovered.markVerified();
+    AtomicInteger syncCount = new AtomicInteger();
+    try (var syncer =
+        new BlockSyncer(
+            store,
+            1,
+            _ -> {
+              if (syncCount.incrementAndGet() == 1) {
+                throw new IOException("Input/output error");
+              }
+            })) {
+      assertThatThrownBy(syncer.syncBlock(recovered)::join)
+          .hasMessageContaining("Input/output error");
+      assertThat(store.getBlocks()).containsExactly(recovered);
+      assertThat(recovered.isDurable()).isFalse();
+
+      syncer.syncBlock(recovered).join();
+    }
+    assertThat(Files.getLastModifiedTime(file)).isGreaterThan(writeTime);
+    assertThat(file).hasBinaryContent(content);
+    assertThat(recovered.isVerified()).isFalse();
+  }
+
+  @Test
+  void retriesAFailedDeletion() throws IOException {
+    Files.delete(file);
+    Path entry = Files.createDirectories(file.resolve("entry"));
+    holder.getStorage().retireJob(LEASE.jobId(), List.of());
+    holder.getStorage().scanFiles();
+    assertThat(file).exists();
+
+    Files.delete(entry);
+    holder.getStorage().scanFiles();
+    assertThat(holder.listFiles()).isEmpty();
+    assertThat(holder.getStorage().getStoredBytes()).isZero();
+  }
+}
