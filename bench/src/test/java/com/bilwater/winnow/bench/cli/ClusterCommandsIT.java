@@ -259,7 +259,9 @@ class ClusterCommandsIT {
         .extracting(JobStatus::state)
         .containsExactly(JobState.REFUSED, JobState.REFUSED, JobState.REFUSED, JobState.SUCCEEDED);
     assertThat(results.toFile().list())
-        .containsExactlyInAnyOrder("_MANIFEST.json", "pairs.csv", "pairs.unmatched.csv");
+        .containsExactlyInAnyOrder(
+            "_MANIFEST.json", "_previous", "pairs.csv", "pairs.unmatched.csv");
+    assertThat(results.resolve("_previous/malformed.csv")).hasContent("an earlier result");
     JsonArray entries =
         JsonParser.parseString(Files.readString(results.resolve("_MANIFEST.json")))
             .getAsJsonObject()

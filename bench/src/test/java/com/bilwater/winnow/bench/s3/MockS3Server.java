@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 /** One S3 bucket on loopback, with injected faults. It does not verify signatures. */
 public final class MockS3Server implements AutoCloseable {
   private static final String BUCKET_PATH = "/bucket/";
-  private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
+  private static final String METADATA_PREFIX = "X-amz-meta-";
   private static final int MIN_PART_BYTES = 5 << 20;
   private static final int PARTS_PER_PAGE = 2;
 
@@ -67,13 +68,14 @@ public final class MockS3Server implements AutoCloseable {
     }
   }
 
-  private record S3Object(byte[] content, String entityTag, String digest) {
-    S3Object(byte[] content, String digest) {
-      this(content, "\"%x\"".formatted(Arrays.hashCode(content)), digest);
+  private record S3Object(byte[] content, String entityTag, Map<String, List<String>> metadata) {
+    S3Object(byte[] content, Map<String, List<String>> metadata) {
+      this(content, "\"%x\"".formatted(Arrays.hashCode(content)), metadata);
     }
   }
 
-  private record Upload(String digest, NavigableMap<Integer, S3Object> parts) {}
+  private record Upload(
+      Map<String, List<String>> metadata, NavigableMap<Integer, S3Object> parts) {}
 
   private record Response(int status, String body) {
     static Response createError(int status, String code) {
@@ -96,7 +98,7 @@ public final class MockS3Server implements AutoCloseable {
   }
 
   public void putObject(String key, byte[] content) {
-    objects.put(key, new S3Object(content, ""));
+    objects.put(key, new S3Object(content, Map.of()));
   }
 
   public void deleteObject(String key) {
@@ -157,7 +159,8 @@ public final class MockS3Server implements AutoCloseable {
     } else if (exchange.getRequestHeaders().containsKey("Range")) {
       sendRange(exchange, key, fault);
     } else {
-      Response response = applyRequest(exchange, key, exchange.getRequestBody().readAllBytes());
+      Response response =
+          applyRequest(exchange, key, exchange.getRequestBody().readAllBytes(), fault);
       if (fault == Fault.LOST_RESPONSE) {
         throw new IOException(fault.name());
       } else if (response.body().isEmpty()) {
@@ -169,7 +172,8 @@ public final class MockS3Server implements AutoCloseable {
     exchange.close();
   }
 
-  private synchronized Response applyRequest(HttpExchange exchange, String key, byte[] body) {
+  private synchronized Response applyRequest(
+      HttpExchange exchange, String key, byte[] body, Fault fault) {
     DigestSink digest = new DigestSink();
     digest.write(body);
     if (!digest
@@ -179,7 +183,7 @@ public final class MockS3Server implements AutoCloseable {
     }
     String uploadId = getParameter(exchange, "uploadId");
     if (uploadId.isEmpty()) {
-      return applyObjectRequest(exchange, key, body);
+      return applyObjectRequest(exchange, key, body, fault);
     }
     Upload upload = uploads.get(uploadId);
     if (upload == null) {
@@ -192,7 +196,9 @@ public final class MockS3Server implements AutoCloseable {
       case "PUT" -> {
         upload
             .parts()
-            .put(Integer.valueOf(getParameter(exchange, "partNumber")), new S3Object(body, ""));
+            .put(
+                Integer.valueOf(getParameter(exchange, "partNumber")),
+                new S3Object(body, Map.of()));
         yield new Response(200, "");
       }
       default -> {
@@ -202,27 +208,40 @@ public final class MockS3Server implements AutoCloseable {
     };
   }
 
-  private Response applyObjectRequest(HttpExchange exchange, String key, byte[] body) {
+  private Response applyObjectRequest(HttpExchange exchange, String key, byte[] body, Fault fault) {
     switch (exchange.getRequestMethod()) {
       case "POST" -> {
         String uploadId = "upload+" + createdUploadCount.incrementAndGet();
-        uploads.put(
-            uploadId,
-            new Upload(exchange.getRequestHeaders().getFirst(DIGEST_HEADER), new TreeMap<>()));
+        Map<String, List<String>> metadata = new HashMap<>(exchange.getRequestHeaders());
+        metadata.keySet().removeIf(name -> !name.startsWith(METADATA_PREFIX));
+        uploads.put(uploadId, new Upload(metadata, new TreeMap<>()));
         return new Response(
             200,
             "<InitiateMultipartUploadResult><UploadId>%s</UploadId></InitiateMultipartUploadResult>"
                 .formatted(uploadId));
       }
       case "PUT" -> putObject(key, body);
-      case "DELETE" -> objects.remove(key);
+      case "DELETE" -> {
+        S3Object object = objects.get(key);
+        String requiredTag = exchange.getRequestHeaders().getFirst("If-Match");
+        if (object != null
+            && requiredTag != null
+            && !requiredTag.equals(object.entityTag())
+            && fault != Fault.IGNORED_PRECONDITION) {
+          return Response.createError(412, "PreconditionFailed");
+        }
+        objects.remove(key);
+      }
       default -> {
         S3Object object = objects.get(key);
         if (object == null) {
           return new Response(404, "");
         }
         exchange.getResponseHeaders().set("ETag", object.entityTag());
-        exchange.getResponseHeaders().set(DIGEST_HEADER, object.digest());
+        exchange.getResponseHeaders().putAll(object.metadata());
+        if (exchange.getRequestMethod().equals("GET")) {
+          return new Response(200, new String(object.content(), UTF_8));
+        }
       }
     }
     return new Response(200, "");
@@ -270,7 +289,7 @@ public final class MockS3Server implements AutoCloseable {
       content.writeBytes(part.content());
       precedingPartBytes = part.content().length;
     }
-    objects.put(key, new S3Object(content.toByteArray(), upload.digest()));
+    objects.put(key, new S3Object(content.toByteArray(), upload.metadata()));
     uploads.remove(uploadId);
     return new Response(
         200,

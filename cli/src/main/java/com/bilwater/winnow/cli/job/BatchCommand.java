@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -84,19 +85,33 @@ public final class BatchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    BatchOutput destination =
+    ExportedObjects objects = new ExportedObjects(System.getenv());
+    try (BatchOutput destination =
         ObjectOutputOption.isObjectLocation(outputLocation)
-            ? new BatchPrefix(outputLocation, outputFormat, System.getenv())
+            ? new BatchPrefix(
+                BatchPrefix.parsePrefix(outputLocation),
+                outputFormat,
+                BatchManifest.readJobs(manifestFile),
+                objects)
             : new BatchDirectory(
-                LocalPathConverter.parsePath("--output", outputLocation), outputFormat);
-    List<JobSpec> jobs = destination.assignOutputs(BatchManifest.readJobs(manifestFile));
+                LocalPathConverter.parsePath("--output", outputLocation),
+                outputFormat,
+                BatchManifest.readJobs(manifestFile),
+                objects)) {
+      return runBatch(destination);
+    }
+  }
+
+  private int runBatch(BatchOutput destination)
+      throws IOException, InterruptedException, ExecutionException {
+    List<JobSpec> jobs = destination.getJobs();
     if (failedRetried && !submission.hasRequestId()) {
       throw new UsageException("--retry-failed requires the --request-id of the earlier batch");
     }
     WinnowClient client = cluster.createClient();
     long startNanos = System.nanoTime();
     client.checkConnection();
-    destination.startBatch(jobs);
+    destination.startBatch();
     if (failedRetried) {
       deleteFailedJobs(client, jobs);
     }
@@ -104,7 +119,7 @@ public final class BatchCommand implements Callable<Integer> {
         "Submitting " + jobs.size() + " jobs with --request-id " + submission.getRequestId());
 
     ProgressReporter progress = new ProgressReporter(jobs.size());
-    List<JobOutcome> outcomes = new ArrayList<>();
+    List<JobOutcome> jobOutcomes = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_JOBS)) {
       SubmissionOrder order = new SubmissionOrder(jobs.size());
       List<Future<JobOutcome>> futures = new ArrayList<>();
@@ -116,19 +131,19 @@ public final class BatchCommand implements Callable<Integer> {
                 () -> {
                   try {
                     order.awaitPredecessor(jobIndex);
-                    return runJob(client, job, destination.findDownloadFile(job), listener);
+                    return runJob(client, job, destination, listener);
                   } finally {
                     order.finishSubmission(jobIndex);
                   }
                 }));
       }
       for (Future<JobOutcome> future : futures) {
-        outcomes.add(future.get());
+        jobOutcomes.add(future.get());
       }
     }
     double makespanSeconds = (System.nanoTime() - startNanos) / 1e9;
 
-    destination.finishBatch(submission.getRequestId(), outcomes);
+    List<JobOutcome> outcomes = destination.finishBatch(submission.getRequestId(), jobOutcomes);
     output.printResult(
         new Report(makespanSeconds, outcomes.stream().map(JobOutcome::toJson).toList()),
         () -> formatSummary(outcomes, makespanSeconds));
@@ -161,23 +176,26 @@ public final class BatchCommand implements Callable<Integer> {
   }
 
   private JobOutcome runJob(
-      WinnowClient client, JobSpec spec, @Nullable Path resultFile, Consumer<JobStatus> listener)
+      WinnowClient client, JobSpec spec, BatchOutput destination, Consumer<JobStatus> listener)
       throws InterruptedException {
     AtomicReference<@Nullable JobStatus> lastStatus = new AtomicReference<>();
+    AtomicBoolean endedEarlier = new AtomicBoolean(true);
     try {
-      String requestId = submission.getRequestId() + "/" + spec.name();
-      return new JobOutcome(
-          spec,
+      JobStatus status =
           RunCommand.runJob(
               client,
-              requestId,
+              submission.getRequestId() + "/" + spec.name(),
               spec,
               submission.isUploadForced(),
-              resultFile,
-              listener.andThen(lastStatus::set)),
-          null);
+              listener
+                  .andThen(lastStatus::set)
+                  .andThen(job -> endedEarlier.compareAndSet(true, job.state().isTerminal())));
+      if (status.state() == JobState.SUCCEEDED) {
+        destination.downloadResult(client, spec, status);
+      }
+      return new JobOutcome(spec, status, null, endedEarlier.get());
     } catch (IOException | UncheckedIOException | WinnowException e) {
-      return new JobOutcome(spec, lastStatus.get(), Failures.getReason(e));
+      return new JobOutcome(spec, lastStatus.get(), Failures.getReason(e), false);
     }
   }
 

@@ -1,128 +1,209 @@
 package com.bilwater.winnow.cli.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.bilwater.winnow.client.AtomicFile;
+import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The output directory of a batch: a file per table, and {@code _MANIFEST.json} once it has ended.
+ * A batch overwrites no file. It deletes one only if a batch wrote it and its job has a new result.
  */
-record BatchDirectory(Path path, ResultFormat format) implements BatchOutput {
-  private static final String PREVIOUS_NAME = "_previous";
+final class BatchDirectory implements BatchOutput {
+  private final Path path;
+  private final Path manifestFile;
+  private final ResultFormat format;
+  private final List<JobSpec> jobs;
+  private final JobInputs inputs;
+  private final PreviousDirectory previous;
+  private final WrittenFiles writtenFiles;
+  private final ExportedObjects objects;
+  private final Map<String, String> versionsByFile = new ConcurrentHashMap<>();
+  private @Nullable OutputLock lock;
 
-  Path getResultFile(JobSpec job) {
+  /** Throws if two jobs would write one file, or if a job would replace an input. */
+  BatchDirectory(Path path, ResultFormat format, List<JobSpec> jobs, ExportedObjects objects) {
+    this.path = path;
+    this.format = format;
+    this.jobs = jobs;
+    this.objects = objects;
+    manifestFile = path.resolve(OutputManifest.FILE_NAME);
+    inputs = new JobInputs(jobs);
+    previous = new PreviousDirectory(path);
+    writtenFiles = new WrittenFiles(path);
+    ResultFiles.requireSeparateLocations(
+        jobs,
+        inputs,
+        job -> Objects.requireNonNullElse(job.output(), getResultFile(job).toString()));
+    for (JobSpec job : jobs) {
+      for (Path file : listFiles(job)) {
+        inputs.requireUnread(previous.getSavedFile(file).toString(), job);
+      }
+    }
+  }
+
+  @Override
+  public List<JobSpec> getJobs() {
+    return jobs;
+  }
+
+  private Path getResultFile(JobSpec job) {
     return path.resolve(BatchOutput.formatFileName(job, format));
   }
 
-  @Override
-  public @Nullable Path findDownloadFile(JobSpec job) {
-    return job.output() == null ? getResultFile(job) : null;
+  private Path getRenamedCentersFile(JobSpec job) {
+    return Path.of(getResultFile(job) + ".previous");
   }
 
-  /** Throws if two jobs would write one file, or if a job would replace an input. */
-  @Override
-  public List<JobSpec> assignOutputs(List<JobSpec> jobs) throws IOException {
-    ResultFiles.requireDistinctLocations(
-        jobs, job -> Objects.requireNonNullElse(job.output(), getResultFile(job).toString()));
-    ResultFiles.requireSeparateFromInput(
-        jobs, jobs.stream().flatMap(job -> listFiles(job).stream()).toList());
-    return jobs;
+  private List<Path> listFiles(JobSpec job) {
+    return ResultFiles.listFiles(job.type(), getResultFile(job));
+  }
+
+  private boolean startsFromOwnResult(JobSpec job) {
+    return job.output() == null && inputs.containsLocation(getResultFile(job).toString());
   }
 
   /**
    * Moves an earlier run's manifest and results to {@code _previous}, so that even after a killed
-   * batch none is lost or passes for a new one. A result that is a job's side input, such as last
-   * night's centers, stays until the batch ends.
+   * batch none is lost or passes for a new one. A file that a job reads stays.
    */
   @Override
-  public void startBatch(List<JobSpec> jobs) throws IOException {
-    Files.createDirectories(path);
-    Set<Path> sideInputs = new HashSet<>();
-    List<Path> files = new ArrayList<>(List.of(path.resolve(MANIFEST_NAME)));
+  public void startBatch() throws IOException {
+    lock = OutputLock.lockDirectory(Files.createDirectories(path));
+    OutputManifest manifest = readManifest(manifestFile);
+    writtenFiles.loadFiles(manifest);
+    Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
+    manifest.jobs().forEach(entry -> tablesByJobName.put(entry.name(), entry.listTables()));
+    previous.saveFiles(List.of(manifestFile));
     for (JobSpec job : jobs) {
-      sideInputs.addAll(ResultFiles.listRealPaths(job.sideInput()));
-      files.addAll(listFiles(job));
-    }
-    for (Path file : files) {
-      if (Files.isRegularFile(file) && !sideInputs.contains(file.toRealPath())) {
-        Files.createDirectories(path.resolve(PREVIOUS_NAME));
-        Files.move(file, getPreviousFile(file), StandardCopyOption.ATOMIC_MOVE);
+      List<OutputManifest.Table> earlierTables =
+          tablesByJobName.getOrDefault(job.name(), List.of());
+      previous.saveFiles(listEarlierFiles(job, earlierTables));
+      if (earlierTables.isEmpty()
+          && Files.exists(getRenamedCentersFile(job))
+          && Files.notExists(getResultFile(job), LinkOption.NOFOLLOW_LINKS)
+          && startsFromOwnResult(job)) {
+        Files.move(getRenamedCentersFile(job), getResultFile(job));
       }
     }
   }
 
-  /** Deletes the earlier results of the jobs whose end the client has seen. */
-  private void deleteEarlierResults(List<JobOutcome> outcomes) throws IOException {
-    if (!Files.isDirectory(path.resolve(PREVIOUS_NAME))) {
+  /** Returns the job's own file names, and its results of another type or format, except inputs. */
+  private List<Path> listEarlierFiles(JobSpec job, List<OutputManifest.Table> earlierTables)
+      throws IOException {
+    Set<Path> files = new LinkedHashSet<>(listFiles(job));
+    for (String name : BatchOutput.listPossibleFileNames(job)) {
+      if (earlierTables.stream().anyMatch(table -> table.file().equals(name))
+          || job.name().equals(writtenFiles.findJobName(path.resolve(name)))) {
+        files.add(path.resolve(name));
+      }
+    }
+    return inputs.excludeInputs(files);
+  }
+
+  @Override
+  public void downloadResult(WinnowClient client, JobSpec job, JobStatus status)
+      throws IOException, InterruptedException {
+    if (job.output() != null) {
       return;
     }
-    Set<Path> sideInputs = new HashSet<>();
-    List<Path> files = new ArrayList<>();
-    for (JobOutcome outcome : outcomes) {
-      sideInputs.addAll(ResultFiles.listRealPaths(outcome.spec().sideInput()));
-      if (outcome.error() == null) {
-        files.addAll(listFiles(outcome.spec()));
+    try (StagedTables tables = new StagedTables()) {
+      for (JobStatus.Table table : Objects.requireNonNull(status.result()).tables().reversed()) {
+        String name =
+            ResultTable.formatLocation(BatchOutput.formatFileName(job, format), table.name());
+        Path stagedFile =
+            tables.downloadTable(client, status, table.name(), format, path.resolve(name));
+        versionsByFile.put(name, writtenFiles.addFile(job.name(), name, stagedFile));
       }
-    }
-    if (outcomes.stream().allMatch(outcome -> outcome.error() == null)) {
-      files.add(path.resolve(MANIFEST_NAME));
-    }
-    for (Path file : files) {
-      Path previousFile = getPreviousFile(file);
-      if (Files.exists(previousFile) && !sideInputs.contains(previousFile.toRealPath())) {
-        Files.delete(previousFile);
+      // These are the job's initial centers, or files that have appeared since the start.
+      List<Path> files = new ArrayList<>(inputs.excludeInputs(listFiles(job)));
+      if (!files.contains(getResultFile(job))) {
+        files.addFirst(getResultFile(job));
       }
+      previous.saveFiles(files);
+      tables.renameTables();
     }
-    // This removes the directory only if it is empty.
-    var _ = path.resolve(PREVIOUS_NAME).toFile().delete();
   }
 
-  private Path getPreviousFile(Path file) {
-    return path.resolve(PREVIOUS_NAME).resolve(path.relativize(file));
-  }
-
-  /** Removes the files of the jobs that did not succeed, then writes the manifest atomically. */
   @Override
-  public void finishBatch(String requestId, List<JobOutcome> outcomes) throws IOException {
+  public List<JobOutcome> finishBatch(String requestId, List<JobOutcome> jobOutcomes)
+      throws IOException {
+    List<JobOutcome> outcomes =
+        objects.verifyOutcomes(
+            jobOutcomes,
+            JobOutcome::endedEarlier,
+            (_, code) -> code == ErrorCode.OUTPUT_NOT_ALLOWED);
+    Set<String> deliveredJobNames = new HashSet<>();
     for (JobOutcome outcome : outcomes) {
-      if (outcome.findDeliveredResult() == null) {
-        removeFiles(outcome.spec());
+      JobSpec job = outcome.spec();
+      if (outcome.findDeliveredResult() != null) {
+        deliveredJobNames.add(job.name());
+      } else if (outcome.error() == null
+          && startsFromOwnResult(job)
+          && Files.exists(getResultFile(job))) {
+        // After a client error the job may be active, and still need the file.
+        previous.saveFiles(List.of(getRenamedCentersFile(job)));
+        Files.move(getResultFile(job), getRenamedCentersFile(job));
       }
     }
-    AtomicFile.writeString(
-        path.resolve(MANIFEST_NAME),
-        BatchOutput.formatManifest(
+    String manifestText =
+        OutputManifest.formatManifest(
             requestId,
             outcomes,
             job ->
-                Objects.requireNonNullElse(job.output(), BatchOutput.formatFileName(job, format))));
-    deleteEarlierResults(outcomes);
+                Objects.requireNonNullElse(job.output(), BatchOutput.formatFileName(job, format)),
+            versionsByFile);
+    AtomicFile.writeString(manifestFile, manifestText);
+    deleteReplacedFiles(deliveredJobNames);
+    writtenFiles.compactLog(OutputManifest.parseManifest(manifestText), previous.listEntries());
+    return outcomes;
   }
 
-  private void removeFiles(JobSpec job) throws IOException {
-    Path resultFile = getResultFile(job);
-    if (Files.exists(resultFile)) {
-      // Only a side input is still here, and it may be the user's only copy.
-      Files.move(resultFile, Path.of(resultFile + ".previous"), StandardCopyOption.ATOMIC_MOVE);
+  private void deleteReplacedFiles(Set<String> deliveredJobNames) throws IOException {
+    for (Path file : inputs.excludeInputs(previous.listEntries())) {
+      if (deliveredJobNames.contains(writtenFiles.findJobName(file))) {
+        Files.delete(file);
+      }
     }
-    for (Path file : listFiles(job)) {
-      Files.deleteIfExists(file);
+    List<Path> savedFiles = previous.listEntries();
+    for (Path file : savedFiles) {
+      if (file.endsWith(OutputManifest.FILE_NAME)
+          && WrittenFiles.isObsolete(readManifest(file), savedFiles)) {
+        Files.delete(file);
+      }
     }
+    previous.deleteEmptyDirectories();
   }
 
-  private List<Path> listFiles(JobSpec job) {
-    return ResultFiles.listLocations(job, getResultFile(job).toString()).stream()
-        .map(Path::of)
-        .toList();
+  private static OutputManifest readManifest(Path file) throws IOException {
+    return Files.isRegularFile(file)
+        ? OutputManifest.parseManifest(new String(Files.readAllBytes(file), UTF_8))
+        : OutputManifest.EMPTY;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lock != null) {
+      lock.close();
+    }
   }
 }

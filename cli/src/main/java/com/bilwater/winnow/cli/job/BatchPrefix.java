@@ -1,15 +1,15 @@
 package com.bilwater.winnow.cli.job;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
-import com.bilwater.winnow.formats.source.S3OutputStore;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * The S3 prefix of a batch. The workers write the results. The client writes {@code _MANIFEST.json}
@@ -18,70 +18,142 @@ import org.jspecify.annotations.Nullable;
 final class BatchPrefix implements BatchOutput {
   private final String prefix;
   private final ResultFormat format;
+  private final List<JobSpec> jobs;
+  private final JobInputs inputs;
+  private final ExportedObjects objects;
   private final S3ObjectWriter manifestWriter;
+  private OutputManifest earlierManifest = OutputManifest.EMPTY;
 
   /** Whether the client has shown its access by deleting an earlier manifest. */
   private boolean manifestWritable;
 
-  BatchPrefix(String location, ResultFormat format, Map<String, String> environment) {
-    prefix = location.endsWith("/") ? location : location + "/";
+  /** Throws if two jobs would write one object, or if a job would replace an input. */
+  BatchPrefix(String prefix, ResultFormat format, List<JobSpec> specs, ExportedObjects objects) {
+    this.prefix = prefix;
     this.format = format;
-    ObjectOutputOption.requireValidOutput(prefix + MANIFEST_NAME);
-    manifestWriter =
-        new S3OutputStore(List.of(prefix), environment)
-            .openObject(prefix + MANIFEST_NAME, () -> {});
+    this.objects = objects;
+    manifestWriter = objects.openObject(prefix + OutputManifest.FILE_NAME);
+    jobs = specs.stream().map(job -> assignOutput(job, prefix, format)).toList();
+    inputs = new JobInputs(jobs);
+    ResultFiles.requireSeparateLocations(jobs, inputs, BatchPrefix::getLocation);
+  }
+
+  /** Returns {@code location} with a trailing slash, or throws a usage error. */
+  static String parsePrefix(String location) {
+    String prefix = location.endsWith("/") ? location : location + "/";
+    ObjectOutputOption.requireValidOutput(prefix + OutputManifest.FILE_NAME);
+    return prefix;
+  }
+
+  private static JobSpec assignOutput(JobSpec job, String prefix, ResultFormat format) {
+    return job.output() != null
+        ? job
+        : ObjectOutputOption.setOutput(job, prefix + BatchOutput.formatFileName(job, format));
+  }
+
+  private static String getLocation(JobSpec job) {
+    return Objects.requireNonNull(job.output());
   }
 
   @Override
-  public List<JobSpec> assignOutputs(List<JobSpec> jobs) {
-    ResultFiles.requireDistinctLocations(jobs, this::getLocation);
-    return jobs.stream().map(job -> ObjectOutputOption.setOutput(job, getLocation(job))).toList();
-  }
-
-  private String getLocation(JobSpec job) {
-    return Objects.requireNonNullElse(
-        job.output(), prefix + BatchOutput.formatFileName(job, format));
+  public List<JobSpec> getJobs() {
+    return jobs;
   }
 
   @Override
-  public void startBatch(List<JobSpec> jobs) {
+  public void startBatch() {
+    Optional<String> earlierText = findManifestText();
+    earlierManifest = OutputManifest.parseManifest(earlierText.orElse(""));
     try {
       manifestWriter.deleteObject();
       manifestWritable = true;
     } catch (WinnowException e) {
-      if (isManifestVisible()) {
+      requireDeniedAccess(e);
+      if (earlierText.isPresent()) {
         throw new WinnowException(
             e.getCode(),
             "%s%s of an earlier batch would stay beside the new results; delete it, allow s3:DeleteObject, or choose another --output: %s"
-                .formatted(prefix, MANIFEST_NAME, e.getMessage()),
+                .formatted(prefix, OutputManifest.FILE_NAME, e.getMessage()),
             e);
       }
       System.err.printf(
           "warning: %s%s is not written, because this client has no access: %s%n",
-          prefix, MANIFEST_NAME, e.getMessage());
+          prefix, OutputManifest.FILE_NAME, e.getMessage());
     }
   }
 
-  private boolean isManifestVisible() {
+  private Optional<String> findManifestText() {
     try {
-      return manifestWriter.findObject().isPresent();
-    } catch (WinnowException _) {
-      return false;
+      return manifestWriter.findText();
+    } catch (WinnowException e) {
+      requireDeniedAccess(e);
+      return Optional.empty();
+    }
+  }
+
+  /** Rethrows throttling and network failures, which say nothing about the client's access. */
+  private static void requireDeniedAccess(WinnowException failure) {
+    if (failure.getCode() != ErrorCode.OUTPUT_NOT_ALLOWED) {
+      throw failure;
     }
   }
 
   @Override
-  public @Nullable Path findDownloadFile(JobSpec job) {
-    return null;
+  public List<JobOutcome> finishBatch(String requestId, List<JobOutcome> jobOutcomes) {
+    if (!manifestWritable) {
+      return jobOutcomes;
+    }
+    List<JobOutcome> outcomes =
+        objects.verifyOutcomes(
+            jobOutcomes.stream().map(this::deleteOtherFormat).toList(),
+            _ -> true,
+            (outcome, code) -> code == ErrorCode.OUTPUT_NOT_ALLOWED && !outcome.endedEarlier());
+    manifestWriter.putObject(
+        "application/json",
+        OutputManifest.formatManifest(requestId, outcomes, this::formatRelativeLocation, Map.of()));
+    return outcomes;
   }
 
-  @Override
-  public void finishBatch(String requestId, List<JobOutcome> outcomes) {
-    if (manifestWritable) {
-      manifestWriter.putObject(
-          "application/json",
-          BatchOutput.formatManifest(requestId, outcomes, this::formatRelativeLocation));
+  /** Deletes the objects that the earlier batch wrote for a succeeded job in another format. */
+  private JobOutcome deleteOtherFormat(JobOutcome outcome) {
+    if (outcome.findDeliveredResult() == null) {
+      return outcome;
     }
+    List<String> fileNames = BatchOutput.listPossibleFileNames(outcome.spec());
+    try {
+      earlierManifest.jobs().stream()
+          .filter(entry -> entry.name().equals(outcome.spec().name()))
+          .flatMap(entry -> entry.listTables().stream())
+          .filter(table -> ResultFormat.fromLocation(table.file()) != format)
+          .filter(table -> fileNames.contains(table.file()) && !isUsed(prefix + table.file()))
+          .forEach(this::deleteTable);
+      return outcome;
+    } catch (WinnowException e) {
+      return outcome.withError(
+          new Reason(
+              e.getCode(),
+              "The job's earlier result in another format remains; delete it: "
+                  + e.getReason().message()));
+    }
+  }
+
+  private boolean isUsed(String location) {
+    return inputs.containsLocation(location)
+        || jobs.stream()
+            .anyMatch(
+                job -> ResultFiles.listLocations(job.type(), getLocation(job)).contains(location));
+  }
+
+  private void deleteTable(OutputManifest.Table table) {
+    S3ObjectWriter writer = objects.openObject(prefix + table.file());
+    writer
+        .findObject()
+        .filter(
+            object ->
+                table.digest() == null
+                    ? !object.digest().isEmpty()
+                    : object.digest().equals(table.digest()))
+        .ifPresent(object -> writer.deleteObject(object.entityTag()));
   }
 
   private String formatRelativeLocation(JobSpec job) {

@@ -79,7 +79,7 @@ public final class JobCommands {
       JobStatus status = client.getJob(jobId);
       // A job whose export is unfinished or has failed has a result too.
       if (status.result() != null) {
-        ResultFiles.downloadTables(client, status, outputFile);
+        ResultFiles.downloadTables(client, status, outputFile, new JobInputs(List.of()));
       }
       JobText.printJob(status, output);
       return status.result() != null ? ExitStatus.SUCCESS : ExitStatus.fromJobState(status.state());

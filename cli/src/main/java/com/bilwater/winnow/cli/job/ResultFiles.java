@@ -2,27 +2,29 @@ package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.client.AtomicFile;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.job.LocalInputFiles;
-import com.bilwater.winnow.core.round.Parameter;
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Maps a job's tables to files: the primary table to NAME.csv, any other to NAME.TABLE.csv. */
 final class ResultFiles {
+  private static final AlgorithmRegistry ALGORITHMS = Algorithms.createRegistry();
+
   private ResultFiles() {}
 
   static Path getTableFile(Path primaryFile, String tableName) {
@@ -30,75 +32,84 @@ final class ResultFiles {
   }
 
   /**
-   * Returns the location of each table that a job of this type can have, now or in an earlier run.
+   * Returns the tables that {@code job} writes. A job with an invalid flag is refused, and writes
+   * none.
    */
-  static List<String> listLocations(JobSpec job, String primaryLocation) {
-    return Stream.concat(
-            Stream.of(ResultTable.PRIMARY_NAME),
-            Algorithms.createRegistry().getAlgorithm(job.type()).getParameters().stream()
-                .map(Parameter::tableName)
-                .filter(Objects::nonNull))
+  static List<String> listTableNames(JobSpec job) {
+    try {
+      return prependPrimaryName(ALGORITHMS.getAlgorithm(job.type()).listExtraTables(job)).toList();
+    } catch (WinnowException _) {
+      return List.of(ResultTable.PRIMARY_NAME);
+    }
+  }
+
+  private static Stream<String> prependPrimaryName(List<String> extraTableNames) {
+    return Stream.concat(Stream.of(ResultTable.PRIMARY_NAME), extraTableNames.stream());
+  }
+
+  /** Returns the location of each table that a job of {@code type} can have, the primary first. */
+  static List<String> listLocations(String type, String primaryLocation) {
+    return formatLocations(
+        new AlgorithmRegistry(List.of(ALGORITHMS.getAlgorithm(type))), primaryLocation);
+  }
+
+  static List<String> listLocationsOfAllTypes(String primaryLocation) {
+    return formatLocations(ALGORITHMS, primaryLocation);
+  }
+
+  private static List<String> formatLocations(
+      AlgorithmRegistry algorithms, String primaryLocation) {
+    return prependPrimaryName(algorithms.listExtraTableNames())
         .map(tableName -> ResultTable.formatLocation(primaryLocation, tableName))
         .toList();
   }
 
-  /** Throws if two of {@code jobs} would write one file or object. */
-  static void requireDistinctLocations(
-      List<JobSpec> jobs, Function<JobSpec, String> primaryLocator) {
+  static List<Path> listFiles(String type, Path primaryFile) {
+    return listLocations(type, primaryFile.toString()).stream().map(Path::of).toList();
+  }
+
+  /** Throws if two of {@code jobs} would write one file or object, or one would write an input. */
+  static void requireSeparateLocations(
+      List<JobSpec> jobs, JobInputs inputs, Function<JobSpec, String> primaryLocator) {
     Set<String> locations = new HashSet<>();
     for (JobSpec job : jobs) {
-      for (String location : listLocations(job, primaryLocator.apply(job))) {
+      for (String location : listLocations(job.type(), primaryLocator.apply(job))) {
         if (!locations.add(location)) {
           throw new UsageException(
               "Two jobs would write " + location + "; rename job '" + job.name() + "'");
         }
       }
+      inputs.requireSeparateOutput(job, primaryLocator.apply(job));
     }
   }
 
-  /** Downloads every table of a succeeded job; the primary file appears last. */
-  static void downloadTables(WinnowClient client, JobStatus job, Path primaryFile)
+  /**
+   * Downloads every table of a job, and then replaces the earlier result at {@code primaryFile}.
+   * The files that exist at any time are those of one job. No file of {@code inputs} is moved.
+   */
+  static void downloadTables(WinnowClient client, JobStatus job, Path primaryFile, JobInputs inputs)
       throws IOException, InterruptedException {
-    for (JobStatus.Table table : Objects.requireNonNull(job.result()).tables().reversed()) {
-      client.downloadTable(job, table.name(), getTableFile(primaryFile, table.name()));
-    }
-  }
-
-  /** Returns the real paths of the local files that {@code location} selects. */
-  static Set<Path> listRealPaths(@Nullable String location) throws IOException {
-    if (location == null || location.contains("://")) {
-      return Set.of();
-    }
-    try {
-      Set<Path> paths = new HashSet<>();
-      for (InputFile file : LocalInputFiles.listFiles(location)) {
-        paths.add(Path.of(file.location()).toRealPath());
+    ResultFormat format = ResultFormat.fromLocation(primaryFile.toString());
+    Path directory = Objects.requireNonNull(primaryFile.toAbsolutePath().getParent());
+    List<Path> obsoleteFiles = new ArrayList<>(listFiles(job.type(), primaryFile));
+    List<Path> targets = new ArrayList<>();
+    try (StagedTables tables = new StagedTables()) {
+      for (JobStatus.Table table : Objects.requireNonNull(job.result()).tables().reversed()) {
+        Path file = getTableFile(primaryFile, table.name());
+        obsoleteFiles.remove(file);
+        targets.addFirst(AtomicFile.resolveTarget(file));
+        tables.downloadTable(client, job, table.name(), format, targets.getFirst());
       }
-      return Set.copyOf(paths);
-    } catch (WinnowException notVisibleLocally) {
-      return Set.of();
-    }
-  }
-
-  /** Throws if writing one of {@code outputFiles} would destroy an input file of {@code jobs}. */
-  static void requireSeparateFromInput(List<JobSpec> jobs, List<Path> outputFiles)
-      throws IOException {
-    Set<Path> existingFiles = new HashSet<>();
-    for (Path file : outputFiles) {
-      if (Files.exists(file)) {
-        existingFiles.add(file.toRealPath());
-      }
-    }
-    if (existingFiles.isEmpty()) {
-      return;
-    }
-    for (JobSpec job : jobs) {
-      for (Path file : listRealPaths(job.input())) {
-        if (existingFiles.contains(file)) {
-          throw new UsageException(
-              "Output file %s is an input of job '%s'; choose another --output"
-                  .formatted(file, job.name()));
+      try (OutputLock _ = OutputLock.lockRenames(directory)) {
+        // Without a primary table, a file with the name of an extra table is no earlier result.
+        List<Path> savedFiles =
+            Files.notExists(primaryFile) ? listFiles(job.type(), primaryFile) : obsoleteFiles;
+        new PreviousDirectory(directory).saveFiles(inputs.excludeInputs(savedFiles));
+        // The first rename replaces the last of the earlier tables.
+        for (Path target : targets.subList(0, targets.size() - 1)) {
+          Files.deleteIfExists(target);
         }
+        tables.renameTables();
       }
     }
   }

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,8 +43,11 @@ public final class RunCommand implements Callable<Integer> {
       spec = ObjectOutputOption.setOutput(spec, outputLocation);
     } else {
       outputFile = LocalPathConverter.parsePath("--output", outputLocation);
-      ResultFiles.requireSeparateFromInput(
-          List.of(spec), List.of(AtomicFile.resolveTarget(outputFile)));
+    }
+    JobInputs inputs = new JobInputs(List.of(spec));
+    inputs.requireSeparateOutput(spec, outputFile == null ? outputLocation : outputFile.toString());
+    if (outputFile != null) {
+      AtomicFile.resolveTarget(outputFile);
     }
     WinnowClient client = cluster.createClient();
     client.checkConnection();
@@ -55,30 +57,25 @@ public final class RunCommand implements Callable<Integer> {
             submission.getRequestId(),
             spec,
             submission.isUploadForced(),
-            outputFile,
             new ProgressReporter(1));
+    if (status.state() == JobState.SUCCEEDED && outputFile != null) {
+      ResultFiles.downloadTables(client, status, outputFile, inputs);
+    }
     JobText.printJob(status, output);
     return ExitStatus.fromJobState(status.state());
   }
 
-  /**
-   * Submits a job, waits until it ends, and downloads its tables if it succeeded and has a {@code
-   * resultFile}.
-   */
+  /** Submits a job and waits until it ends. */
   static JobStatus runJob(
       WinnowClient client,
       String requestId,
       JobSpec spec,
       boolean forceUpload,
-      @Nullable Path resultFile,
       Consumer<JobStatus> listener)
       throws IOException, InterruptedException {
     JobStatus status = client.submitJob(requestId, spec, forceUpload, listener);
     if (!status.state().isTerminal()) {
       status = client.waitForJob(status.id(), null, listener);
-    }
-    if (status.state() == JobState.SUCCEEDED && resultFile != null) {
-      ResultFiles.downloadTables(client, status, resultFile);
     }
     return status;
   }

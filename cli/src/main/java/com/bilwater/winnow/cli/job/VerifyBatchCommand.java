@@ -46,7 +46,6 @@ public final class VerifyBatchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    BatchDirectory directory = new BatchDirectory(resultDirectory, outputFormat);
     List<Verification> verifications = new ArrayList<>();
     ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_JOB_COUNT);
     try {
@@ -55,7 +54,11 @@ public final class VerifyBatchCommand implements Callable<Integer> {
               .map(
                   job ->
                       CompletableFuture.supplyAsync(
-                          () -> Verification.verifyJob(job, directory.getResultFile(job)),
+                          () ->
+                              Verification.verifyJob(
+                                  job,
+                                  resultDirectory.resolve(
+                                      BatchOutput.formatFileName(job, outputFormat))),
                           executor))
               .toList();
       for (CompletableFuture<Verification> future : futures) {

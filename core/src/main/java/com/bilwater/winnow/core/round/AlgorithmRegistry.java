@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The job types that a node supports. */
@@ -27,6 +28,11 @@ public final class AlgorithmRegistry {
         .flatMap(algorithm -> algorithm.getParameters().stream())
         .distinct()
         .toList();
+  }
+
+  /** Returns the names of the extra tables that a job of any type can have. */
+  public List<String> listExtraTableNames() {
+    return listParameters().stream().map(Parameter::tableName).filter(Objects::nonNull).toList();
   }
 
   /** Returns the algorithm for {@code type}, or refuses an unknown type. */

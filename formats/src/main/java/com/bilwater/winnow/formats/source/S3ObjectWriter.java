@@ -233,6 +233,33 @@ public final class S3ObjectWriter {
     runWithRetries(client -> sendRequest(client, "DELETE", Map.of(), Map.of(), null, Set.of()));
   }
 
+  /**
+   * Deletes the object unless it has another tag, and returns whether it is gone. Some servers
+   * ignore the condition.
+   */
+  public boolean deleteObject(String entityTag) {
+    Set<Integer> expectedStatuses = new HashSet<>(CHANGE_STATUSES);
+    expectedStatuses.add(NOT_IMPLEMENTED);
+    Map<String, String> condition = Map.of("if-match", entityTag);
+    int status =
+        runWithRetries(
+                client ->
+                    sendRequest(client, "DELETE", Map.of(), condition, null, expectedStatuses))
+            .status();
+    if (status == NOT_IMPLEMENTED) {
+      deleteObject();
+    }
+    return status == NOT_FOUND || !CHANGE_STATUSES.contains(status);
+  }
+
+  /** Returns the first 2 MiB of the object, if it exists. */
+  public Optional<String> findText() {
+    Response response =
+        runWithRetries(
+            client -> sendRequest(client, "GET", Map.of(), Map.of(), null, Set.of(NOT_FOUND)));
+    return response.status() == NOT_FOUND ? Optional.empty() : Optional.of(response.body());
+  }
+
   private static Payload createPayload(String text) {
     return Payload.measureContent(output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
   }

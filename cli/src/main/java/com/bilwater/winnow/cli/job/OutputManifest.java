@@ -1,0 +1,104 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.cli.console.OutputOptions;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.JobStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The content of {@code _MANIFEST.json}, which a batch writes beside its results. */
+record OutputManifest(int version, String requestId, List<Entry> jobs) {
+  static final String FILE_NAME = "_MANIFEST.json";
+  static final OutputManifest EMPTY = new OutputManifest(1, "", List.of());
+
+  /** One job. Releases before 3.0.0 wrote no {@code tables}. */
+  record Entry(
+      @Nullable String id,
+      String name,
+      String type,
+      String state,
+      @Nullable Reason reason,
+      @Nullable String file,
+      @Nullable String digest,
+      @Nullable List<Table> tables) {
+    Entry {
+      Objects.requireNonNull(name);
+      Objects.requireNonNull(type);
+    }
+
+    /** For an entry without {@code tables}, returns each table that the job may have had. */
+    List<Table> listTables() {
+      if (tables != null || file == null) {
+        return Objects.requireNonNullElse(tables, List.of());
+      }
+      return ResultFiles.listLocations(type, file).stream()
+          .map(location -> new Table(location, location.equals(file) ? digest : null, null))
+          .toList();
+    }
+  }
+
+  /** A file or object. {@code fileVersion} identifies a file that the client wrote. */
+  record Table(String file, @Nullable String digest, @Nullable String fileVersion) {
+    Table {
+      Objects.requireNonNull(file);
+    }
+  }
+
+  OutputManifest {
+    jobs = List.copyOf(jobs);
+  }
+
+  /** Returns {@link #EMPTY} for a text that no batch wrote. */
+  static OutputManifest parseManifest(String text) {
+    try {
+      return Objects.requireNonNull(ApiJson.GSON.fromJson(text, OutputManifest.class));
+    } catch (RuntimeException _) {
+      // Gson wraps the failure of a constructor in a plain RuntimeException.
+      return EMPTY;
+    }
+  }
+
+  /**
+   * Returns the text of a manifest.
+   *
+   * @param fileNamer names the primary table of each succeeded job
+   * @param versionsByFile the versions of the files that the client has written
+   */
+  static String formatManifest(
+      String requestId,
+      List<JobOutcome> outcomes,
+      Function<JobSpec, String> fileNamer,
+      Map<String, String> versionsByFile) {
+    List<Entry> entries = new ArrayList<>();
+    for (JobOutcome outcome : outcomes) {
+      JobSpec job = outcome.spec();
+      JobStatus status = outcome.status();
+      JobStatus.Result result = outcome.findDeliveredResult();
+      List<Table> tables = new ArrayList<>();
+      if (result != null) {
+        for (JobStatus.Table table : result.tables()) {
+          String file = ResultTable.formatLocation(fileNamer.apply(job), table.name());
+          tables.add(new Table(file, table.digest(), versionsByFile.get(file)));
+        }
+      }
+      entries.add(
+          new Entry(
+              status == null ? null : status.id(),
+              job.name(),
+              job.type(),
+              outcome.getState(),
+              outcome.getReason(),
+              result == null ? null : fileNamer.apply(job),
+              result == null ? null : result.digest(),
+              tables));
+    }
+    return OutputOptions.formatJson(new OutputManifest(1, requestId, entries)) + "\n";
+  }
+}

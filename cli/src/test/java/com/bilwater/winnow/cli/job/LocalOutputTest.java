@@ -1,0 +1,237 @@
+package com.bilwater.winnow.cli.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.protocol.api.JobState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code run} and {@code batch} do to the files that exist at their output. */
+@Timeout(120)
+class LocalOutputTest {
+  private static final String FOREST = "'name': 'forest', 'type': 'msf', 'input': 'links.csv'";
+  private static final String COMPONENTS = FOREST + ", 'list_components': true";
+  private static final String CACHES = "'name': 'caches', 'type': 'kmeans', 'input': 'viewers'";
+  private static final String WARM_START = CACHES + ", 'initial_centers': 'out/caches.csv'";
+  private static final String RUN = "run msf --input DIR/links.csv --output DIR/out/forest.csv";
+
+  @TempDir Path directory;
+  private Path outputDirectory;
+  private MockCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new MockCluster(directory);
+    outputDirectory = Files.createDirectory(directory.resolve("out"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private int runBatch(String requestIdAndOptions, String... jobs) throws IOException {
+    Files.writeString(
+        directory.resolve("night.json"),
+        ("{'jobs': [{" + String.join("}, {", jobs) + "}]}").replace('\'', '"'));
+    return cluster.runCommand(
+        "batch DIR/night.json --output DIR/out --request-id " + requestIdAndOptions);
+  }
+
+  private Path getFile(String name) {
+    return outputDirectory.resolve(name);
+  }
+
+  private List<String> listFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(outputDirectory)) {
+      return files.skip(1).map(file -> outputDirectory.relativize(file).toString()).toList();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out",
+        "out/forest.csv",
+        "o*/*.csv",
+        "**/{a,forest}.csv",
+        "out/../out",
+        "links/directory",
+        "links/file.csv",
+        "links",
+        "out/_previous/forest.csv"
+      })
+  void refusesAnOutputThatAnInputWouldSelect(String input) throws IOException {
+    Path links = Files.createDirectory(directory.resolve("links"));
+    Files.createSymbolicLink(links.resolve("directory"), outputDirectory);
+    Files.createSymbolicLink(links.resolve("file.csv"), getFile("forest.csv"));
+    Files.writeString(links.resolve("README.md"), "not a part");
+
+    assertThat(runBatch("1", FOREST, CACHES.replace("viewers", input))).isEqualTo(ExitStatus.USAGE);
+    assertThat(cluster.jobsByRequestId).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forest.parquet", "forest.components.csv"})
+  void leavesAnInputThatNoTableReplaces(String name) throws IOException {
+    Files.writeString(getFile(name), "input");
+
+    assertThat(runBatch("1", FOREST.replace("links.csv", "out/" + name))).isZero();
+    assertThat(cluster.runCommand(RUN.replace("links.csv", "out/" + name))).isZero();
+    assertThat(getFile(name)).hasContent("input");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DIR", "s3://bucket"})
+  void runRefusesAnExtraTableThatIsItsInput(String prefix) {
+    String command = "run msf --list-components --input %s/a.components.csv --output %<s/a.csv";
+    assertThat(cluster.runCommand(command.formatted(prefix))).isEqualTo(ExitStatus.USAGE);
+  }
+
+  @Test
+  void refusesInitialCentersThatAnotherJobReplaces() throws IOException {
+    String baseline = WARM_START.replace("'caches'", "'baseline'");
+    assertThat(runBatch("1", baseline, CACHES)).isEqualTo(ExitStatus.USAGE);
+  }
+
+  @Test
+  void keepsTheLastResultUntilItsJobSucceedsAgain() throws IOException {
+    assertThat(runBatch("1", COMPONENTS)).isZero();
+    cluster.submissionState = JobState.REFUSED;
+    for (String requestId : List.of("2", "3")) {
+      assertThat(runBatch(requestId, COMPONENTS)).isEqualTo(ExitStatus.REFUSED);
+      assertThat(getFile("forest.csv")).doesNotExist();
+      assertThat(getFile("_previous/forest.csv")).hasContent("result of 1/forest");
+      assertThat(getFile("_previous/forest.components.csv")).hasContent("components of 1/forest");
+      assertThat(listFiles()).anyMatch(name -> name.endsWith("/_MANIFEST.json"));
+    }
+    cluster.submissionState = JobState.SUCCEEDED;
+
+    assertThat(runBatch("4", FOREST)).isZero();
+    assertThat(listFiles()).containsExactlyInAnyOrder("_MANIFEST.json", "forest.csv");
+  }
+
+  @Test
+  void neverDeletesAFileThatTheUserWroteOrChanged() throws IOException {
+    Files.writeString(getFile("forest.components.csv"), "own file");
+    assertThat(runBatch("1", COMPONENTS)).isZero();
+    Files.writeString(getFile("forest.csv"), "edited result");
+    assertThat(runBatch("2", COMPONENTS)).isZero();
+
+    assertThat(getFile("_previous/1/forest.components.csv")).hasContent("own file");
+    assertThat(getFile("_previous/forest.csv")).hasContent("edited result");
+  }
+
+  @Test
+  void keepsAFileThatAppearsDuringTheBatch() throws IOException {
+    cluster.requestHook =
+        request -> {
+          if (request.startsWith("POST")) {
+            Files.writeString(getFile("forest.csv"), "own file");
+          }
+        };
+    assertThat(runBatch("1", FOREST)).isZero();
+    assertThat(getFile("_previous/forest.csv")).hasContent("own file");
+  }
+
+  @Test
+  void removesTheTablesThatTheJobOfTheSameNameHadBefore() throws IOException {
+    assertThat(runBatch("1", COMPONENTS)).isZero();
+    assertThat(runBatch("2", FOREST.replace("msf", "matching"))).isZero();
+    assertThat(listFiles()).containsExactlyInAnyOrder("_MANIFEST.json", "forest.csv");
+
+    cluster.submissionState = JobState.REFUSED;
+    assertThat(runBatch("3 --output-format parquet", FOREST)).isEqualTo(ExitStatus.REFUSED);
+    assertThat(listFiles()).contains("_previous/forest.csv").doesNotContain("forest.csv");
+  }
+
+  @Test
+  void movesTheResultsInAManifestOfRelease2() throws IOException {
+    Files.writeString(getFile("forest.parquet"), "old result");
+    Files.writeString(getFile("forest.components.parquet"), "old components");
+    Files.writeString(
+        getFile("_MANIFEST.json"),
+        """
+        {"version": 1, "jobs": [{"name": "forest", "type": "msf", "file": "forest.parquet"}]}
+        """);
+    assertThat(runBatch("1", FOREST)).isZero();
+    assertThat(listFiles())
+        .contains("_previous/forest.parquet", "_previous/forest.components.parquet");
+  }
+
+  @Test
+  void refusesASecondBatchInTheSameDirectory() throws IOException {
+    AtomicInteger secondStatus = new AtomicInteger(-1);
+    cluster.requestHook =
+        request -> {
+          if (request.startsWith("GET /v1/jobs/1/parts")) {
+            secondStatus.set(runBatch("2", FOREST));
+          }
+        };
+    assertThat(runBatch("1", FOREST)).isZero();
+    assertThat(secondStatus).hasValue(ExitStatus.FAILURE);
+    assertThat(cluster.jobsByRequestId).containsOnlyKeys("1/forest");
+  }
+
+  @Test
+  void leavesInitialCentersAfterAClientError() throws IOException {
+    Files.writeString(getFile("caches.csv"), "centers");
+    cluster.lostTableName = "result";
+    assertThat(runBatch("1", WARM_START)).isEqualTo(ExitStatus.FAILURE);
+    assertThat(getFile("caches.csv")).hasContent("centers");
+  }
+
+  @Test
+  void restoresInitialCentersAfterAFailedNight() throws IOException {
+    Files.writeString(getFile("caches.csv"), "centers");
+    Files.writeString(getFile("caches.csv.previous"), "older centers");
+    cluster.submissionState = JobState.REFUSED;
+    assertThat(runBatch("1", WARM_START)).isEqualTo(ExitStatus.REFUSED);
+    assertThat(getFile("caches.csv")).doesNotExist();
+    AtomicBoolean centersExisted = new AtomicBoolean();
+    cluster.requestHook =
+        request -> {
+          if (request.startsWith("POST")) {
+            centersExisted.set(Files.exists(getFile("caches.csv")));
+          }
+        };
+    cluster.submissionState = JobState.SUCCEEDED;
+
+    assertThat(runBatch("2", WARM_START)).isZero();
+    assertThat(centersExisted).isTrue();
+    assertThat(getFile("_previous/caches.csv")).hasContent("centers");
+    assertThat(getFile("_previous/caches.csv.previous")).hasContent("older centers");
+  }
+
+  @Test
+  void runReplacesNoTableUnlessItHasDownloadedAll() throws IOException {
+    assertThat(cluster.runCommand(RUN + " --list-components --request-id 1")).isZero();
+    cluster.lostTableName = "result";
+
+    assertThat(cluster.runCommand(RUN + " --list-components")).isEqualTo(ExitStatus.FAILURE);
+    assertThat(getFile("forest.components.csv")).hasContent("components of 1");
+    assertThat(listFiles()).containsExactlyInAnyOrder("forest.csv", "forest.components.csv");
+  }
+
+  @Test
+  void runMovesAnExtraTableThatItsResultLacks() {
+    assertThat(cluster.runCommand(RUN + " --list-components --request-id 1")).isZero();
+    assertThat(cluster.runCommand(RUN)).isZero();
+
+    assertThat(getFile("forest.components.csv")).doesNotExist();
+    assertThat(getFile("_previous/forest.components.csv")).hasContent("components of 1");
+  }
+}
