@@ -262,7 +262,7 @@ public final class InputReader {
     TextDialect dialect = new TextDialect(InputFormat.TEXT, ',');
     return new InputLayout(
         new ColumnResolver("", defaults, fields).resolveColumns(),
-        new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0, true),
+        new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0, true, List.of()),
         FileSignature.PLAIN,
         false);
   }

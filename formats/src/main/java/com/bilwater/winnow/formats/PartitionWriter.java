@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputLimits;
+import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.formats.schema.ValueParser;
 import com.bilwater.winnow.formats.source.InputErrors;
@@ -71,9 +72,28 @@ final class PartitionWriter implements RecordWriter {
 
   /** Returns {@code writer} itself if the file stores every column. */
   static RecordWriter wrapWriter(String location, ColumnSelection selection, RecordWriter writer) {
+    checkUnusedWeight(location, selection);
     return selection.partitionKeys().isEmpty()
         ? writer
         : new PartitionWriter(location, selection, writer);
+  }
+
+  /** Refuses a directory weight=VALUE if a first part without one made the graph unweighted. */
+  private static void checkUnusedWeight(String location, ColumnSelection selection) {
+    if (!selection.evidence().checksPartitionKeys()
+        || !selection.evidence().columnsInferred()
+        || selection.schema().weighted()
+        || selection.schema().getTypes().getFirst() == ColumnType.FLOAT64) {
+      return;
+    }
+    for (Map.Entry<String, String> entry : PartitionValues.parseLocation(location).entrySet()) {
+      if (entry.getKey().equalsIgnoreCase("weight") && NumberParser.isNumber(entry.getValue())) {
+        throw InputErrors.createMalformed(
+            location,
+            "the path has the directory %s, but that of the first part has no weight; partition all parts by the same columns, or select the endpoints with --columns"
+                .formatted(InputErrors.quoteText(entry.toString())));
+      }
+    }
   }
 
   /** Copies the rows, because long constant ids may need several batches. */

@@ -35,7 +35,7 @@ class PointTextTest {
       strings = {
         "1.5\n2\n",
         "x\n1.5\n2",
-        "round trip time\r\n1.5\r\n\r\n2\r\n",
+        "round trip time\r\n1.5\r\n2\r\n\r\n",
         ",x\n0,1.5\n1,2\n"
       })
   void readsOneDimension(String text) {

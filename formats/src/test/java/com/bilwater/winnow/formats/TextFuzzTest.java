@@ -193,7 +193,7 @@ class TextFuzzTest {
         text.append((irregularity == 5) == (seed % 3 == 0) ? "\n" : "\r\n");
         expected.add(List.of(source, target, weight));
       }
-      MemoryInput input = MemoryInput.createEdges(text.toString());
+      MemoryInput input = MemoryInput.createEdges(text.toString()).setOption("format", "text");
       assertRowsEqual(
           seed, input.readRows(input.inspectInput(), random.nextInt(100, 400_000)), expected);
     }

@@ -168,6 +168,9 @@ final class ColumnReader implements AutoCloseable {
     }
     valueIndex += count;
     remainingPageValues -= count;
+    if (remainingPageValues == 0) {
+      loader.finishBody();
+    }
     return count;
   }
 
@@ -314,6 +317,7 @@ final class ColumnReader implements AutoCloseable {
         .loadBody(chunk.codec(), header.getCompressed_page_size(), entries.byteSize())
         .openInput()
         .readSegment(entries);
+    pages.finishBody();
     workspace.releaseTo(entriesEnd);
     dictionary = new PageDictionary(column, entries, page.getNum_values(), workspace);
     dictionaryBytes = workspace.getAllocatedBytes();

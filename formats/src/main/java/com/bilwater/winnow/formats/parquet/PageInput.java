@@ -129,6 +129,13 @@ final class PageInput {
     }
   }
 
+  /** Reads to the end of the stream, which must be at {@code endOffset}. */
+  void skipToEnd(long endOffset) {
+    skipBytes(endOffset - getOffset());
+    fillBuffer();
+    checkFormat(limit == 0, "a page exceeds its declared size");
+  }
+
   /** Returns the position in the buffer of the next {@code byteCount} bytes, and advances. */
   private long consumeBytes(int byteCount) {
     if (byteCount > limit - position) {

@@ -23,6 +23,7 @@ import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.brotli.dec.BrotliInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads, verifies and decompresses the pages of one column chunk.
@@ -40,6 +41,11 @@ final class PageLoader implements AutoCloseable {
   private final List<InputStream> openStreams = new ArrayList<>();
   private final CRC32 checksum = new CRC32();
   private PageHeader header = new PageHeader();
+
+  /** The last input that decompresses the current page, until {@link #finishBody}. */
+  private @Nullable PageInput unfinishedInput;
+
+  private long streamedBodyBytes;
 
   PageLoader(OpenFile file, SourceInputStream chunk, Workspace workspace, byte[] scratch) {
     this.file = file;
@@ -82,14 +88,15 @@ final class PageLoader implements AutoCloseable {
       if (compressed && (codec == CompressionCodec.LZ4_RAW || codec == CompressionCodec.BROTLI)) {
         throw workspace.createLimitError(requiredBytes);
       }
-      return streamBody(codec, storedBytes);
+      return streamBody(codec, storedBytes, bodyBytes);
     }
     MemorySegment body = workspace.allocateBytes(compressed ? bodyBytes : storedBytes);
     long bodyEnd = workspace.getAllocatedBytes();
     if (!compressed) {
       readStoredBytes(body);
     } else if (codec == CompressionCodec.GZIP || codec == CompressionCodec.BROTLI) {
-      streamBody(codec, storedBytes).openInput().readSegment(body);
+      streamBody(codec, storedBytes, bodyBytes).openInput().readSegment(body);
+      finishBody();
       close();
     } else {
       MemorySegment stored = workspace.allocateBytes(storedBytes);
@@ -100,6 +107,17 @@ final class PageLoader implements AutoCloseable {
     }
     workspace.releaseTo(bodyEnd);
     return () -> new PageInput(body, null, scratch);
+  }
+
+  /**
+   * Decompresses the remainder of a streamed body, because a codec verifies its checksum only at
+   * the end. Call it after the last value, before the workspace is reused.
+   */
+  void finishBody() {
+    if (unfinishedInput != null) {
+      unfinishedInput.skipToEnd(streamedBodyBytes);
+      unfinishedInput = null;
+    }
   }
 
   private void readStoredBytes(MemorySegment target) {
@@ -123,7 +141,8 @@ final class PageLoader implements AutoCloseable {
     }
   }
 
-  private PageBody streamBody(CompressionCodec codec, long storedBytes) {
+  private PageBody streamBody(CompressionCodec codec, long storedBytes, long bodyBytes) {
+    streamedBodyBytes = bodyBytes;
     long startByte = chunk.getPosition();
     for (long remaining = storedBytes; remaining > 0; ) {
       if (header.isSetCrc()) {
@@ -136,8 +155,11 @@ final class PageLoader implements AutoCloseable {
     }
     return () -> {
       openStreams.add(openStream(codec, file.openRange(startByte, startByte + storedBytes)));
-      return new PageInput(
-          workspace.allocateBytes(PageInput.BUFFER_BYTES), openStreams.getLast(), scratch);
+      PageInput input =
+          new PageInput(
+              workspace.allocateBytes(PageInput.BUFFER_BYTES), openStreams.getLast(), scratch);
+      unfinishedInput = codec == CompressionCodec.UNCOMPRESSED ? null : input;
+      return input;
     };
   }
 
@@ -179,6 +201,7 @@ final class PageLoader implements AutoCloseable {
   /** Closes the streams of the current page. */
   @Override
   public void close() {
+    unfinishedInput = null;
     try {
       while (!openStreams.isEmpty()) {
         openStreams.removeLast().close();

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import java.util.List;
 
@@ -36,6 +37,15 @@ public final class ColumnResolver {
     return request.isGraph()
         ? resolveEdges(fieldCount, 0)
         : new PointResolver(table, request).resolvePoints();
+  }
+
+  /** Creates the refusal of {@code fields}, with the options that keep and omit {@code field}. */
+  public WinnowException createAmbiguity(List<Integer> fields, int field, String readings) {
+    return table.createAmbiguity(
+        "column %s may be %s".formatted(table.describeField(field), readings),
+        List.of(
+            table.formatOption(fields),
+            table.formatOption(FieldTable.excludeFields(fields, List.of(field)))));
   }
 
   /** Resolves edges; only options can select the fields after the first {@code edgeFieldCount}. */

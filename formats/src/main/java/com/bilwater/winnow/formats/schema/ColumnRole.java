@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The meanings that header names have, ignoring letter case, spaces and punctuation.
@@ -25,7 +27,8 @@ public enum ColumnRole {
   /** A number or key of the row itself, which is no endpoint. */
   ROW_NUMBER("(row|record|edge|link)(id|no|number|index)?|index|idx|unnamed0", ""),
   /** A key or a category, which is no coordinate. */
-  IDENTIFIER("(point|viewer|user|customer|client|item)id|label|class|cluster", "id|uuid|idx|key"),
+  IDENTIFIER(
+      "(" + Words.ENTITIES + ")(id|no|nr|num|number)?|label|class|cluster", "id|uuid|idx|key"),
   /** A description of the row, which is no weight. */
   ANNOTATION("(note|comment|remark|description|label|type|kind|name)s?", ""),
   TIMESTAMP("time", "timestamp|ts|date|datetime|epoch");
@@ -43,6 +46,8 @@ public enum ColumnRole {
         "ns|us|ms|sec|secs|seconds|minutes|hours|meters|metres|km|miles|millis|micros";
     static final String QUALIFIERS =
         "avg|average|mean|median|min|max|total|p[0-9]{2}|edge|link|travel|in";
+    static final String ENTITIES =
+        "point|viewer|user|customer|client|item|account|subscriber|device|session|site|host|node";
     static final String DEGREES = "deg|degrees|dd";
 
     static String createEndpointRegex(String words, String prefix, String suffix, String letter) {
@@ -62,12 +67,32 @@ public enum ColumnRole {
         || (LATITUDE.isPresent(names) && LONGITUDE.isPresent(names));
   }
 
+  /** Returns whether {@code name} is the whole name of a role, or that of a key such as task_id. */
+  public static boolean isKnownName(String name) {
+    return Stream.of(values()).anyMatch(role -> role.matchesName(name))
+        || IDENTIFIER.resemblesName(name);
+  }
+
+  /** Returns whether {@code names} only count, as a,b,c and V1,V2,V3 do. */
+  public static boolean isCountingSequence(List<String> names) {
+    String first = names.getFirst();
+    if (first.isEmpty()) {
+      return false;
+    }
+    String stem = first.substring(0, first.length() - 1);
+    char counter = first.charAt(stem.length());
+    return (stem.isEmpty() || Character.isDigit(counter))
+        && IntStream.range(0, names.size())
+            .allMatch(rank -> names.get(rank).equals(stem + (char) (counter + rank)));
+  }
+
   private boolean isPresent(List<String> names) {
     return names.stream().anyMatch(this::matchesName);
   }
 
   boolean matchesName(String name) {
-    return namePattern.matcher(String.join("", splitWords(name))).matches();
+    return (this == ROW_NUMBER && name.equals("#"))
+        || namePattern.matcher(String.join("", splitWords(name))).matches();
   }
 
   /** Returns whether {@code name} has this role, or contains one of its words. */

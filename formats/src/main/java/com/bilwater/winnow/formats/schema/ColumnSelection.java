@@ -36,12 +36,15 @@ public record ColumnSelection(
    * @param indexFields the fields that are row indexes, which a part may lack
    * @param columnsInferred whether the names chose the columns, so that a further name could too
    * @param idTypeInferred whether the first records chose the id type, which later ones must fit
+   * @param checksPartitionKeys whether all parts must have a column in the same location, the file
+   *     or its path; false in the layouts of releases before 3.0.0, so that their inputs reload
    */
   public record Evidence(
       List<String> fieldTypes,
       Set<Integer> indexFields,
       boolean columnsInferred,
-      boolean idTypeInferred) {}
+      boolean idTypeInferred,
+      boolean checksPartitionKeys) {}
 
   /** Selects stored fields of any type. */
   public ColumnSelection(InputSchema schema, List<Integer> fieldIndexes, List<String> fieldNames) {
@@ -50,7 +53,7 @@ public record ColumnSelection(
         fieldIndexes,
         fieldNames,
         Map.of(),
-        new Evidence(List.of(), Set.of(), false, false));
+        new Evidence(List.of(), Set.of(), false, false, true));
   }
 
   public ColumnSelection withSchema(InputSchema newSchema) {
@@ -107,6 +110,14 @@ public record ColumnSelection(
     List<String> keys = foldNames(names);
     if (keys.equals(expectedKeys)) {
       return this;
+    }
+    for (String key : partitionKeys.values()) {
+      if (evidence.checksPartitionKeys() && keys.contains(key.toLowerCase(Locale.ROOT))) {
+        throw createMismatch(
+            names,
+            "the first part has %s only as a partition directory, so store that column in all parts or in none"
+                .formatted(InputErrors.quoteText(key)));
+      }
     }
     Map<String, Integer> uniqueFields = indexUniqueKeys(keys);
     Map<String, Integer> expectedUniqueFields = indexUniqueKeys(expectedKeys);

@@ -11,7 +11,6 @@ import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Selects the source, the target and the weight; see {@link ColumnResolver}. */
@@ -131,14 +130,8 @@ final class EdgeResolver {
     if (first.isEmpty()) {
       return table.filterNames(storedFields, name -> !name.isEmpty()).isEmpty();
     }
-    String stem = first.substring(0, first.length() - 1);
-    char counter = first.charAt(stem.length());
-    return (stem.isEmpty() || Character.isDigit(counter))
-        && !hasOtherRole(stem)
-        && IntStream.range(0, storedFields.size())
-            .allMatch(
-                rank ->
-                    table.getName(storedFields.get(rank)).equals(stem + (char) (counter + rank)));
+    return !hasOtherRole(first.substring(0, first.length() - 1))
+        && ColumnRole.isCountingSequence(storedFields.stream().map(table::getName).toList());
   }
 
   private static boolean isEndpoint(String name) {

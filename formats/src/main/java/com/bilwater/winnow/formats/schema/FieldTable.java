@@ -173,7 +173,8 @@ final class FieldTable {
                 .boxed()
                 .collect(Collectors.toUnmodifiableSet()),
             request.getRequestedColumns().isEmpty(),
-            request.isGraph() && request.options().idType() == null));
+            request.isGraph() && request.options().idType() == null,
+            true));
   }
 
   /** Refuses a list in a role that needs one value. */

@@ -10,6 +10,9 @@ import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,6 +20,9 @@ import java.util.stream.Stream;
 final class PointResolver {
   private static final List<ColumnRole> GEOGRAPHIC_ROLES =
       List.of(ColumnRole.LATITUDE, ColumnRole.LONGITUDE);
+
+  /** What distinguishes the coordinates in names such as x_km, posY and dim12. */
+  private static final Pattern AXIS = Pattern.compile("^[xyz]|[xyz]$|[0-9]+$");
 
   private final FieldTable table;
   private final InputRequest request;
@@ -150,12 +156,30 @@ final class PointResolver {
                       : "is not numeric (%s)".formatted(table.getField(field).example().get())),
           readings.isEmpty() ? List.of("--columns with numeric columns") : readings);
     }
+    checkPartitionCoordinates(fields, excludeFields(candidates, table.listStoredFields()));
     if (geographic && fields.size() == 2 && !table.getName(fields.getFirst()).isEmpty()) {
       throw table.createAmbiguity(
           "the names do not show which column is the latitude, which --columns lists first",
           List.of(table.formatOption(fields), table.formatOption(fields.reversed())));
     }
     return fields;
+  }
+
+  /** Refuses partition keys that continue the names of the coordinates, as y does for x. */
+  private void checkPartitionCoordinates(List<Integer> fields, List<Integer> partitionFields) {
+    Set<String> forms =
+        fields.stream().map(field -> maskAxis(table.getName(field))).collect(Collectors.toSet());
+    List<Integer> keys = table.filterNames(partitionFields, key -> forms.contains(maskAxis(key)));
+    if (!keys.isEmpty()) {
+      throw table.createAmbiguity(
+          "the partition column %s may be a coordinate"
+              .formatted(table.describeField(keys.getFirst())),
+          List.of(table.formatOption(joinFields(fields, keys)), table.formatOption(fields)));
+    }
+  }
+
+  private static String maskAxis(String name) {
+    return AXIS.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("x");
   }
 
   private static boolean hasOtherRole(String name) {

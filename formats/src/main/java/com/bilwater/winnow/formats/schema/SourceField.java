@@ -54,7 +54,12 @@ public record SourceField(
 
   /** Returns whether {@code value} is text that does not stand for a number or a missing one. */
   public static boolean isLabel(String value) {
-    return !DigitGrouping.isNumeric(value) && !MISSING_VALUE.matcher(value).matches();
+    return !DigitGrouping.isNumeric(value) && !isMissing(value);
+  }
+
+  /** Returns whether {@code value} is empty, or spells a null or a number that is not finite. */
+  public static boolean isMissing(String value) {
+    return MISSING_VALUE.matcher(value).matches();
   }
 
   /**

@@ -19,6 +19,9 @@ final class AmbiguityChecks {
   /** The fewest records that count as evidence about the first row. */
   private static final int MIN_EVIDENCE_ROWS = 3;
 
+  /** Two digits, a delimiter and a line terminator. */
+  private static final int MIN_EDGE_BYTES = 4;
+
   /** What database clients print below a header: a separator line, or the type of each column. */
   private static final Pattern SECOND_HEADER =
       Pattern.compile(
@@ -41,7 +44,8 @@ final class AmbiguityChecks {
     otherRecords = table.records().subList(1, table.records().size());
   }
 
-  void checkTable(int delimiter) {
+  void checkTable(TextDialect dialect) {
+    int delimiter = dialect.delimiter();
     InputOptions options = request.options();
     boolean headerless = table.headerStyle() == HeaderStyle.NONE;
     if (headerless && options.header() == null && isPossibleNumberedHeader()) {
@@ -57,13 +61,12 @@ final class AmbiguityChecks {
                 + " SOURCE,TARGET[,WEIGHT]");
       }
       if (headerless
-          && Character.isWhitespace(delimiter)
           && options.format() == null
           && options.header() == null
-          && isPossibleCountLine()) {
+          && isPossibleCountLine(dialect)) {
         throw createError(
-            "may be an edge or the vertex and edge counts; pass --format counted-edges or --format"
-                + " text");
+            "may be an edge or the vertex and edge counts; pass --format counted-edges%s or --format text"
+                .formatted(Character.isWhitespace(delimiter) ? "" : " with --delimiter"));
       }
       if (headerless
           && delimiter == '\t'
@@ -168,18 +171,52 @@ final class AmbiguityChecks {
     return field.matches("0(\\.0*)?");
   }
 
-  /** Returns whether the first row "n m" is consistent with m further rows of ids up to n. */
-  private boolean isPossibleCountLine() {
-    if (firstRecord.getWidth() != 2 || !firstRecord.hasOnlyCounts() || otherRecords.isEmpty()) {
+  /** Returns whether the first row "n m" or "n n m" fits m further rows of ids up to n. */
+  private boolean isPossibleCountLine(TextDialect dialect) {
+    int width = firstRecord.getWidth();
+    boolean hasCountFields =
+        width == 2 || (width == 3 && firstRecord.getField(0).equals(firstRecord.getField(1)));
+    if (!hasCountFields || !firstRecord.hasOnlyCounts() || otherRecords.isEmpty()) {
       return false;
     }
     long vertexCount = Long.parseLong(firstRecord.getField(0));
-    long edgeCount = Long.parseLong(firstRecord.getField(1));
-    boolean countMatches =
-        complete
-            ? edgeCount == otherRecords.size()
-            : edgeCount >= Math.max(otherRecords.size(), vertexCount - 1);
-    return countMatches && hasIdsUpTo(otherRecords, vertexCount);
+    long edgeCount = Long.parseLong(firstRecord.fields().getLast());
+    if (edgeCount < otherRecords.size() || !hasIdsUpTo(otherRecords, vertexCount)) {
+      return false;
+    }
+    if (complete) {
+      return edgeCount == otherRecords.size();
+    }
+    // An edge rarely has the two largest ids, so this row is suspect even in a truncated file.
+    return (width == 2
+            && edgeCount >= vertexCount - 1
+            && Character.isWhitespace(dialect.delimiter()))
+        || hasEdgeCount(edgeCount, dialect);
+  }
+
+  /**
+   * Returns whether exactly {@code edgeCount} rows follow the first record; reads at most one more.
+   */
+  private boolean hasEdgeCount(long edgeCount, TextDialect dialect) {
+    long sizeBytes = text.file().getSizeBytes();
+    if (!text.isCompressed() && sizeBytes / MIN_EDGE_BYTES < edgeCount) {
+      return false;
+    }
+    FieldTokenizer tokenizer = new FieldTokenizer(dialect);
+    return text.readLines(
+        0,
+        sizeBytes,
+        lines -> {
+          long rowCount = 0;
+          while (rowCount <= edgeCount && lines.readLine()) {
+            if (lines.getLineOffset() > firstRecord.offset()
+                && LineKind.classifyLine(lines, dialect.format()) == LineKind.CONTENT) {
+              tokenizer.splitLine(lines);
+              rowCount += tokenizer.getUsedFieldCount() > 0 ? 1 : 0;
+            }
+          }
+          return rowCount == edgeCount;
+        });
   }
 
   static boolean hasIdsUpTo(List<Row> edges, long maxId) {

@@ -48,7 +48,7 @@ final class DialectDetector {
           " ");
   private static final Pattern VALID_DELIMITER =
       Pattern.compile("[\\p{ASCII}&&[^\\p{Alnum}\"+.\\-\\r\\n\\x00]]");
-  private static final Pattern KONECT_BANNER = Pattern.compile("%\\s*(sym|asym|bip)\\s+\\w+");
+  private static final Pattern KONECT_BANNER = Pattern.compile("%\\s*(a?sym\\s+\\w+|bip(\\s.*)?)");
   private static final Pattern DIMACS_START =
       Pattern.compile(
           "p\\s+([a-z]+\\s+[0-9]+\\s+[0-9]+(\n.*)?|\\S+\\s+[0-9]+\\s+[0-9]+\n[ae]\\s.*)");
@@ -61,10 +61,10 @@ final class DialectDetector {
   private DialectDetector() {}
 
   static InputFormat detectFormat(TextSample sample) {
-    if (sample.firstComment().toLowerCase(Locale.ROOT).matches("%%?matrixmarket.*")) {
+    if (sample.getFirstComment().toLowerCase(Locale.ROOT).matches("%%?matrixmarket.*")) {
       return InputFormat.MATRIX_MARKET;
     }
-    if (KONECT_BANNER.matcher(sample.firstComment()).matches()) {
+    if (KONECT_BANNER.matcher(sample.getFirstComment()).matches()) {
       return InputFormat.KONECT;
     }
     List<String> lines = sample.lines().stream().map(line -> line.getText().strip()).toList();

@@ -9,8 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Splits a line into fields, without their padding and quotes. A quote is special only at the start
@@ -24,10 +22,6 @@ final class FieldTokenizer {
     TEXT_AFTER_QUOTE,
     TOO_MANY_FIELDS
   }
-
-  /** The weight in the attributes of a NetworkX edge, which NumPy may wrap as np.float64(2.5). */
-  private static final Pattern WEIGHT_ATTRIBUTE =
-      Pattern.compile("(?:^\\{|, )'weight': (?:np\\.\\w+\\()?([^,)}]*)");
 
   private static final int ATTRIBUTES_FIELD = 2;
 
@@ -163,12 +157,10 @@ final class FieldTokenizer {
     endField(valueEnd);
   }
 
-  /** Adds the weight of a dictionary; else all of it, which is no number, or nothing for {}. */
   private int addWeightAttribute(byte[] bytes, int start, int end) {
     String attributes = new String(bytes, start, end - start, StandardCharsets.ISO_8859_1).strip();
-    Matcher weight = WEIGHT_ATTRIBUTE.matcher(attributes);
-    String value = attributes.endsWith("}") && weight.find() ? weight.group(1) : attributes;
-    byte[] valueBytes = (value.equals("{}") ? "" : value).getBytes(StandardCharsets.ISO_8859_1);
+    byte[] valueBytes =
+        EdgeAttributes.findWeight(attributes, dialect).getBytes(StandardCharsets.ISO_8859_1);
     System.arraycopy(valueBytes, 0, values, offsets[fieldCount], valueBytes.length);
     endField(offsets[fieldCount] + valueBytes.length);
     return end;

@@ -12,8 +12,13 @@ final class ForeignFormats {
     }
   }
 
+  /** The output of md5sum or sha256sum: a digest, a space, a mode character and a file name. */
+  private static final Signature CHECKSUM_LIST =
+      new Signature("a list of checksums", "\\p{XDigit}{32,128} [ *](?![\\p{XDigit}\\s.+-]*$)\\S+");
+
   private static final List<Signature> SIGNATURES =
       List.of(
+          CHECKSUM_LIST,
           new Signature("JSON", "\\[?\\s*+\\{\\s*+([\"'].*)?|\\[(\\s*+\\[.*)?"),
           new Signature(
               "JSON or a printed list",
@@ -25,9 +30,10 @@ final class ForeignFormats {
   private ForeignFormats() {}
 
   /** Returns the refusal of a file that starts with {@code firstLine}, or null if it is a table. */
-  static @Nullable String findProblem(String firstLine) {
+  static @Nullable String findProblem(String firstLine, TextDialect dialect) {
     for (Signature signature : SIGNATURES) {
-      if (signature.firstLine().matcher(firstLine).matches()) {
+      if (signature.firstLine().matcher(firstLine).matches()
+          && !(dialect.hasLegacyRules() && signature.equals(CHECKSUM_LIST))) {
         return "the file is %s; export it as CSV or Parquet, select the other parts with a glob, or pass --format text"
             .formatted(signature.name());
       }

@@ -2,8 +2,10 @@ package com.bilwater.winnow.formats.text;
 
 import static com.bilwater.winnow.formats.schema.SourceField.isLabel;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.DigitGrouping;
+import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.SourceField;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  */
 final class HeaderDetector {
   private static final Pattern VERTEX_NAME = Pattern.compile("(?i).|.*[12ab]");
+  private static final Pattern COMMENT_MARKER = Pattern.compile("^\\s*[#%]+");
 
   private final TextFile text;
   private final InputRequest request;
@@ -57,9 +60,24 @@ final class HeaderDetector {
     return hasOnlyLabels && (fields.size() == 1 || fields.size() > fieldCount);
   }
 
-  /** Splits the text after the marker of a comment into column names. */
-  static List<String> splitComment(String comment, TextDialect dialect) {
-    byte[] bytes = comment.replaceFirst("^\\s*[#%]+\\s*", "").getBytes(StandardCharsets.UTF_8);
+  /**
+   * Splits the text after the marker of a comment into column names. If the delimiter follows the
+   * marker and one of {@code fieldCount} names is missing, then the marker is an unnamed column.
+   */
+  static List<String> splitComment(String comment, TextDialect dialect, int fieldCount) {
+    String text = COMMENT_MARKER.matcher(comment).replaceFirst("");
+    List<String> names = splitNames(text.stripLeading(), dialect);
+    return names.size() == fieldCount - 1
+            && !names.isEmpty()
+            && text.charAt(0) <= ' '
+            && dialect.isDelimiter((byte) text.charAt(0))
+            && !dialect.hasLegacyRules()
+        ? getColumnNames(names, HeaderStyle.SHORT_ROW)
+        : names;
+  }
+
+  private static List<String> splitNames(String text, TextDialect dialect) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     FieldTokenizer tokenizer = new FieldTokenizer(dialect);
     return tokenizer.splitLine(bytes, 0, bytes.length) == FieldTokenizer.Outcome.COMPLETE
         ? tokenizer.getTexts()
@@ -91,8 +109,17 @@ final class HeaderDetector {
             .allMatch(field -> fields.get(field).equals(Integer.toString(field)));
   }
 
-  /** Detects the table; {@code lastComment} is the comment before its first row, or empty. */
-  Table detectTable(String lastComment) {
+  /** Returns the fields of the {@code comments} that have a name for each column. */
+  List<List<String>> listCommentNames(List<String> comments) {
+    return comments.stream()
+        .map(comment -> splitComment(comment, dialect, commonWidth))
+        .filter(names -> rows.isEmpty() || names.size() == commonWidth)
+        .filter(names -> names.stream().noneMatch(NumberParser::isNumber))
+        .toList();
+  }
+
+  /** Detects the table; {@code commentNames} is the result of {@link #listCommentNames}. */
+  Table detectTable(List<List<String>> commentNames) {
     Boolean headerOption = request.options().header();
     boolean headerAllowed = headerOption == null || headerOption;
     if (headerAllowed && hasRowNames()) {
@@ -104,6 +131,9 @@ final class HeaderDetector {
         index++) {
       if (isRecognizedHeader(index)) {
         checkRowsAboveHeader(index);
+        if (headerOption == null && request.isGraph()) {
+          checkVertexNames(index);
+        }
         return createTableWithHeader(index);
       }
     }
@@ -113,24 +143,35 @@ final class HeaderDetector {
         && !resemblesRecord(rows.get(first))) {
       first++;
     }
-    List<String> commentNames = splitComment(lastComment, dialect);
-    if (headerAllowed
-        && first == 0
-        && (rows.isEmpty() || commentNames.size() == commonWidth)
-        && request.isRecognizedHeader(commentNames)
-        && commentNames.stream().noneMatch(NumberParser::isNumber)) {
-      return new Table(0, HeaderStyle.COMMENT, commentNames, rows);
+    if (headerAllowed && first == 0) {
+      List<String> names = findCommentedHeader(commentNames);
+      if (!names.isEmpty()) {
+        return new Table(0, HeaderStyle.COMMENT, names, rows);
+      }
     }
     if (rows.isEmpty()) {
       return new Table(0, HeaderStyle.NONE, List.of(), rows);
     }
     if (headerOption == null ? isHeader(first) : headerOption) {
+      if (headerOption == null) {
+        checkHeaderEvidence(first);
+      }
       // With --header, a row of names above wider or narrower numbers is still the header.
       return createTableWithHeader(
           first > 0 && resemblesRecord(rows.get(first)) ? first - 1 : first);
     }
     for (int index = 0; index < first; index++) {
       Row row = rows.get(index);
+      if (row.fieldCount() >= commonWidth
+          && row.getWidth() < commonWidth
+          && isLabel(rows.get(first).getField(0))) {
+        if (headerAllowed) {
+          throw createAmbiguity(
+              row,
+              "a title or a record with missing values; remove a title, or pass --header=false");
+        }
+        return createTableWithoutHeader(index);
+      }
       // Above string ids, a title of several words cannot be told from a malformed record.
       boolean distinct =
           row.getWidth() == 1
@@ -144,6 +185,85 @@ final class HeaderDetector {
       }
     }
     return createTableWithoutHeader(first);
+  }
+
+  /** Returns the names of the last comment that is a header, or no name. */
+  private List<String> findCommentedHeader(List<List<String>> commentNames) {
+    boolean headerRequested = request.options().header() != null;
+    for (List<String> names : commentNames.reversed()) {
+      if (request.isRecognizedHeader(names)
+          && !(names.getFirst().isEmpty() && Character.isWhitespace(dialect.delimiter()))) {
+        return names;
+      }
+    }
+    if (commentNames.isEmpty() || rows.isEmpty() || createEvidence(0).hasTextAboveNumbers()) {
+      return List.of();
+    }
+    for (List<String> names : commentNames.reversed()) {
+      if (startsWithRowNumber(names)) {
+        if (headerRequested) {
+          return names;
+        }
+        throw InputErrors.createAmbiguous(
+            text.file().getLocation(),
+            "the leading line %s may be a comment or a header whose first column numbers the rows; pass --header=true or --header=false"
+                .formatted(InputErrors.quoteText("#" + String.join(",", names))));
+      }
+    }
+    if (headerRequested
+        && InputFormat.parseOption(request.options().format()) != InputFormat.TEXT) {
+      throw createAmbiguity(
+          rows.getFirst(),
+          "the header, or a record below the commented header %s; add --format text if the row is the header, or pass --header=false if it is a record"
+              .formatted(InputErrors.quoteText(String.join(",", commentNames.getLast()))));
+    }
+    return List.of();
+  }
+
+  /**
+   * Returns whether the marker of a comment may name a column. Whitespace follows the marker of any
+   * comment, so with that delimiter the first column must also count the rows.
+   */
+  private boolean startsWithRowNumber(List<String> names) {
+    return names.getFirst().isEmpty()
+        && (dialect.delimiter() != TextDialect.WHITESPACE
+            || ((request.isRecognizedHeader(names) || (!request.isGraph() && names.size() > 2))
+                && rows.size() > 2
+                && IntStream.range(0, 2)
+                    .anyMatch(
+                        base ->
+                            IntStream.range(0, rows.size())
+                                .allMatch(
+                                    row ->
+                                        rows.get(row)
+                                            .getField(0)
+                                            .equals(Integer.toString(base + row))))));
+  }
+
+  private HeaderEvidence createEvidence(int index) {
+    return new HeaderEvidence(request, rows.get(index), getRowsAfter(index));
+  }
+
+  /** Refuses a row such as host1,host2,timeout, whose known names may be string ids. */
+  private void checkVertexNames(int index) {
+    if (resemblesVertexNames(rows.get(index).fields())
+        && createEvidence(index).hasTextAboveNumbers()) {
+      checkHeaderEvidence(index);
+    }
+  }
+
+  private void checkHeaderEvidence(int index) {
+    if (createEvidence(index).mayBeInvalidRecord()) {
+      throw createAmbiguity(
+          rows.get(index),
+          "a header or a record with an invalid value; pass --header=true or --header=false");
+    }
+  }
+
+  private WinnowException createAmbiguity(Row row, String readings) {
+    return InputErrors.createAmbiguous(
+        text.describeLine(row.offset()),
+        InputErrors.quoteText(String.join(",", row.fields())) + " may be " + readings);
   }
 
   /** Returns whether each row after the header has one more field: a quoted, rising row number. */
@@ -246,13 +366,13 @@ final class HeaderDetector {
     if (candidate.getWidth() < 2 || hasSameForm(candidate, records)) {
       return false;
     }
-    throw InputErrors.createAmbiguous(
-        text.describeLine(candidate.offset()),
-        "%s may be a header or an edge between string ids; pass --header=true or --header=false, or name the columns source and target"
-            .formatted(InputErrors.quoteText(String.join(",", candidate.fields()))));
+    throw createAmbiguity(
+        candidate,
+        "a header or an edge between string ids; pass --header=true or --header=false, or name the"
+            + " columns source and target");
   }
 
-  private static boolean isNumberColumn(List<Row> records, int field) {
+  static boolean isNumberColumn(List<Row> records, int field) {
     long numberCount =
         records.stream().filter(row -> DigitGrouping.isNumeric(row.getField(field))).count();
     return numberCount > 0 && 2 * numberCount >= records.size();
@@ -286,6 +406,6 @@ final class HeaderDetector {
   }
 
   private static String maskDigits(Row row) {
-    return String.join(",", row.fields()).replaceAll("[0-9]+", "0");
+    return HeaderEvidence.maskDigits(String.join(",", row.fields()));
   }
 }

@@ -29,6 +29,11 @@ final class RecordScanner {
   private int windowBytes;
   private long recordCount;
 
+  /** The empty rows since the last record. They are invalid rows unless they end the file. */
+  private long emptyRowCount;
+
+  private long firstEmptyRowOffset;
+
   RecordScanner(TextDialect dialect, RowParser rowParser, RecordBatch batch, RecordWriter writer) {
     this.rowParser = rowParser;
     this.batch = batch;
@@ -69,13 +74,35 @@ final class RecordScanner {
       throws IOException {
     int remainingRows = rowCount;
     while (remainingRows > 0 && lines.getOffset() < endOffset && lines.readLine()) {
-      if (rowParser.parseRow(lines, batch, batch.getRowCount())) {
-        batch.setRowCount(batch.getRowCount() + 1);
-        flushBatchIfFull();
+      RowParser.RowKind kind = rowParser.splitRow(lines);
+      if (kind == RowParser.RowKind.RECORD) {
+        appendEmptyRows();
+        rowParser.storeRow(lines, batch, batch.getRowCount());
+        finishRow();
         remainingRows--;
+      } else if (kind == RowParser.RowKind.EMPTY && emptyRowCount++ == 0) {
+        firstEmptyRowOffset = lines.getLineOffset();
+      }
+    }
+    // The record that follows the last empty rows of this range may belong to a later range.
+    while (emptyRowCount > 0 && lines.readLine()) {
+      if (rowParser.splitRow(lines) == RowParser.RowKind.RECORD) {
+        appendEmptyRows();
       }
     }
     return remainingRows == 0;
+  }
+
+  private void appendEmptyRows() {
+    for (; emptyRowCount > 0; emptyRowCount--) {
+      rowParser.storeEmptyRow(firstEmptyRowOffset, batch, batch.getRowCount());
+      finishRow();
+    }
+  }
+
+  private void finishRow() {
+    batch.setRowCount(batch.getRowCount() + 1);
+    flushBatchIfFull();
   }
 
   /** Returns false if the next line needs the row parser. */

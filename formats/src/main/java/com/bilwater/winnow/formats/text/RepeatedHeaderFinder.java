@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the headers inside concatenated files of unweighted string edges, which parse as valid
- * records. In other inputs a numeric column refuses them.
+ * Finds the headers inside concatenated files of string edges, which parse as records if the edges
+ * have no weight or invalid weights are skipped. In other inputs a numeric column refuses them.
  */
 final class RepeatedHeaderFinder {
   private final byte[][] names;
@@ -18,29 +18,39 @@ final class RepeatedHeaderFinder {
   /** False for names such as a,b, below which A,B is a plausible edge. */
   private final boolean ignoresCase;
 
-  private RepeatedHeaderFinder(List<String> columnNames) {
+  private final boolean ignoresOrder;
+
+  private RepeatedHeaderFinder(List<String> columnNames, TextDialect dialect) {
     ignoresCase = !HeaderDetector.resemblesVertexNames(columnNames);
+    ignoresOrder = ignoresCase && !columnNames.contains("") && !dialect.hasLegacyRules();
     names =
         columnNames.stream()
             .map(name -> name.getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
   }
 
-  /** Returns null if {@code selection} has a numeric column, or the input has no header. */
-  static @Nullable RepeatedHeaderFinder createFinder(ColumnSelection selection) {
-    if (!selection.schema().getTypes().equals(List.of(ColumnType.STRING, ColumnType.STRING))) {
+  /** Returns null if a numeric column refuses every header, or the input has no header. */
+  static @Nullable RepeatedHeaderFinder createFinder(
+      ColumnSelection selection, TextDialect dialect) {
+    if (selection.schema().getTypes().getFirst() != ColumnType.STRING
+        || selection.fieldNames().stream().allMatch(String::isEmpty)) {
       return null;
     }
-    return selection.fieldNames().stream().allMatch(String::isEmpty)
-        ? null
-        : new RepeatedHeaderFinder(
-            selection.fieldIndexes().stream()
-                .map(
-                    field ->
-                        field == ColumnSelection.NOT_STORED
-                            ? ""
-                            : selection.fieldNames().get(field))
-                .toList());
+    List<String> idNames =
+        selection.fieldIndexes().stream()
+            .limit(2)
+            .map(
+                field ->
+                    field == ColumnSelection.NOT_STORED ? "" : selection.fieldNames().get(field))
+            .toList();
+    // Below host1,host2,weight, the row host1,host2,timeout is an edge with an invalid weight.
+    boolean maySkipHeader =
+        selection.schema().skipsInvalidRows()
+            && !dialect.hasLegacyRules()
+            && !HeaderDetector.resemblesVertexNames(idNames);
+    return selection.fieldIndexes().size() == 2 || maySkipHeader
+        ? new RepeatedHeaderFinder(idNames, dialect)
+        : null;
   }
 
   /**
@@ -48,15 +58,19 @@ final class RepeatedHeaderFinder {
    */
   int findHeader(RecordBatch batch, int startRow, int endRow) {
     int row = startRow;
-    while (row < endRow && !(isColumnName(batch, 0, row) && isColumnName(batch, 1, row))) {
+    while (row < endRow && !isHeader(batch, row)) {
       row++;
     }
     return row;
   }
 
-  private boolean isColumnName(RecordBatch batch, int column, int row) {
+  private boolean isHeader(RecordBatch batch, int row) {
+    return (hasValue(batch, 0, row, names[0]) && hasValue(batch, 1, row, names[1]))
+        || (ignoresOrder && hasValue(batch, 0, row, names[1]) && hasValue(batch, 1, row, names[0]));
+  }
+
+  private boolean hasValue(RecordBatch batch, int column, int row, byte[] value) {
     StringColumn ids = batch.getStrings(column);
-    byte[] value = names[column];
     if (value.length == 0) {
       return names[1 - column].length > 0; // A partition column is not in the header.
     }

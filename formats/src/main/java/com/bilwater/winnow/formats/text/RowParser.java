@@ -4,20 +4,36 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
+import com.bilwater.winnow.formats.schema.MissingValues;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one line of any form that the dialect allows, and explains every defect. */
 final class RowParser {
+  /** What a line below the header is. */
+  enum RowKind {
+    /** A comment, or a line without values that has fewer fields than a record. */
+    IGNORABLE,
+    /** The fields of a record, all empty: a row of nulls, or the padding of a spreadsheet. */
+    EMPTY,
+    RECORD
+  }
+
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final TextLayout layout;
+  private final HeaderNames headerNames;
   private final TextDialect dialect;
   private final FieldTokenizer tokenizer;
   private final @Nullable FieldParser[] fieldParsers;
   private final RecordBatch trialBatch;
   private final @Nullable RepeatedHeaderFinder headerFinder;
 
-  RowParser(ColumnSelection selection, TextDialect dialect, TextChecks checks) {
-    this.dialect = dialect;
+  RowParser(ColumnSelection selection, TextLayout layout, TextChecks checks) {
+    this.layout = layout;
+    dialect = layout.dialect();
+    headerNames = new HeaderNames(selection.fieldNames(), layout);
     tokenizer = new FieldTokenizer(dialect);
     fieldParsers = new FieldParser[selection.fieldNames().size()];
     for (int column = 0; column < selection.fieldIndexes().size(); column++) {
@@ -28,7 +44,9 @@ final class RowParser {
     }
     trialBatch = new RecordBatch(selection.schema().getTypes(), 1);
     headerFinder =
-        checks.refusesRepeatedHeaders() ? RepeatedHeaderFinder.createFinder(selection) : null;
+        checks.refusesRepeatedHeaders()
+            ? RepeatedHeaderFinder.createFinder(selection, dialect)
+            : null;
   }
 
   /** Returns whether a field is the DIMACS line descriptor of an arc or an edge. */
@@ -51,36 +69,93 @@ final class RowParser {
     return field < fieldParsers.length ? fieldParsers[field] : null;
   }
 
-  /** Returns whether the current line is blank or a comment; refuses one that is also a record. */
-  boolean isIgnorable(LineBuffer lines) {
-    LineKind kind = LineKind.classifyLine(lines, dialect.format());
-    if (kind == LineKind.POSSIBLE_COMMENT && isValidRecord(lines)) {
+  /** Returns whether an invalid value needs {@link #storeRow}, because its row may be a header. */
+  boolean mayBeColumnName(byte[] bytes, int start, int end) {
+    return !dialect.hasLegacyRules() && headerNames.mayBeName(bytes, start, end);
+  }
+
+  /** Refuses the current line, a comment of {@code kind}, if it is also a record or a header. */
+  private void checkComment(LineBuffer lines, LineKind kind) {
+    boolean mayBeRecord =
+        kind == LineKind.POSSIBLE_COMMENT
+            || !(dialect.hasLegacyRules() || layout.declaresComments());
+    if (mayBeRecord && isValidRecord(lines)) {
       throw new LineException(
           ErrorCode.INPUT_AMBIGUOUS, describeAmbiguousComment(lines.getLineText()));
     }
-    return kind != LineKind.CONTENT;
+    checkCommentedHeader(lines);
+  }
+
+  /** Refuses the current line, a comment, if it names other columns than the input has. */
+  void checkCommentedHeader(LineBuffer lines) {
+    if (!dialect.hasLegacyRules() && !dialect.format().isGraphFormat()) {
+      headerNames.checkComment(lines.getLineText());
+    }
   }
 
   static String describeAmbiguousComment(String line) {
-    return "%s may be a comment or a record; start a comment with \"# \", or pass --format rfc4180 to read every line as a record"
+    return "%s may be a comment or a record; start each comment with \"# \" and pass --format text, or pass --format rfc4180 to read every line as a record"
         .formatted(InputErrors.quoteText(line));
   }
 
-  boolean isValidRecord(LineBuffer lines) {
+  private boolean isValidRecord(LineBuffer lines) {
     return tokenizer.splitLine(lines) == FieldTokenizer.Outcome.COMPLETE
         && hasExpectedFields()
         && storeFields(trialBatch, 0, false) == fieldParsers.length;
   }
 
-  /** Stores the current line in {@code row}; returns false if the line has no record. */
-  boolean parseRow(LineBuffer lines, RecordBatch batch, int row) throws IOException {
-    if (isIgnorable(lines)) {
-      return false;
+  /** Classifies the current line without extending it; refuses an ambiguous comment. */
+  RowKind classifyRow(LineBuffer lines) {
+    if (skipComment(lines)) {
+      return RowKind.IGNORABLE;
+    }
+    return tokenizer.splitLine(lines) == FieldTokenizer.Outcome.COMPLETE
+        ? classifyFields()
+        : RowKind.RECORD;
+  }
+
+  /** As {@link #classifyRow}, but splits a whole record for {@link #storeRow}. */
+  RowKind splitRow(LineBuffer lines) throws IOException {
+    if (skipComment(lines)) {
+      return RowKind.IGNORABLE;
     }
     tokenizer.splitRecord(lines);
-    if (tokenizer.getUsedFieldCount() == 0) {
-      return false;
+    return classifyFields();
+  }
+
+  private boolean skipComment(LineBuffer lines) {
+    LineKind kind = LineKind.classifyLine(lines, dialect.format());
+    boolean comment = kind == LineKind.COMMENT || kind == LineKind.POSSIBLE_COMMENT;
+    if (comment) {
+      checkComment(lines, kind);
     }
+    return comment;
+  }
+
+  private RowKind classifyFields() {
+    if (tokenizer.getUsedFieldCount() > 0) {
+      return RowKind.RECORD;
+    }
+    return tokenizer.getFieldCount() < fieldParsers.length || dialect.hasLegacyRules()
+        ? RowKind.IGNORABLE
+        : RowKind.EMPTY;
+  }
+
+  /** Marks {@code row} as invalid, or refuses the empty row at {@code lineOffset}. */
+  void storeEmptyRow(long lineOffset, RecordBatch batch, int row) {
+    for (FieldParser parser : fieldParsers) {
+      if (parser != null && !parser.skipValue(NO_BYTES, 0, 0, batch, row)) {
+        throw new LineException(
+            ErrorCode.INPUT_MALFORMED,
+            "the row is empty and precedes a record, so it may be a record of nulls; remove the row"
+                + MissingValues.REMEDY,
+            lineOffset);
+      }
+    }
+  }
+
+  /** Stores the record that {@link #splitRow} has just split in {@code row}. */
+  void storeRow(LineBuffer lines, RecordBatch batch, int row) {
     if (!hasExpectedFields()) {
       throw createStructureError(InputErrors.quoteText(lines.getLineText()));
     }
@@ -95,7 +170,6 @@ final class RowParser {
           "%s may be a repeated header or an edge; remove the row, pass the parts as a directory, or rename the columns"
               .formatted(InputErrors.quoteText(lines.getLineText())));
     }
-    return true;
   }
 
   /** Returns the first of the stored rows that repeats the header, or else {@code endRow}. */
@@ -121,10 +195,14 @@ final class RowParser {
       byte[] bytes = tokenizer.getValues();
       int start = tokenizer.getOffset(field);
       int end = tokenizer.getOffset(field + 1);
-      if (parser != null
-          && !parser.storeValue(bytes, start, end, batch, row)
-          && !(maySkip && parser.skipValue(bytes, start, end, batch, row))) {
+      if (parser == null || parser.storeValue(bytes, start, end, batch, row)) {
+        continue;
+      }
+      if (!maySkip || !parser.skipValue(bytes, start, end, batch, row)) {
         return field;
+      }
+      if (mayBeColumnName(bytes, start, end)) {
+        headerNames.checkInvalidRow(tokenizer.getTexts());
       }
     }
     return fieldParsers.length;

@@ -7,10 +7,18 @@ import com.bilwater.winnow.formats.schema.InputFormat;
  *
  * @param delimiter an ASCII character; {@link #WHITESPACE} stands for any run of spaces and tabs
  * @param multiline whether a quoted field may contain line breaks
+ * @param ruleVersion the version of the reading rules; 0 in the layouts of releases before 3.0.0
  */
 public record TextDialect(
-    InputFormat format, int delimiter, Quoting quoting, boolean decimalComma, boolean multiline) {
+    InputFormat format,
+    int delimiter,
+    Quoting quoting,
+    boolean decimalComma,
+    boolean multiline,
+    int ruleVersion) {
   public static final int WHITESPACE = ' ';
+
+  private static final int RULE_VERSION = 1;
 
   /** The values of {@code --quoting}: how a quoted field contains a quote. */
   public enum Quoting {
@@ -22,11 +30,23 @@ public record TextDialect(
 
   /** Creates a dialect with doubled quotes, decimal points and one line per record. */
   public TextDialect(InputFormat format, int delimiter) {
-    this(format, delimiter, Quoting.DOUBLED, false, false);
+    this(format, delimiter, Quoting.DOUBLED, false, false, RULE_VERSION);
   }
 
   TextDialect withQuoting(Quoting newQuoting, boolean hasLineBreaks) {
-    return new TextDialect(format, delimiter, newQuoting, decimalComma, hasLineBreaks);
+    return new TextDialect(format, delimiter, newQuoting, decimalComma, hasLineBreaks, ruleVersion);
+  }
+
+  TextDialect withDecimalComma(boolean hasDecimalComma) {
+    return new TextDialect(format, delimiter, quoting, hasDecimalComma, multiline, ruleVersion);
+  }
+
+  /**
+   * Returns whether a release before 3.0.0 accepted the input. A reload must then read every line
+   * as that release did, to reproduce the accepted digest.
+   */
+  boolean hasLegacyRules() {
+    return ruleVersion == 0;
   }
 
   public String describeDelimiter() {

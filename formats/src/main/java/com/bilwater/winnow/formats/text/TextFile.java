@@ -36,7 +36,7 @@ public record TextFile(OpenFile file, Supplier<MemorySegment> zstdMemory) {
       try {
         return consumer.consumeLines(lines);
       } catch (LineException e) {
-        errorOffset = lines.getLineOffset();
+        errorOffset = e.getLineOffset(lines);
         error = e;
       }
     } catch (IOException e) {

@@ -23,7 +23,9 @@ public final class TextInspector {
   private final InputRequest request;
   private final String location;
 
-  /** What a file shows about its input; without records, the id type is a default. */
+  /**
+   * What a file shows about its input; without a record that has an id, the id type is a default.
+   */
   public record Inspection(ColumnSelection selection, TextLayout layout, boolean hasRecords) {}
 
   public TextInspector(TextFile text, InputRequest request) {
@@ -36,12 +38,13 @@ public final class TextInspector {
   public @Nullable Inspection inspectFile() {
     InputFormat requestedFormat = InputFormat.parseOption(request.options().format());
     InputFormat format = Objects.requireNonNullElse(requestedFormat, InputFormat.TEXT);
-    TextSample sample = TextSample.readSample(text, new TextDialect(format, ','));
+    TextDialect sampleDialect = new TextDialect(format, ',');
+    TextSample sample = TextSample.readSample(text, sampleDialect);
     if (requestedFormat == null) {
       String problem =
           sample.lines().isEmpty()
               ? null
-              : ForeignFormats.findProblem(sample.lines().getFirst().getText());
+              : ForeignFormats.findProblem(sample.lines().getFirst().getText(), sampleDialect);
       if (problem != null) {
         throw InputErrors.createMalformed(location, problem);
       }
@@ -105,7 +108,7 @@ public final class TextInspector {
   private Inspection inspectGraph(TextSample sample, TextDialect dialect, List<Row> rows) {
     InputFormat format = dialect.format();
     List<String> banner =
-        List.of(sample.firstComment().toLowerCase(Locale.ROOT).split("[%\\s]+", 8));
+        List.of(sample.getFirstComment().toLowerCase(Locale.ROOT).split("[%\\s]+", 8));
     checkGraphBanner(format, banner);
     int countLineCount = format.hasCountLines() ? 1 : 0;
     if (format == InputFormat.COUNTED_EDGES) {
@@ -145,16 +148,22 @@ public final class TextInspector {
               + " 2,3,4 or --columns 2,3");
     }
     return new Inspection(
-        selection, createLayout(dialect, HeaderStyle.NONE, countLineCount), !records.isEmpty());
+        selection,
+        createLayout(dialect, HeaderStyle.NONE, countLineCount, List.of()),
+        !records.isEmpty());
   }
 
   private TextLayout createLayout(
-      TextDialect dialect, HeaderStyle headerStyle, int titleLineCount) {
+      TextDialect dialect,
+      HeaderStyle headerStyle,
+      int titleLineCount,
+      List<List<String>> commentNames) {
     return new TextLayout(
         dialect,
         headerStyle,
         titleLineCount,
-        InputFormat.parseOption(request.options().format()) == null);
+        InputFormat.parseOption(request.options().format()) == null,
+        commentNames);
   }
 
   private void checkGraphBanner(InputFormat format, List<String> banner) {
@@ -184,16 +193,18 @@ public final class TextInspector {
 
   private @Nullable Inspection inspectTable(
       TextSample sample, TextDialect dialect, List<Row> rows) {
-    Table table =
-        new HeaderDetector(text, request, dialect, rows).detectTable(sample.lastComment());
+    HeaderDetector detector = new HeaderDetector(text, request, dialect, rows);
+    List<List<String>> commentNames = detector.listCommentNames(sample.comments());
+    Table table = detector.detectTable(commentNames);
     List<Row> records = table.records();
     TextSample.Line comment = sample.possibleRecord();
     AmbiguityChecks checks =
         records.isEmpty() ? null : new AmbiguityChecks(text, request, table, sample.complete());
     if (checks != null) {
-      checks.checkTable(dialect.delimiter());
+      checks.checkTable(dialect);
     } else if (comment != null
-        && !HeaderDetector.splitComment(comment.getText(), dialect).equals(table.names())) {
+        && !HeaderDetector.splitComment(comment.getText(), dialect, table.names().size())
+            .equals(table.names())) {
       throw InputErrors.createAmbiguous(
           text.describeLine(comment.offset()),
           RowParser.describeAmbiguousComment(comment.getText()));
@@ -204,30 +215,35 @@ public final class TextInspector {
         table.names().isEmpty()
             ? TextSample.findCommonWidth(records.reversed())
             : table.names().size();
-    ColumnSelection selection =
+    ColumnResolver resolver =
         new ColumnResolver(
-                location,
-                request,
-                describeFields(table.names(), fieldCount, records),
-                fieldCount > 1 ? " (delimiter: " + dialect.describeDelimiter() + ")" : "")
-            .resolveColumns();
+            location,
+            request,
+            describeFields(table.names(), fieldCount, records),
+            fieldCount > 1 ? " (delimiter: " + dialect.describeDelimiter() + ")" : "");
+    ColumnSelection selection = resolver.resolveColumns();
     int idCount = request.isGraph() ? 2 : 0;
+    List<Integer> idFields = listStoredFields(selection, 0, idCount);
     if (checks != null) {
-      checks.checkFirstIds(listStoredFields(selection, 0, idCount));
+      checks.checkFirstIds(idFields);
     }
+    ValueChecks valueChecks = new ValueChecks(location, request, resolver, selection, records);
+    valueChecks.checkRoles();
+    valueChecks.checkIdType(idFields, sample.complete());
     List<Integer> numberFields =
         listStoredFields(selection, idCount, selection.schema().getValueColumnCount());
     TextDialect resolvedDialect =
-        new TextDialect(
-            dialect.format(),
-            dialect.delimiter(),
-            dialect.quoting(),
-            DialectDetector.hasDecimalComma(request, records, numberFields),
-            dialect.multiline());
+        dialect.withDecimalComma(DialectDetector.hasDecimalComma(request, records, numberFields));
     return new Inspection(
         selection,
-        createLayout(resolvedDialect, table.headerStyle(), table.titleCount()),
-        !records.isEmpty());
+        createLayout(
+            resolvedDialect,
+            table.headerStyle(),
+            table.titleCount(),
+            table.headerStyle() == HeaderStyle.NONE ? commentNames : List.of()),
+        (idFields.isEmpty() || request.options().idType() != null)
+            ? !records.isEmpty()
+            : valueChecks.countRowsWithIds(idFields) > 0);
   }
 
   private static List<Integer> listStoredFields(
@@ -242,8 +258,9 @@ public final class TextInspector {
         HeaderDetector.describeNames(names.isEmpty() ? Collections.nCopies(fieldCount, "") : names);
     List<SourceField> fields = new ArrayList<>();
     for (int field = 0; field < fieldCount; field++) {
-      String value = records.isEmpty() ? "" : records.getFirst().getField(field);
-      long offset = records.isEmpty() ? 0 : records.getFirst().offset();
+      Row example = findFirstValue(records, field);
+      String value = example == null ? "" : example.getField(field);
+      long offset = example == null ? 0 : example.offset();
       fields.add(
           new SourceField(
               header.get(field).name(),
@@ -256,9 +273,21 @@ public final class TextInspector {
     return fields;
   }
 
+  /** Returns the first record in which {@code field} is not missing, because a null has no type. */
+  private static @Nullable Row findFirstValue(List<Row> records, int field) {
+    return records.stream()
+        .filter(row -> !SourceField.isMissing(row.getField(field)))
+        .findFirst()
+        .orElse(null);
+  }
+
   private SourceField.Kind classifyField(String firstValue, int field, List<Row> records) {
     SourceField.Kind kind = SourceField.Kind.classifyValue(firstValue);
-    List<String> values = records.stream().map(row -> row.getField(field)).toList();
+    List<String> values =
+        records.stream()
+            .map(row -> row.getField(field))
+            .filter(value -> !SourceField.isMissing(value))
+            .toList();
     if (request.isGraph()) {
       // In a column of postal codes, only some values have a leading zero.
       return kind == SourceField.Kind.NUMBER

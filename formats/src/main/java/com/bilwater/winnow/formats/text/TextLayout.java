@@ -1,13 +1,22 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.formats.schema.InputFormat;
+import java.util.List;
+
 /**
  * The structure that all parts of a text input share.
  *
  * @param titleLineCount the title or count lines before the header or the first record
  * @param formatInferred whether no option sets the format, so that a part may have another one
+ * @param commentNames without a header, the fields of each leading comment of the first part that
+ *     may name the columns
  */
 public record TextLayout(
-    TextDialect dialect, HeaderStyle headerStyle, int titleLineCount, boolean formatInferred) {
+    TextDialect dialect,
+    HeaderStyle headerStyle,
+    int titleLineCount,
+    boolean formatInferred,
+    List<List<String>> commentNames) {
   /** Where the column names are. */
   public enum HeaderStyle {
     NONE,
@@ -16,6 +25,15 @@ public record TextLayout(
     SHORT_ROW,
     /** In a leading comment, as NumPy and SNAP write them. */
     COMMENT
+  }
+
+  /** Returns whether {@code --format text} declares that a marker and a space start a comment. */
+  boolean declaresComments() {
+    return !formatInferred && dialect.format() == InputFormat.TEXT;
+  }
+
+  boolean hasHeaderRow() {
+    return headerStyle == HeaderStyle.ROW || headerStyle == HeaderStyle.SHORT_ROW;
   }
 
   /**

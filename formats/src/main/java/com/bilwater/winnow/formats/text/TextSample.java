@@ -15,23 +15,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first lines of a text file, from which its layout is detected.
  *
- * @param lines the lines that are neither blank nor comments
- * @param firstComment the first comment before those lines, or empty
- * @param lastComment the last comment before those lines, or empty
+ * @param lines the lines that are neither blank, nor only delimiters, nor comments
+ * @param comments the comments before those lines: the first 32 KiB of them, and the last one
  * @param possibleRecord the last comment that may also be a record with several fields
  * @param complete whether the sample covers the whole file
  */
 record TextSample(
-    List<Line> lines,
-    String firstComment,
-    String lastComment,
-    @Nullable Line possibleRecord,
-    boolean complete) {
+    List<Line> lines, List<String> comments, @Nullable Line possibleRecord, boolean complete) {
   private static final int MAX_LINE_COUNT = 200;
   private static final int MIN_LINE_COUNT = 4;
   private static final int MAX_BYTES = 32 * 1024;
   private static final Pattern DELIMITED_COMMENT =
       Pattern.compile("\\s*+[^ ,;|\\t]++([,;|\\t]| [#%]).*", Pattern.DOTALL);
+  private static final Pattern DELIMITERS = Pattern.compile(",++|;++|\\|++|\\x01++");
 
   /** A line and its offset in the text. */
   record Line(long offset, byte[] bytes) {
@@ -40,8 +36,8 @@ record TextSample(
     }
   }
 
-  /** A line's stripped fields, without trailing empty ones. */
-  record Row(long offset, List<String> fields, boolean startsWithQuote) {
+  /** A line's stripped fields without trailing empty ones, which {@code fieldCount} includes. */
+  record Row(long offset, List<String> fields, int fieldCount, boolean startsWithQuote) {
     int getWidth() {
       return fields.size();
     }
@@ -69,14 +65,17 @@ record TextSample(
       throws IOException {
     FieldTokenizer tokenizer = new FieldTokenizer(dialect);
     List<Line> lines = new ArrayList<>();
-    String firstComment = "";
-    String lastComment = "";
+    List<String> comments = new ArrayList<>();
+    long commentLength = 0;
     Line possibleRecord = null;
     int byteCount = 0;
     boolean complete = true;
     while (complete && buffer.readLine()) {
       LineKind kind = LineKind.classifyLine(buffer, dialect.format());
       if (kind == LineKind.CONTENT) {
+        if (DELIMITERS.matcher(buffer.getLineText()).matches()) {
+          continue;
+        }
         if (dialect.multiline()) {
           tokenizer.splitRecord(buffer);
         }
@@ -84,15 +83,23 @@ record TextSample(
         byteCount += lines.getLast().bytes().length;
         complete = lines.size() < (byteCount < MAX_BYTES ? MAX_LINE_COUNT : MIN_LINE_COUNT);
       } else if (kind != LineKind.BLANK && lines.isEmpty()) {
-        lastComment = buffer.getLineText().strip();
-        firstComment = firstComment.isEmpty() ? lastComment : firstComment;
+        if (commentLength > MAX_BYTES && comments.size() > 1) {
+          comments.removeLast();
+        }
+        comments.add(buffer.getLineText().strip());
+        commentLength += comments.getLast().length();
       }
       if (kind == LineKind.POSSIBLE_COMMENT
           && DELIMITED_COMMENT.matcher(buffer.getLineText()).matches()) {
         possibleRecord = copyLine(buffer);
       }
     }
-    return new TextSample(lines, firstComment, lastComment, possibleRecord, complete);
+    return new TextSample(lines, comments, possibleRecord, complete);
+  }
+
+  /** Returns the first leading comment, or the empty string. */
+  String getFirstComment() {
+    return comments.isEmpty() ? "" : comments.getFirst();
   }
 
   private static Line copyLine(LineBuffer buffer) {
@@ -117,9 +124,11 @@ record TextSample(
       boolean startsWithQuote = dialect.isQuote(line.bytes()[0]);
       if (outcome == FieldTokenizer.Outcome.UNCLOSED_QUOTE
           || outcome == FieldTokenizer.Outcome.TEXT_AFTER_QUOTE) {
-        rows.add(new Row(line.offset(), List.of(line.getText()), startsWithQuote));
+        rows.add(new Row(line.offset(), List.of(line.getText()), 1, startsWithQuote));
       } else if (tokenizer.getUsedFieldCount() > 0) {
-        rows.add(new Row(line.offset(), tokenizer.getTexts(), startsWithQuote));
+        rows.add(
+            new Row(
+                line.offset(), tokenizer.getTexts(), tokenizer.getFieldCount(), startsWithQuote));
       }
     }
     return rows;

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.formats.schema.ColumnMismatchException;
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ public final class TextSplitReader {
     this.layout = layout;
     this.text = text;
     this.checks = checks;
-    rowParser = new RowParser(selection, layout.dialect(), checks);
+    rowParser = new RowParser(selection, layout, checks);
     tokenizer = new FieldTokenizer(layout.dialect());
   }
 
@@ -106,8 +107,7 @@ public final class TextSplitReader {
     checkFormat(lines);
     if (layout.dialect().format().hasCountLines()) {
       skipCountLines(lines);
-    } else if (layout.headerStyle() == TextLayout.HeaderStyle.ROW
-        || layout.headerStyle() == TextLayout.HeaderStyle.SHORT_ROW) {
+    } else if (layout.hasHeaderRow()) {
       skipHeaderRow(lines);
     } else {
       skipTitles(lines);
@@ -118,7 +118,7 @@ public final class TextSplitReader {
   /** Refuses a file of another format among the parts, such as the manifest of an export. */
   private void checkFormat(LineBuffer lines) throws IOException {
     if (layout.formatInferred() && lines.readLine()) {
-      String problem = ForeignFormats.findProblem(lines.getLineText());
+      String problem = ForeignFormats.findProblem(lines.getLineText(), layout.dialect());
       if (problem != null) {
         throw InputErrors.createMalformed(text.file().getLocation(), problem);
       }
@@ -177,23 +177,24 @@ public final class TextSplitReader {
     if (!names.equals(inputSelection.fieldNames())) {
       rowParser =
           new RowParser(
-              inputSelection.matchNames(HeaderDetector.describeNames(names)),
-              layout.dialect(),
-              checks);
+              inputSelection.matchNames(HeaderDetector.describeNames(names)), layout, checks);
     }
   }
 
   private void skipTitles(LineBuffer lines) throws IOException {
-    int remainingTitles = layout.titleLineCount();
+    int titleCount = 0;
     while (lines.readLine()) {
-      if (isCommentedHeader(lines) || rowParser.isIgnorable(lines)) {
+      if (isCommentedHeader(lines) || skipSeparatedComment(lines)) {
         continue;
       }
-      if (tokenizer.splitLine(lines) == FieldTokenizer.Outcome.COMPLETE
-          && tokenizer.getUsedFieldCount() == 0) {
+      RowParser.RowKind kind = rowParser.classifyRow(lines);
+      // A spreadsheet has empty rows around its title.
+      if (kind == RowParser.RowKind.IGNORABLE
+          || (kind == RowParser.RowKind.EMPTY && layout.titleLineCount() > 0)) {
         continue;
       }
-      if (remainingTitles-- == 0
+      tokenizer.splitLine(lines);
+      if (titleCount++ == layout.titleLineCount()
           || !HeaderDetector.isTitle(
               tokenizer.getTexts(), rowParser.getFieldCount(), layout.dialect())) {
         checkAbsentHeader(tokenizer.getTexts());
@@ -203,11 +204,23 @@ public final class TextSplitReader {
     }
   }
 
-  /** In a part of a headerless input, a header would be a valid edge between string ids. */
-  private static void checkAbsentHeader(List<String> fields) {
-    if (fields.size() == 2
+  /** Above records that whitespace delimits, a marker that is a word of its own is no id. */
+  private boolean skipSeparatedComment(LineBuffer lines) {
+    boolean comment =
+        layout.dialect().delimiter() == TextDialect.WHITESPACE
+            && LineKind.classifyLine(lines, layout.dialect().format()) == LineKind.COMMENT;
+    if (comment) {
+      rowParser.checkCommentedHeader(lines);
+    }
+    return comment;
+  }
+
+  /** In a part of a headerless input, a header would be an edge between string ids. */
+  private void checkAbsentHeader(List<String> fields) {
+    if ((fields.size() == 2 || !layout.dialect().hasLegacyRules())
+        && ColumnRole.containsKnownPair(fields)
         && !HeaderDetector.resemblesVertexNames(fields)
-        && ColumnRole.containsKnownPair(fields)) {
+        && fields.stream().noneMatch(NumberParser::isNumber)) {
       throw new LineException(
           "%s is a header, but the input is read without one; all parts must have the same header"
               .formatted(InputErrors.quoteText(String.join(",", fields))));
@@ -219,7 +232,9 @@ public final class TextSplitReader {
         || LineKind.classifyLine(lines, layout.dialect().format()) == LineKind.CONTENT) {
       return false;
     }
-    List<String> names = HeaderDetector.splitComment(lines.getLineText(), layout.dialect());
+    List<String> names =
+        HeaderDetector.splitComment(
+            lines.getLineText(), layout.dialect(), inputSelection.fieldNames().size());
     // A sentence may contain the names too.
     if (names.size() != inputSelection.fieldNames().size()) {
       return false;

@@ -314,6 +314,7 @@ final class WindowParser {
   private boolean skipWeight(FieldParser parser, int start, int end, int row) {
     return parser.getType() == ColumnType.FLOAT64
         && batch.getTypes().getFirst() != ColumnType.FLOAT64
+        && !rowParser.mayBeColumnName(text, start, end)
         && parser.skipValue(text, start, end, batch, batch.getRowCount() + row);
   }
 }

@@ -1,0 +1,82 @@
+package com.bilwater.winnow.formats.text;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.formats.schema.ColumnRole;
+import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.source.InputErrors;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Compares the lines that a reader is about to skip with the column names of their file. After a
+ * second header, the records may have another column order.
+ */
+final class HeaderNames {
+  private final TextLayout layout;
+  private final List<String> fieldNames;
+
+  /** The last value that was no name. Most invalid values of a file are equal. */
+  private byte[] lastOtherValue = new byte[0];
+
+  HeaderNames(List<String> fieldNames, TextLayout layout) {
+    this.layout = layout;
+    this.fieldNames = fieldNames;
+  }
+
+  /** Returns whether a value is the name of a column of the file, or of a role. */
+  boolean mayBeName(byte[] bytes, int start, int end) {
+    if (start == end
+        || Arrays.equals(bytes, start, end, lastOtherValue, 0, lastOtherValue.length)) {
+      return false;
+    }
+    String value = new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    if (isFieldName(value) || ColumnRole.isKnownName(value)) {
+      return true;
+    }
+    lastOtherValue = Arrays.copyOfRange(bytes, start, end);
+    return false;
+  }
+
+  private boolean isFieldName(String value) {
+    return !value.isEmpty() && fieldNames.stream().anyMatch(value::equalsIgnoreCase);
+  }
+
+  /** Refuses a row whose invalid value {@link #mayBeName}, if its {@code fields} are a header. */
+  void checkInvalidRow(List<String> fields) {
+    if (ColumnRole.containsKnownPair(fields)
+        || fields.stream().distinct().filter(this::isFieldName).limit(2).count() == 2) {
+      throw new LineException(
+          "the row %s is a second header; remove it if the column order is the same, or pass parts that each have a header as a directory"
+              .formatted(InputErrors.quoteText(String.join(",", fields))));
+    }
+  }
+
+  /** Refuses a comment that has the column names in another order, or other known names. */
+  void checkComment(String comment) {
+    List<String> names =
+        foldNames(HeaderDetector.splitComment(comment, layout.dialect(), fieldNames.size()));
+    if (names.size() != fieldNames.size() || names.stream().anyMatch(NumberParser::isNumber)) {
+      return;
+    }
+    List<List<String>> headers =
+        (layout.headerStyle() == TextLayout.HeaderStyle.NONE
+                ? layout.commentNames()
+                : List.of(fieldNames))
+            .stream().map(HeaderNames::foldNames).toList();
+    if (!headers.contains(names)
+        && (headers.stream().map(Set::copyOf).anyMatch(Set.copyOf(names)::equals)
+            || (!layout.hasHeaderRow() && ColumnRole.containsKnownPair(names)))) {
+      throw new LineException(
+          ErrorCode.INPUT_AMBIGUOUS,
+          "the comment %s may be a header that differs from the start of the input; remove it if the column order is the same, or give each part a header row without a comment marker"
+              .formatted(InputErrors.quoteText(comment)));
+    }
+  }
+
+  private static List<String> foldNames(List<String> names) {
+    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+  }
+}

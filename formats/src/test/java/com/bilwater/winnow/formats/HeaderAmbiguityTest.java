@@ -1,0 +1,162 @@
+package com.bilwater.winnow.formats;
+
+import static com.bilwater.winnow.core.error.ErrorCode.INPUT_AMBIGUOUS;
+import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
+import static com.bilwater.winnow.formats.MemoryInput.createEdges;
+import static com.bilwater.winnow.formats.MemoryInput.createPoints;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lines that may be a header, a comment or a record. */
+class HeaderAmbiguityTest {
+  private static MemoryInput enableSkipping(MemoryInput input) {
+    return input.skipInvalidRows(_ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "10.0.0.1,10.0.0.2,timeout",
+        "oslo,bonn,timeout",
+        "host1,host2,timeout",
+        "oslo,bonn,",
+        "oslo,,"
+      })
+  void refusesInvalidFirstEdgeUntilHeaderOptionDecides(String row) {
+    MemoryInput input =
+        enableSkipping(createEdges(row + "\n10.1.0.1,10.1.0.2,1\nhost5,host6,2\n"))
+            .setOption("columns", "1,2,3");
+    input.assertRefused(INPUT_AMBIGUOUS, "line 1:", "--header=false");
+    assertThat(input.setOption("header", "false").readRows()).hasSize(3);
+  }
+
+  @Test
+  void refusesInvalidFirstPoint() {
+    createPoints("timeout timeout\n1 2\n3 4\n").assertRefused(INPUT_AMBIGUOUS, "--header=false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a,b,c", "left,right,minutes", "worker_id,task_id,score", "host1,host2,rtt"})
+  void readsHeaderWithEvidenceAboveStringIds(String header) {
+    assertThat(createEdges(header + "\nhost5,host6,2\n").setOption("columns", "1,2,3").readRows())
+        .containsExactly(List.of("host5", "host6", 2.0));
+  }
+
+  @Test
+  void infersIdTypeFromValuesThatAreNotNull() {
+    String header = "source,target\n";
+    String nulls = "\\N,\\N\n";
+    assertThat(enableSkipping(createEdges(header + nulls + "a,b\n")).readRows())
+        .containsExactly(List.of("a", "b"));
+    assertThat(enableSkipping(createEdges(header + nulls, header + "a,b\n")).readRows())
+        .containsExactly(List.of("a", "b"));
+    enableSkipping(createEdges(header + nulls.repeat(300) + "a,b\n"))
+        .assertRefused(INPUT_AMBIGUOUS, "--id-type");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,timeout\n1,2\n2,3\n", "1,2\n1f,2e\n2e,3d\n"})
+  void refusesIdTypeThatMostRowsOppose(String records) {
+    MemoryInput input = enableSkipping(createEdges("source,target\n" + records));
+    input.assertRefused(INPUT_AMBIGUOUS, "--id-type string", "--id-type integer");
+    assertThat(input.setOption("id-type", "string").readRows()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lat;lon,lon;lat", "x;y,Y;X", "lat;lon,longitude;latitude", "1;2,lon;lat"})
+  void neverSkipsSecondHeaderOfPoints(String firstRow, String header) {
+    enableSkipping(createPoints(firstRow + "\n" + "1;2\n".repeat(300) + header + "\n2;1\n"))
+        .assertRefused(INPUT_MALFORMED, "line 302:", "second header");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "source;target;weight,weight;source;target",
+    "source;target;weight,src;dst;latency",
+    "a;b;1,source;target;weight"
+  })
+  void neverSkipsSecondHeaderOfEdges(String firstRow, String header) {
+    enableSkipping(createEdges(firstRow + "\n" + "a;b;1\n".repeat(300) + header + "\nb;c;2\n"))
+        .assertRefused(INPUT_MALFORMED, "line 302:", "second header");
+  }
+
+  @Test
+  void neverReadsHeaderAsStringIds() {
+    createEdges("source,target\na,b\ntarget,source\n").assertRefused(INPUT_AMBIGUOUS, "line 3:");
+    enableSkipping(createEdges("source,target,weight\na,b,1\nsource,target,score\n"))
+        .assertRefused(INPUT_AMBIGUOUS, "line 3:");
+    enableSkipping(createEdges("a,b,1\n", "source,target,score\nb,c,2\n"))
+        .assertRefused(INPUT_MALFORMED, "part-1, line 1:");
+  }
+
+  @Test
+  void skipsInvalidValueThatEqualsOneName() {
+    String text =
+        "source,target,weight,timeout\n" + "a,b,1,no\na,b,timeout,yes\na,b,TO,yes\n".repeat(100);
+    assertThat(enableSkipping(createEdges(text)).readRows()).hasSize(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {',', ';', '\t', '|', ' '})
+  void refusesHashColumnUntilHeaderOptionDecides(char delimiter) {
+    MemoryInput input = createPoints("#,x,y\n1,5,6\n2,7,8\n3,9,4\n".replace(',', delimiter));
+    input.assertRefused(INPUT_AMBIGUOUS, "--header=true", "--header=false");
+    assertThat(input.setOption("header", "true").readRows())
+        .hasSize(3)
+        .startsWith(List.of(5.0, 6.0));
+    assertThat(input.setOption("header", "false").readRows())
+        .hasSize(3)
+        .startsWith(List.of(1.0, 5.0, 6.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {',', ';', '\t', '|'})
+  void refusesCommentThatIsARecordUntilFormatDecides(char delimiter) {
+    MemoryInput input =
+        createPoints(
+            "name,lat,lon\nDepot,1,2\n% Coffee,3,4\n# 1 Tower,5,6\n".replace(',', delimiter));
+    input.assertRefused(INPUT_AMBIGUOUS, "line 3:", "--format text", "--format rfc4180");
+    assertThat(input.setOption("format", "text").readRows()).hasSize(1);
+    assertThat(input.setOption("format", "rfc4180").readRows()).hasSize(3);
+    createEdges("# 1 Tower,Depot,3\nDepot,Port,4\n".replace(',', delimiter))
+        .assertRefused(INPUT_AMBIGUOUS, "line 1:");
+  }
+
+  @Test
+  void takesLoneMarkerForCommentOnlyAboveRecords() {
+    assertThat(createEdges("# Nodes: 2\na b 1\n").readRows()).hasSize(1);
+    createEdges("a b 1\n% b 2\n").assertRefused(INPUT_AMBIGUOUS, "line 2:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# exported nightly", "#", "# exported every night"})
+  void findsCommentedHeaderAboveOtherComments(String comment) {
+    assertThat(createEdges("# weight source target\n" + comment + "\n5 1 2\n").readRows())
+        .containsExactly(List.of(1L, 2L, 5.0));
+  }
+
+  @Test
+  void refusesHeaderOptionThatFitsCommentAndRow() {
+    MemoryInput input = createPoints("# x,y\n1,2\n3,4\n").setOption("header", "true");
+    input.assertRefused(INPUT_AMBIGUOUS, "--format text", "--header=false");
+    assertThat(input.setOption("format", "text").readRows()).hasSize(1);
+    assertThat(createPoints("# Oslo, May\nx,y\n1,2\n").setOption("header", "true").readRows())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x y,y x", "note,lon lat"})
+  void refusesCommentedHeaderThatDiffersFromTheFirst(String first, String second) {
+    String firstPart = "# " + first + "\n1 2\n";
+    String secondPart = "# " + second + "\n2 1\n";
+    createPoints(firstPart, secondPart).assertRefused(INPUT_AMBIGUOUS, "part-1, line 1:");
+    createPoints(firstPart + secondPart).assertRefused(INPUT_AMBIGUOUS, "line 3:");
+    assertThat(createPoints(secondPart + secondPart, secondPart).readRows()).hasSize(3);
+  }
+}

@@ -1,0 +1,121 @@
+package com.bilwater.winnow.formats;
+
+import static com.bilwater.winnow.core.error.ErrorCode.INPUT_AMBIGUOUS;
+import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
+import static com.bilwater.winnow.formats.MemoryInput.createEdges;
+import static com.bilwater.winnow.formats.MemoryInput.createPoints;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Count lines, attributes, columns and parts that have a second reading. */
+class LayoutAmbiguityTest {
+  private static String generateLines(int count, IntFunction<String> generator) {
+    return IntStream.range(0, count)
+        .mapToObj(generator)
+        .collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" ", "\t", ","})
+  void refusesCountLineOfSparseGraphOnlyIfTheCountMatches(String delimiter) {
+    String text = ("9000 600\n" + generateLines(600, row -> row + " 700")).replace(" ", delimiter);
+    MemoryInput input = createEdges(text);
+    input.assertRefused(INPUT_AMBIGUOUS, "--format counted-edges", "--format text");
+    assertThat(input.setOption("format", "text").readRows()).hasSize(601);
+    assertThat(
+            input.setOption("format", "counted-edges").setOption("delimiter", delimiter).readRows())
+        .hasSize(600);
+    assertThat(createEdges(text + "1" + delimiter + "2\n").readRows()).hasSize(602);
+  }
+
+  @Test
+  void refusesSizeLineOfMatrixWithoutBanner() {
+    MemoryInput input = createEdges("9 9 2\n1 2 5\n2 3 7\n");
+    input.assertRefused(INPUT_AMBIGUOUS, "--format counted-edges");
+    assertThat(input.setOption("format", "counted-edges").readRows()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'day': 1, 'weight': 9}",
+        "[{'a': (1, 2), 'weight': 9}]",
+        "\"a, 'weight': 9, }\"",
+        "{'a': '\\'}\\\\', 'weight': 9}"
+      })
+  void readsOnlyTopLevelWeightAttribute(String value) {
+    assertThat(createEdges("1 2 {'previous': " + value + ", 'weight': 2}\n").readRows())
+        .containsExactly(List.of(1L, 2L, 2.0));
+    createEdges("1 2 {'previous': " + value + "}\n").assertRefused(INPUT_MALFORMED, "line 1:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1767225600", "1767225600.25", "1767225600000", "1767225600000000000"})
+  void refusesUnixTimeAsPositionalWeight(String time) {
+    String record = "1,2," + time + "\n";
+    createEdges(record).assertRefused(INPUT_AMBIGUOUS, "--columns 1,2,3 or --columns 1,2");
+    createEdges("V1,V2,V3\n" + record).assertRefused(INPUT_AMBIGUOUS, "--columns V1,V2,V3");
+    assertThat(createEdges(record).setOption("columns", "1,2,3").readRows())
+        .isEqualTo(createEdges("source,target,weight\n" + record).readRows())
+        .containsExactly(List.of(1L, 2L, Double.valueOf(time)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"viewer", "Site No.", "\"#\""})
+  void refusesIdentifierNameAsCoordinate(String name) {
+    createPoints(name + ",x,y\n7,1,2\n").assertRefused(INPUT_AMBIGUOUS, "--columns x,y");
+  }
+
+  @Test
+  void refusesAscendingIntegersAsCoordinate() {
+    String records = generateLines(20, row -> (100 + 3 * row) + ",1.5,2.5");
+    createPoints(records).assertRefused(INPUT_AMBIGUOUS, "--columns 1,2,3 or --columns 2,3");
+    createPoints("probe,x,y\n" + records).assertRefused(INPUT_AMBIGUOUS, "--columns x,y");
+    assertThat(createPoints("x,y,z\n" + records).readRows()).hasSize(20);
+  }
+
+  @Test
+  void refusesChecksumListButReadsHashIds() {
+    String digest = "9c".repeat(16);
+    createEdges("oslo bonn\nbonn rome\n", digest + "  links.txt\n")
+        .assertRefused(INPUT_MALFORMED, "part-1", "checksums");
+    createEdges(digest + digest + " *links.txt\n").assertRefused(INPUT_MALFORMED, "checksums");
+    assertThat(createEdges(digest + "  7f" + digest + "\n").setOption("header", "false").readRows())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x,y", "pos_x,pos_z", "dim0,dim1"})
+  void refusesPartitionKeyThatMayBeACoordinate(String name, String key) {
+    MemoryInput input = createPoints().addPart("day=3/" + key + "=10/a.csv", name + "\n1.5\n");
+    input.assertRefused(INPUT_AMBIGUOUS, "--columns " + name + "," + key + " or");
+    assertThat(input.setOption("columns", name + "," + key).readRows())
+        .containsExactly(List.of(1.5, 10.0));
+  }
+
+  @Test
+  void refusesWeightInAnotherLocationThanInTheFirstPart() {
+    createEdges()
+        .addPart("weight=2/a.csv", "source,target\n1,2\n")
+        .addPart("weight=5/a.csv", "source,target,weight\n2,3,9\n")
+        .setOption("columns", "source,target,weight")
+        .assertRefused(INPUT_MALFORMED, "weight=5/a.csv", "partition directory");
+    createEdges()
+        .addPart("a.csv", "source,target\n1,2\n")
+        .addPart("weight=5/a.csv", "source,target\n2,3\n")
+        .assertRefused(INPUT_MALFORMED, "weight=5/a.csv", "no weight");
+  }
+
+  @Test
+  void refusesBipartiteBannerWithoutWeightType() {
+    createEdges("% bip\n1 1\n1 2\n2 2\n").assertRefused(INPUT_AMBIGUOUS, "bipartite");
+  }
+}
