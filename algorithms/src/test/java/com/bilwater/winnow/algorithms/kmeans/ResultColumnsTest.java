@@ -1,0 +1,25 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
+import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ResultColumnsTest {
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void givesColumnsDistinctNames() {
+    CellTotals.Format format =
+        new CellTotals.Format(
+            new PointSpace(1, false, false, 0, 0, null), CellTotals.Kind.COUNTS, 20);
+    assertThat(
+            ReportTask.getColumns(format, List.of(new Column("point_count", ColumnType.FLOAT64))))
+        .extracting(Column::name)
+        .doesNotHaveDuplicates();
+  }
+}
