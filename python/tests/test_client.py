@@ -19,7 +19,7 @@ TABLE = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).h
 
 def encode_job(state: str, **members: object) -> bytes:
     defaults = {"id": "7", "name": "job", "state": state, "reason": None, "progress": None, "result": None}
-    return json.dumps({**defaults, **members}).encode()
+    return json.dumps({**defaults, "request_id": "own", **members}).encode()
 
 
 class ClientTest(unittest.TestCase):
@@ -76,6 +76,14 @@ class ClientTest(unittest.TestCase):
             {"name": "kmeans", "type": "kmeans", "input": "worker:///a", "parameter": {"k": "2"}}
             | {"header": True, "timeout": 60, "wait_for_input": 3600},
         )
+
+    def test_rejects_job_of_another_request_with_its_id(self) -> None:
+        other = (200, encode_job("SUCCEEDED", request_id="other"))
+        client = Client(self.start_server((200, encode_job("ACCEPTED")), other), self.directory)
+        job = client.submit_job("msf", "worker:///edges", request_id="own")
+        for operation in (client.wait_for_job, client.get_job, client.cancel_job, client.delete_job):
+            with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND: Job 7 belongs to request 'other'"):
+                operation(job.id)
 
     def test_does_not_retry_rejected_request(self) -> None:
         url = self.start_server((404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}'))

@@ -40,6 +40,8 @@ class Client:
         """urls is a list or is comma-separated; credentials_directory has client.token and ca.pem."""
         url_list = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
         self._transport = Transport(url_list, Path(credentials_directory), retry_timeout)
+        # The jobs that this client has submitted. Another catalog may have other jobs with their ids.
+        self._request_ids_by_job_id: dict[str, str] = {}
 
     def submit_job(
         self,
@@ -95,13 +97,15 @@ class Client:
     def wait_for_job(self, job_id: str, timeout: float = math.inf) -> Job:
         """Returns the job once it is terminal, or as it is after timeout seconds."""
         deadline = time.monotonic() + timeout
+        request_id = self._request_ids_by_job_id.get(job_id)
         while True:
-            job = self._poll_job(job_id, "finished", min(POLL_SECONDS, deadline - time.monotonic()))
+            job = self._poll_job(job_id, request_id, "finished", min(POLL_SECONDS, deadline - time.monotonic()))
+            request_id = job.document["request_id"]
             if job.is_terminal or time.monotonic() >= deadline:
                 return job
 
     def get_job(self, job_id: str) -> Job:
-        return self._request_job("GET", _get_job_path(job_id))
+        return self._request_status(_get_job_path(job_id), self._request_ids_by_job_id.get(job_id))
 
     def list_jobs(self, request_id: str | None = None) -> list[Job]:
         """Returns all retained jobs, or those of one request or batch."""
@@ -114,6 +118,8 @@ class Client:
         ]
 
     def cancel_job(self, job_id: str) -> Job:
+        if job_id in self._request_ids_by_job_id:
+            self.get_job(job_id)
         return self._request_job("POST", f"{_get_job_path(job_id)}/cancel")
 
     def delete_job(self, job_id: str) -> None:
@@ -145,8 +151,9 @@ class Client:
         request = dict(members, request_id=request_id or str(uuid.uuid4()))
         upload = local_input.find_upload()
         job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer if upload else None))
+        request_id = self._request_ids_by_job_id[job.id] = job.document["request_id"]
         while job.is_waiting_for_input:
-            job = self._poll_job(job.id, "accepted", POLL_SECONDS)
+            job = self._poll_job(job.id, request_id, "accepted", POLL_SECONDS)
             try:
                 upload = local_input.find_upload() if job.is_waiting_for_input else None
             except WinnowError:
@@ -170,12 +177,23 @@ class Client:
                         schedule = RetrySchedule(self._transport.retry_timeout)
                     except TransientError as error:
                         schedule.await_retry(error)
-            job = self._poll_job(job.id, "accepted", POLL_SECONDS)
+            job = self._poll_job(job.id, job.document["request_id"], "accepted", POLL_SECONDS)
         return job
 
-    def _poll_job(self, job_id: str, condition: str, wait_seconds: float) -> Job:
+    def _poll_job(self, job_id: str, request_id: str | None, condition: str, wait_seconds: float) -> Job:
         wait_millis = max(0, math.ceil(1000 * wait_seconds))
-        return self._request_job("GET", f"{_get_job_path(job_id)}?until={condition}&wait_millis={wait_millis}")
+        return self._request_status(f"{_get_job_path(job_id)}?until={condition}&wait_millis={wait_millis}", request_id)
+
+    def _request_status(self, path: str, request_id: str | None) -> Job:
+        """Raises JOB_NOT_FOUND if the job is of another request than request_id."""
+        job = self._request_job("GET", path)
+        if request_id not in (None, job.document["request_id"]):
+            raise WinnowError(
+                "JOB_NOT_FOUND",
+                f"Job {job.id} belongs to request '{job.document['request_id']}' instead of '{request_id}', "
+                "because the coordinators now have another catalog; submit the job again",
+            )
+        return job
 
     def _request_job(self, method: str, path: str, document: object = None) -> Job:
         return Job.from_json(self._transport.request_json(method, path, document))

@@ -35,6 +35,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,11 @@ public final class WinnowClient {
   private final CoordinatorConnection coordinators;
   private final ChunkUploader uploader;
   private final TableDownloader downloader;
+
+  /**
+   * The jobs that this client has submitted. Another catalog may have other jobs with their ids.
+   */
+  private final Map<String, String> requestIdsByJobId = new ConcurrentHashMap<>();
 
   /**
    * Creates a client without connecting.
@@ -127,14 +134,17 @@ public final class WinnowClient {
               e, coordinators.getRetryTimeout(), "The upload of job " + status.id());
         }
       }
-      status = pollJob(status.id(), "accepted", POLL_MILLIS);
+      status = pollJob(status.id(), requestId, "accepted", POLL_MILLIS);
       listener.accept(status);
     }
     return status;
   }
 
   private JobStatus sendSubmission(SubmitRequest request) throws InterruptedException {
-    return coordinators.requestJson(new Request("POST", "/v1/jobs", request, 0), JobStatus.class);
+    JobStatus status =
+        coordinators.requestJson(new Request("POST", "/v1/jobs", request, 0), JobStatus.class);
+    requestIdsByJobId.put(status.id(), request.requestId());
+    return status;
   }
 
   /** Returns the job's status once it is terminal, or after {@code timeout} unless that is null. */
@@ -144,9 +154,11 @@ public final class WinnowClient {
     long startNanos = System.nanoTime();
     long timeoutMillis = timeout == null ? Long.MAX_VALUE : timeout.toMillis();
     long remainingMillis = timeoutMillis;
+    String requestId = requestIdsByJobId.get(jobId);
     JobStatus status;
     do {
-      status = pollJob(jobId, "finished", Math.clamp(remainingMillis, 0, POLL_MILLIS));
+      status = pollJob(jobId, requestId, "finished", Math.clamp(remainingMillis, 0, POLL_MILLIS));
+      requestId = status.requestId();
       listener.accept(status);
       remainingMillis = timeoutMillis - (System.nanoTime() - startNanos) / 1_000_000;
     } while (!status.state().isTerminal() && remainingMillis > 0);
@@ -154,7 +166,21 @@ public final class WinnowClient {
   }
 
   public JobStatus getJob(String jobId) throws InterruptedException {
-    return coordinators.requestJson(new Request("GET", getJobPath(jobId)), JobStatus.class);
+    return requestStatus(new Request("GET", getJobPath(jobId)), requestIdsByJobId.get(jobId));
+  }
+
+  /** Throws {@code JOB_NOT_FOUND} if the job is of another request than {@code requestId}. */
+  private JobStatus requestStatus(Request request, @Nullable String requestId)
+      throws InterruptedException {
+    JobStatus status = coordinators.requestJson(request, JobStatus.class);
+    if (requestId != null && !requestId.equals(status.requestId())) {
+      throw new WinnowException(
+          ErrorCode.JOB_NOT_FOUND,
+          ("Job %s belongs to request '%s' instead of '%s', because the coordinators now have"
+                  + " another catalog; submit the job again")
+              .formatted(status.id(), status.requestId(), requestId));
+    }
+    return status;
   }
 
   public List<JobStatus> listJobs() throws InterruptedException {
@@ -177,6 +203,9 @@ public final class WinnowClient {
 
   /** Cancels the job unless it has finished, and returns its status. */
   public JobStatus cancelJob(String jobId) throws InterruptedException {
+    if (requestIdsByJobId.containsKey(jobId)) {
+      var _ = getJob(jobId);
+    }
     return coordinators.requestJson(
         new Request("POST", getJobPath(jobId) + "/cancel"), JobStatus.class);
   }
@@ -289,11 +318,11 @@ public final class WinnowClient {
     downloader.downloadTable(job.id(), table, outputFile);
   }
 
-  private JobStatus pollJob(String jobId, String condition, int waitMillis)
+  private JobStatus pollJob(
+      String jobId, @Nullable String requestId, String condition, int waitMillis)
       throws InterruptedException {
     String path = getJobPath(jobId) + "?until=" + condition + "&wait_millis=" + waitMillis;
-    JobStatus status =
-        coordinators.requestJson(new Request("GET", path, null, waitMillis), JobStatus.class);
+    JobStatus status = requestStatus(new Request("GET", path, null, waitMillis), requestId);
     if (status.input() != null && !status.state().isTerminal()) {
       DownloadWarmUp.startWarmUp(status.input().byteCount(), pageStreamsEnabled, tlsEnabled);
     }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,12 +43,13 @@ import org.junit.jupiter.api.io.TempDir;
 class WinnowClientTest {
   private static final String SUCCEEDED_JOB =
       """
-      {"id": "7", "state": "SUCCEEDED", "result": {"record_count": 0, "digest": "", "tables": [{"name": "result",
+      {"id": "7", "request_id": "night", "state": "SUCCEEDED",
+       "result": {"record_count": 0, "digest": "", "tables": [{"name": "result",
        "digest": "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"}]}}
       """;
   private static final String UPLOADING_JOB =
       """
-      {"id": "7", "state": "LOADING", "progress": {"upload_required": true}}
+      {"id": "7", "request_id": "night", "state": "LOADING", "progress": {"upload_required": true}}
       """;
 
   @TempDir Path directory;
@@ -87,6 +89,30 @@ class WinnowClientTest {
     assertThat(requestBodies).hasSize(3).containsOnly(requestBodies.getFirst());
     client.getJob("7");
     assertThat(requestBodies).as("the next request goes to the leader directly").hasSize(4);
+  }
+
+  @Test
+  void rejectsJobOfAnotherRequestWithItsId() throws Exception {
+    URI url =
+        startServer(
+            exchange ->
+                sendResponse(
+                    exchange,
+                    200,
+                    exchange.getRequestURI().getPath().equals("/v1/jobs")
+                        ? SUCCEEDED_JOB
+                        : SUCCEEDED_JOB.replace("night", "other")));
+    WinnowClient client = createClient(Duration.ofMinutes(1), url);
+    String jobId = client.submitJob("night", createSpec(), false, _ -> {}).id();
+    List<ThrowingCallable> operations =
+        List.of(
+            () -> client.waitForJob(jobId, null, _ -> {}),
+            () -> client.getJob(jobId),
+            () -> client.cancelJob(jobId),
+            () -> client.deleteJob(jobId));
+    for (ThrowingCallable operation : operations) {
+      assertThatThrownBy(operation).hasMessageContaining("Job 7 belongs to request 'other'");
+    }
   }
 
   @Test

@@ -71,6 +71,8 @@ final class SimulatedFleet implements AutoCloseable {
     final HeldJobSelector heldJobs =
         new HeldJobSelector(() -> activeJobIds, () -> storedJobIds, _ -> 0);
 
+    long joinedCatalogId;
+
     Worker(WorkerInfo info, CoordinatorClient coordinators) {
       this.info = info;
       this.coordinators = resources.add(coordinators);
@@ -81,7 +83,13 @@ final class SimulatedFleet implements AutoCloseable {
       membership.start(
           () ->
               new MembershipMessage.RegisterWorker(
-                  info, ProcessInfo.getVersion(), 256L << 20, 0, "/var/lib/winnow", 0),
+                  info,
+                  ProcessInfo.getVersion(),
+                  256L << 20,
+                  0,
+                  "/var/lib/winnow",
+                  0,
+                  joinedCatalogId),
           this);
     }
 
@@ -106,6 +114,11 @@ final class SimulatedFleet implements AutoCloseable {
           List.of(),
           heldJobs.selectJobs(),
           HealthReport.EMPTY);
+    }
+
+    @Override
+    public void joinCatalog(long catalogId) {
+      joinedCatalogId = catalogId;
     }
 
     @Override

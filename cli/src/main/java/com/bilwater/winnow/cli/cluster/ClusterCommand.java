@@ -9,7 +9,7 @@ import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
 import com.bilwater.winnow.protocol.api.WorkerSelector;
-import com.bilwater.winnow.server.coordinator.raft.BackupFile;
+import com.bilwater.winnow.server.coordinator.BackupReplacement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +82,9 @@ public final class ClusterCommand {
           Path file,
       @Mixin ConnectionOptions connection)
       throws IOException, InterruptedException {
-    connection.createClient().downloadBackup(file, BackupFile::verifyFile);
+    connection
+        .createClient()
+        .downloadBackup(file, download -> BackupReplacement.checkReplacement(download, file));
     System.out.println("Saved " + Units.formatSize(Files.size(file)) + " to " + file);
   }
 

@@ -19,6 +19,7 @@ public sealed interface MembershipMessage extends Message {
    * Logs a worker's incarnation, and reassigns the drivers of its previous one.
    *
    * @param highestJobId the highest id of a job with blocks on the worker, or 0
+   * @param catalogId the catalog that issued the ids of those jobs
    */
   record RegisterWorker(
       WorkerInfo worker,
@@ -26,8 +27,15 @@ public sealed interface MembershipMessage extends Message {
       long memoryBytes,
       long pid,
       String dataDirectory,
-      long highestJobId)
+      long highestJobId,
+      long catalogId)
       implements MembershipMessage {}
+
+  /**
+   * The reply to a registration with another catalog id, if the worker has no blocks or an operator
+   * has accepted their loss. The worker discards its jobs, stores the id and registers again.
+   */
+  record JoinCatalog(long catalogId) implements MembershipMessage {}
 
   /**
    * Reports liveness and load. A failure reply makes the worker register again.
@@ -89,6 +97,7 @@ public sealed interface MembershipMessage extends Message {
    * @param retiredJobs the {@code heldJobs} that a committed entry has ended or deleted after their
    *     {@code collectedEpoch}, and that no repair is using
    * @param intervalMillis the delay before the next heartbeat: about 100 in a small cluster
+   * @param generationId changes whenever the catalog may have been replaced or rolled back
    */
   record HeartbeatReply(
       @Nullable ViewUpdate view,
@@ -99,7 +108,8 @@ public sealed interface MembershipMessage extends Message {
       List<JobLease> revokedLeases,
       List<RetiredJob> retiredJobs,
       int intervalMillis,
-      ProbePlan probePlan)
+      ProbePlan probePlan,
+      long generationId)
       implements MembershipMessage {}
 
   /**

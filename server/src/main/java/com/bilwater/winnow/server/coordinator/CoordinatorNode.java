@@ -120,8 +120,7 @@ public final class CoordinatorNode implements AutoCloseable {
             index,
             raftAddresses.size(),
             configuration.dataDirectory().resolve(RAFT_DIRECTORY_NAME),
-            RaftConfiguration.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES,
-            backupFile != null);
+            RaftConfiguration.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
     if (backupFile != null) {
       BackupFile.restoreMember(raftConfiguration, backupFile, credentials.getClusterId());
       LOG.info("Read backup {}; it takes effect when all coordinators are running", backupFile);

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,12 @@ public final class DataDirectory implements AutoCloseable {
   private static final int MAX_WRITE_ATTEMPTS = 60;
   private static final Duration WRITE_RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final String IDENTITY_FILE_NAME = "identity";
-  private static final String FORMAT_LINE = "format version 1";
+  private static final String FORMAT_LINE = "format version 2";
+
+  /**
+   * Converted on opening, so that the earlier releases, which would reuse job ids, refuse the data.
+   */
+  private static final String PREVIOUS_FORMAT_LINE = "format version 1";
 
   private final FileChannel lockFile;
 
@@ -94,9 +100,13 @@ public final class DataDirectory implements AutoCloseable {
       writeIdentity(directory, String.join("\n", expectedLines) + "\n");
     }
     List<String> lines = Files.readAllLines(path);
-    if (!lines.equals(expectedLines)) {
+    List<String> previousLines =
+        Stream.concat(Stream.of(PREVIOUS_FORMAT_LINE), expectedLines.stream().skip(1)).toList();
+    if (lines.equals(previousLines)) {
+      writeIdentity(directory, String.join("\n", expectedLines) + "\n");
+    } else if (!lines.equals(expectedLines)) {
       throw new WinnowException(
-          lines.contains(FORMAT_LINE)
+          lines.contains(FORMAT_LINE) || lines.contains(PREVIOUS_FORMAT_LINE)
               ? ErrorCode.INVALID_PARAMETER
               : ErrorCode.INCOMPATIBLE_VERSION,
           ("Data directory %s belongs to %s but this node is %s; use the matching release,"

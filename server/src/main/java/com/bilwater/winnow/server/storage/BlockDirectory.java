@@ -192,6 +192,15 @@ public final class BlockDirectory {
     DurableFiles.syncPath(path);
   }
 
+  void requireNoBlockFiles() throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "job*")) {
+      if (files.iterator().hasNext()) {
+        throw new IOException(path + " still has block files");
+      }
+    }
+    syncEntries();
+  }
+
   /** Returns the device of the file system, or 0 if the directory has a size limit of its own. */
   long getSharedDeviceId() {
     return sharedDeviceId;

@@ -167,6 +167,11 @@ public final class StorageService implements AutoCloseable {
     store.retireJob(jobId, new HashSet<>(retainedBlockIds));
   }
 
+  /** Throws unless every block file is durably deleted. */
+  public void requireNoBlockFiles() throws IOException {
+    store.getDirectory().requireNoBlockFiles();
+  }
+
   public long getStoredBytes() {
     return store.getDirectory().getUsedBytes();
   }

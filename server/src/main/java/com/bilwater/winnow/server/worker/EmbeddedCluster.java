@@ -191,7 +191,8 @@ public final class EmbeddedCluster implements AutoCloseable {
             List.of(),
             List.of(),
             HEARTBEAT_INTERVAL_MILLIS,
-            ProbePlan.WITHOUT_PEERS);
+            ProbePlan.WITHOUT_PEERS,
+            0);
       }
       case CatalogMessage.GetResult(long jobId) -> {
         CompletableFuture<ResultManifest> result = getResult(jobId);

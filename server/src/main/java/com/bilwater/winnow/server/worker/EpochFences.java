@@ -76,6 +76,12 @@ public final class EpochFences {
     notifyListeners(jobId, minEpoch);
   }
 
+  /** Forgets every fence, because the job ids are about to name other jobs. */
+  synchronized void clearFences() {
+    activeFences.clear();
+    retiredFences.clear();
+  }
+
   public synchronized List<Long> getActiveJobIds() {
     return List.copyOf(activeFences.keySet());
   }

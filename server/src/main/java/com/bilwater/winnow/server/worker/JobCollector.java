@@ -1,15 +1,19 @@
 package com.bilwater.winnow.server.worker;
 
+import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.membership.HeldJobSelector;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +57,27 @@ final class JobCollector implements AutoCloseable {
     if (queuedJobIds.add(job.jobId())) {
       executor.execute(() -> collectJob(job));
     }
+  }
+
+  /** Ends every job and deletes its blocks, after the collections that are queued. */
+  void discardJobs() throws IOException, InterruptedException {
+    try {
+      executor
+          .submit(
+              () -> {
+                for (long jobId :
+                    Stream.concat(fences.getActiveJobIds().stream(), storage.getJobIds().stream())
+                        .toList()) {
+                  collectJob(
+                      new MembershipMessage.RetiredJob(jobId, Integer.MAX_VALUE, BlockIdSet.EMPTY));
+                }
+              })
+          .get();
+    } catch (ExecutionException e) {
+      throw new IOException("Cannot discard the jobs of the previous catalog", e);
+    }
+    storage.requireNoBlockFiles();
+    fences.clearFences();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.formats.source.InputStore;
@@ -33,6 +34,7 @@ import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
+import com.bilwater.winnow.server.worker.membership.CatalogIdFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
@@ -43,6 +45,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -74,6 +77,7 @@ public final class WorkerNode implements AutoCloseable {
   private final PartLister partLister;
   private final MarkerChecker markerChecker;
   private final WorkerReporter reporter;
+  private final CatalogIdFile catalogIdFile;
 
   private WorkerNode(
       WorkerConfiguration configuration,
@@ -87,6 +91,7 @@ public final class WorkerNode implements AutoCloseable {
     ClusterCredentials credentials = ClusterCredentials.load(configuration.credentialsDirectory());
     Path directory = configuration.dataDirectory();
     resources.add(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
+    catalogIdFile = new CatalogIdFile(directory);
 
     TransportOptions options =
         TransportOptions.createDefault(configuration.tlsEnabled()).scaleToHeap(budget.heapBytes());
@@ -161,7 +166,8 @@ public final class WorkerNode implements AutoCloseable {
     fences.addListener(drivers::stopStaleDrivers);
     JobCollector collector = resources.add(new JobCollector(fences, storage));
     reporter =
-        new WorkerReporter(workerInfo, storage, tasks, drivers, collector, health, credentials);
+        new WorkerReporter(
+            workerInfo, storage, tasks, drivers, collector, health, credentials, catalogIdFile);
 
     endpoint.addRoute(
         "PUT",
@@ -170,7 +176,7 @@ public final class WorkerNode implements AutoCloseable {
     endpoint.addRoute(
         "GET",
         DownloadHandler.PATH,
-        new DownloadHandler(coordinators, membership, storage, coreCount));
+        guardAgainstRejection(new DownloadHandler(coordinators, membership, storage, coreCount)));
   }
 
   /** Starts a worker. It registers in the background, and keeps trying until a leader answers. */
@@ -259,8 +265,19 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.memoryBytes(),
                 ProcessHandle.current().pid(),
                 configuration.dataDirectory().toAbsolutePath().toString(),
-                storage.getJobIds().stream().max(Long::compare).orElse(0L)),
+                storage.getJobIds().stream().max(Long::compare).orElse(0L),
+                catalogIdFile.getCatalogId()),
         reporter);
+  }
+
+  private HttpEndpoint.Handler guardAgainstRejection(HttpEndpoint.Handler handler) {
+    return call -> {
+      Optional<Reason> rejection = membership.findRejection();
+      if (rejection.isPresent()) {
+        throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, rejection.get().message());
+      }
+      handler.handleCall(call);
+    };
   }
 
   private JobActivity getActivity(JobLease lease) {
@@ -292,7 +309,13 @@ public final class WorkerNode implements AutoCloseable {
             incarnation == workerInfo.incarnation()
                 ? handleRequest(Message.decodeMessage(encodedRequest), body)
                 : Reply.of(new Message.Unreachable(false));
-        case BlockMessage message -> storage.handleRequest(message, body);
+        case BlockMessage message -> {
+          // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
+          if (membership.findRejection().isPresent()) {
+            throw new IOException("The leader has rejected worker " + workerInfo.id());
+          }
+          yield storage.handleRequest(message, body);
+        }
         case TaskMessage.StoreOutput(long incarnation, BlockMessage.StoreBlock store) -> {
           workerInfo.requireIncarnation(incarnation);
           yield storage.handleRequest(store, body);

@@ -8,9 +8,11 @@ import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
+import com.bilwater.winnow.server.worker.membership.CatalogIdFile;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.task.TaskLoad;
 import com.bilwater.winnow.server.worker.task.TaskService;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the worker's state in heartbeats and metrics, and acts on the heartbeats' replies. */
@@ -22,6 +24,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   private final JobCollector collector;
   private final HealthAgent health;
   private final ClusterCredentials credentials;
+  private final CatalogIdFile catalogIdFile;
 
   WorkerReporter(
       WorkerInfo worker,
@@ -30,7 +33,9 @@ final class WorkerReporter implements MembershipAgent.Participant {
       DriverHost drivers,
       JobCollector collector,
       HealthAgent health,
-      ClusterCredentials credentials) {
+      ClusterCredentials credentials,
+      CatalogIdFile catalogIdFile) {
+    this.catalogIdFile = catalogIdFile;
     this.credentials = credentials;
     this.health = health;
     this.worker = worker;
@@ -73,6 +78,12 @@ final class WorkerReporter implements MembershipAgent.Participant {
       drivers.stopStaleDrivers(lease.jobId(), lease.epoch() + 1);
     }
     reply.retiredJobs().forEach(collector::scheduleCollection);
+  }
+
+  @Override
+  public void joinCatalog(long catalogId) throws IOException, InterruptedException {
+    collector.discardJobs();
+    catalogIdFile.writeCatalogId(catalogId);
   }
 
   MetricsPage createMetricsPage(long memoryBudgetBytes, int connectionCount) {

@@ -9,7 +9,6 @@ import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
-import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import java.io.IOException;
@@ -164,8 +163,8 @@ class CatalogRecoveryTest {
       }
       submitJob(cluster);
       var registration =
-          new MembershipMessage.RegisterWorker(
-              empty.worker(), empty.version(), 1, 1, empty.dataDirectory(), highestJobId);
+          CoordinatorCluster.copyRegistration(
+              empty, highestJobId, CatalogHistoryTest.getCatalogId(cluster));
 
       var rejection = (Message.Failure) cluster.callNodePort(0, registration);
 
@@ -178,12 +177,12 @@ class CatalogRecoveryTest {
     }
   }
 
-  private static long submitJob(CoordinatorCluster cluster) throws Exception {
+  static long submitJob(CoordinatorCluster cluster) throws Exception {
     String body = CoordinatorFixtures.createSubmissionJson(UUID.randomUUID().toString(), "");
     return Long.parseLong(cluster.callApi("POST", "/v1/jobs", body, JobStatus.class).id());
   }
 
-  private static JobStatus getJob(CoordinatorCluster cluster, long jobId) throws Exception {
+  static JobStatus getJob(CoordinatorCluster cluster, long jobId) throws Exception {
     return cluster.callApi("GET", "/v1/jobs/" + jobId, "", JobStatus.class);
   }
 }

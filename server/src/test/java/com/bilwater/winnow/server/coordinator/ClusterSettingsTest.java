@@ -74,7 +74,7 @@ class ClusterSettingsTest {
       String submission = CoordinatorFixtures.createSubmissionJson("unfinished", "");
       String jobId = cluster.callApi("POST", "/v1/jobs", submission, JobStatus.class).id();
       try (Stream<Path> roots = Files.list(cluster.getDataDirectory(follower).resolve("raft"))) {
-        Path probe = roots.findFirst().orElseThrow().resolve("probe");
+        Path probe = roots.filter(Files::isDirectory).findFirst().orElseThrow().resolve("probe");
         Files.deleteIfExists(probe);
         Files.createDirectory(probe);
       }

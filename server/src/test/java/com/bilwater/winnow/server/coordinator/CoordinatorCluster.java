@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -21,12 +22,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
 /**
@@ -214,7 +217,40 @@ final class CoordinatorCluster implements AutoCloseable {
   }
 
   void sendAcknowledged(Message request) throws Exception {
-    assertEquals(new Message.Ack(), callNodePort(waitForLeader(), request));
+    Message reply = callNodePort(waitForLeader(), request);
+    if (request instanceof MembershipMessage.RegisterWorker registration
+        && reply instanceof MembershipMessage.JoinCatalog(long catalogId)) {
+      reply = callNodePort(waitForLeader(), copyRegistration(registration, 0, catalogId));
+    }
+    assertEquals(new Message.Ack(), reply);
+  }
+
+  static MembershipMessage.RegisterWorker copyRegistration(
+      MembershipMessage.RegisterWorker original, long highestJobId, long catalogId) {
+    return new MembershipMessage.RegisterWorker(
+        original.worker(),
+        original.version(),
+        original.memoryBytes(),
+        original.pid(),
+        original.dataDirectory(),
+        highestJobId,
+        catalogId);
+  }
+
+  /** Copies the data directory of a stopped coordinator. */
+  void saveDisk(int index) throws IOException {
+    Path source = getDataDirectory(index);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve("saved-" + index).resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  void startWithSavedDisk(int index) throws IOException {
+    FileUtils.deleteFully(getDataDirectory(index));
+    Files.move(directory.resolve("saved-" + index), getDataDirectory(index));
+    startNode(index, SETTINGS, null);
   }
 
   @Override

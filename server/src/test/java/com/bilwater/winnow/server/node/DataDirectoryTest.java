@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -26,8 +27,18 @@ class DataDirectoryTest {
   }
 
   @Test
+  void convertsFormatVersion1SoThatEarlierReleasesRefuseIt() throws IOException {
+    Path identity =
+        Files.writeString(directory.resolve("identity"), "format version 1\ncluster c1\nnode w\n");
+    assertThatThrownBy(() -> DataDirectory.open(directory, "c2", "w"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_PARAMETER);
+    DataDirectory.open(directory, "c1", "w").close();
+    assertThat(identity).hasContent("format version 2\ncluster c1\nnode w\n");
+  }
+
+  @Test
   void rejectsOtherFormatVersion() throws IOException {
-    Files.writeString(directory.resolve("identity"), "format version 2\ncluster c1\nnode w\n");
+    Files.writeString(directory.resolve("identity"), "format version 3\ncluster c1\nnode w\n");
     assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "w"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INCOMPATIBLE_VERSION);
   }

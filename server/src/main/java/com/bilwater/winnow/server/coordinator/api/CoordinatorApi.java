@@ -69,13 +69,7 @@ public final class CoordinatorApi {
   /** Adds every route to the endpoint. */
   public void addRoutes(RpcClient<Message> workerClient, ManifestEntryParser entryParser) {
     JobRoutes jobs = new JobRoutes(service, workerClient, entryParser);
-    addLeaderRoute(
-        "POST",
-        "/v1/jobs",
-        call -> {
-          service.requireNoLoss();
-          jobs.submitJob(call);
-        });
+    addLeaderRoute("POST", "/v1/jobs", guardAgainstLoss(jobs::submitJob));
     addLeaderRoute("GET", "/v1/jobs", jobs::listJobs);
     addLeaderRoute("GET", "/v1/batches", jobs::listBatches);
     addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
@@ -91,12 +85,12 @@ public final class CoordinatorApi {
 
     ClusterRoutes cluster = new ClusterRoutes(service, peers);
     addLeaderRoute("GET", "/v1/cluster", cluster::getStatus);
-    addLeaderRoute("POST", "/v1/cluster/check", cluster::startCheck);
-    addLeaderRoute("GET", "/v1/cluster/check", cluster::getCheck);
+    addLeaderRoute("POST", "/v1/cluster/check", guardAgainstLoss(cluster::startCheck));
+    addLeaderRoute("GET", "/v1/cluster/check", guardAgainstLoss(cluster::getCheck));
     addLeaderRoute("POST", "/v1/cluster/settings", cluster::updateSettings);
 
     RecoveryRoutes recovery = new RecoveryRoutes(service, log, credentials.getClusterId());
-    addLeaderRoute("GET", "/v1/cluster/backup", recovery::sendBackup);
+    addLeaderRoute("GET", "/v1/cluster/backup", guardAgainstLoss(recovery::sendBackup));
     endpoint.addRoute(
         "POST",
         "/v1/cluster/recover",
@@ -127,6 +121,14 @@ public final class CoordinatorApi {
     STATIC_FILES.forEach(
         name -> endpoint.addPublicRoute("GET", "/" + name, call -> sendStaticFile(call, name)));
     endpoint.addPublicRoute("GET", "/", call -> sendStaticFile(call, "index.html"));
+  }
+
+  /** Wraps a handler whose answer would be wrong if the catalog had lost jobs. */
+  private HttpEndpoint.Handler guardAgainstLoss(HttpEndpoint.Handler handler) {
+    return call -> {
+      service.requireNoLoss();
+      handler.handleCall(call);
+    };
   }
 
   private void addLeaderRoute(String method, String path, HttpEndpoint.Handler handler) {

@@ -44,7 +44,8 @@ public final class Catalog {
       int workerCount,
       int jobCount,
       @Nullable ReplicatedSettings settings,
-      @Nullable CatalogLineage lineage) {}
+      @Nullable CatalogLineage lineage,
+      @Nullable CatalogHistory history) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -56,6 +57,7 @@ public final class Catalog {
   private double maxInputFraction;
   private @Nullable ReplicatedSettings settings;
   private @Nullable CatalogLineage lineage;
+  private CatalogHistory history = CatalogHistory.LEGACY;
   private long lastJobId;
   private long clusterMillis;
 
@@ -136,6 +138,11 @@ public final class Catalog {
 
   private void resumeCatalog(CatalogRecord.ResumeCatalog resumption, LogTime time) {
     long originMillis = lineage == null ? time.wallMillis() - lastJobId : lineage.originMillis();
+    CatalogHistory.Update update = resumption.history();
+    if (update != null && lineage == null && lastJobId > 0) {
+      originMillis = CatalogLineage.UNKNOWN_ORIGIN_MILLIS;
+    }
+    long firstSkippedId = lastJobId + 1;
     long submissionCount = countSubmissions();
     if (resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY) {
       originMillis = 0;
@@ -155,6 +162,22 @@ public final class Catalog {
     }
     lineage =
         new CatalogLineage(resumption.processIds(), originMillis, lastJobId - submissionCount);
+    if (update != null
+        && resumption.cause() != CatalogRecord.ResumeCatalog.Cause.MINORITY_RESTART) {
+      boolean lossAccepted = resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY;
+      var skipped = new CatalogHistory.IdRange(firstSkippedId, lastJobId);
+      setHistory(history.applyUpdate(update, lossAccepted, skipped, time));
+    }
+  }
+
+  private void setHistory(CatalogHistory newHistory) {
+    history = newHistory;
+    workers.setMinVersion(history.getMinMembershipVersion());
+  }
+
+  /** Returns whether an absent job was deleted, or an operator has accepted its loss. */
+  private boolean isDeleted(long absentJobId) {
+    return absentJobId <= lastJobId && !history.isSkipped(absentJobId);
   }
 
   private void addWorkers(List<MembershipMessage.RegisterWorker> registrations) {
@@ -253,7 +276,7 @@ public final class Catalog {
     long jobId = heldJob.jobId();
     JobEntry job = jobs.get(jobId);
     if (job == null) {
-      return jobId <= lastJobId
+      return isDeleted(jobId)
           ? new MembershipMessage.RetiredJob(jobId, Integer.MAX_VALUE, BlockIdSet.EMPTY)
           : null;
     }
@@ -360,6 +383,10 @@ public final class Catalog {
     return lineage;
   }
 
+  public CatalogHistory getHistory() {
+    return history;
+  }
+
   public long countSubmissions() {
     return lastJobId - (lineage == null ? 0 : lineage.skippedIdCount());
   }
@@ -386,7 +413,8 @@ public final class Catalog {
         workers.getEntries().size(),
         jobs.size(),
         settings,
-        lineage);
+        lineage,
+        history);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -394,6 +422,7 @@ public final class Catalog {
     maxInputFraction = header.maxInputFraction();
     settings = header.settings();
     lineage = header.lineage();
+    setHistory(Objects.requireNonNullElse(header.history(), CatalogHistory.LEGACY));
     lastJobId = header.lastJobId();
     clusterMillis = header.clusterMillis();
     workers.clear();

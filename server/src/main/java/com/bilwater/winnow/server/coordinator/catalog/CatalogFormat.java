@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -80,6 +81,13 @@ public final class CatalogFormat {
     for (int index = 0; index < header.jobCount(); index++) {
       catalog.putJob(readValue(data, JobEntry.class));
     }
+  }
+
+  /** Reads only the history from a snapshot. */
+  public static CatalogHistory readHistory(InputStream input) throws IOException {
+    return Objects.requireNonNullElse(
+        readValue(new DataInputStream(input), Catalog.Header.class).history(),
+        CatalogHistory.LEGACY);
   }
 
   private static <T> void writeValue(DataOutputStream output, Class<T> type, T value)

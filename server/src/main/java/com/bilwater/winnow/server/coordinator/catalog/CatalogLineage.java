@@ -12,10 +12,14 @@ import java.util.List;
  *
  * @param processIds the coordinator processes that most recently served this catalog together
  * @param originMillis the wall-clock time of id 0. It is 0 after a recovery, because the catalog
- *     may have been replaced by one with a later origin.
+ *     may have been replaced by one with a later origin. It is {@link #UNKNOWN_ORIGIN_MILLIS} in a
+ *     catalog of release 1.0.0.
  * @param skippedIdCount the ids up to the last one that belong to no submission
  */
 public record CatalogLineage(List<Long> processIds, long originMillis, long skippedIdCount) {
+  /** Precedes every real origin, and does not mean a recovery. */
+  static final long UNKNOWN_ORIGIN_MILLIS = 1;
+
   /** Returns whether an operator has accepted that this catalog may lack earlier jobs. */
   public boolean isRecovered() {
     return originMillis == 0;

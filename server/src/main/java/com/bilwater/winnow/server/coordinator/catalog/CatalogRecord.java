@@ -28,8 +28,13 @@ public sealed interface CatalogRecord {
    * Updates the {@link CatalogLineage} after coordinators have started.
    *
    * @param highestJobId an id that is known to have been issued
+   * @param history null in a record of release 2.0.0
    */
-  record ResumeCatalog(List<Long> processIds, Cause cause, long highestJobId)
+  record ResumeCatalog(
+      List<Long> processIds,
+      Cause cause,
+      long highestJobId,
+      CatalogHistory.@Nullable Update history)
       implements CatalogRecord {
     /** What preceded the record. */
     public enum Cause {
@@ -72,7 +77,7 @@ public sealed interface CatalogRecord {
   /** Ends a job's wait for its input, whose marker {@code observer} has found. */
   record ReleaseJob(long jobId, String observer) implements CatalogRecord {}
 
-  /** Grants {@code lease} if it is the job's next epoch, which fences the previous driver. */
+  /** Grants {@code lease} if its epoch exceeds the job's, which fences the previous driver. */
   record AssignDriver(JobLease lease, WorkerProcess host, String cause) implements CatalogRecord {}
 
   /** Applies a driver's request if its lease is current. */
@@ -87,7 +92,7 @@ public sealed interface CatalogRecord {
   /** Asks for the replicas of the jobs' results to be checked and restored. */
   record RequestRepair(List<Long> jobIds) implements CatalogRecord {}
 
-  /** Grants {@code lease} to the leader for a repair; rejected unless it is the next epoch. */
+  /** Grants {@code lease} to the leader for a repair; rejected unless its epoch is new. */
   record StartRepair(JobLease lease) implements CatalogRecord {}
 
   /**

@@ -86,7 +86,7 @@ final class JobTransitions {
     int epoch = assign.lease().epoch();
     // Version 1 logs assign the repair of a result to a driver.
     boolean repairing = job.getResult() != null;
-    if (epoch != job.driver().epoch() + 1
+    if (epoch <= job.driver().epoch()
         || (job.isFinished() && !repairing)
         || job.isWaitingForInput()) {
       return job;
@@ -356,7 +356,7 @@ final class JobTransitions {
   }
 
   static JobEntry startRepair(JobEntry job, JobLease lease) {
-    if (job.getResult() == null || lease.epoch() != job.driver().epoch() + 1) {
+    if (job.getResult() == null || lease.epoch() <= job.driver().epoch()) {
       throw createStaleEpochFailure(job, lease);
     }
     return job.withRepairRequested(false).withDriver(lease.epoch(), WorkerProcess.LEADER, 0);

@@ -17,10 +17,15 @@ public final class WorkerTable {
   private final Map<String, WorkerEntry> entriesById = new HashMap<>();
   private final TreeMap<Long, WorkerEntry> entriesByVersion = new TreeMap<>();
   private @Nullable List<String> cachedDownAddresses;
+  private long minVersion;
 
   /** Returns a number that increases with every change. */
   public long getVersion() {
-    return entriesByVersion.isEmpty() ? 0 : entriesByVersion.lastKey();
+    return Math.max(minVersion, entriesByVersion.isEmpty() ? 0 : entriesByVersion.lastKey());
+  }
+
+  void setMinVersion(long version) {
+    minVersion = version;
   }
 
   public @Nullable WorkerEntry findWorker(String workerId) {

@@ -212,7 +212,7 @@ final class DriverSupervisor {
     assigningJobIds.add(job.id());
     appender.appendRecord(
         new CatalogRecord.AssignDriver(
-            new JobLease(job.id(), job.driver().epoch() + 1), slot.host(), cause),
+            new JobLease(job.id(), catalog.getHistory().getNextEpoch(job)), slot.host(), cause),
         _ -> {
           assigningJobIds.remove(job.id());
           placement.releaseSlot(slot);

@@ -213,7 +213,7 @@ final class RepairSupervisor {
 
   private void acquireLease(JobEntry job) {
     RepairState state = getState(job.id());
-    JobLease lease = new JobLease(job.id(), job.driver().epoch() + 1);
+    JobLease lease = new JobLease(job.id(), catalog.getHistory().getNextEpoch(job));
     state.running = true;
     if (job.driver().repairRequested() || state.endMillis == Long.MIN_VALUE) {
       state.requestMillis = environment.getTimeMillis();

@@ -151,7 +151,8 @@ final class WorkerRequestHandler {
             .filter(Objects::nonNull)
             .toList(),
         detector.getIntervalMillis(heartbeat),
-        detector.getHealth().getProbePlan(worker.getInfo()));
+        detector.getHealth().getProbePlan(worker.getInfo()),
+        catalog.getHistory().getGenerationId());
   }
 
   private MembershipMessage.ViewUpdate createViewUpdate(long membershipVersion) {

@@ -7,6 +7,7 @@ import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,7 +19,7 @@ import org.apache.ratis.util.FileUtils;
 /**
  * A {@link SnapshotFile} whose content begins with the cluster id, and the term and index of its
  * last entry. It names no members, so it can be restored into a cluster of any size. A restored
- * member is one with an old disk, which every rule of the {@link VoteGate} already allows for.
+ * member has a new {@link LogIdentity}.
  */
 public final class BackupFile {
   private BackupFile() {}
@@ -36,9 +37,12 @@ public final class BackupFile {
         });
   }
 
-  /** Throws unless {@code file} is complete and intact. */
-  public static void verifyFile(Path file) throws IOException {
-    SnapshotFile.verifyFile(file);
+  /** Verifies {@code file}, and returns the snapshot of the state machine in it. */
+  public static InputStream openSnapshot(Path file) throws IOException {
+    var input = new DataInputStream(SnapshotFile.openContent(file));
+    input.readUTF();
+    input.skipNBytes(2L * Long.BYTES);
+    return input;
   }
 
   /** Atomically creates the directory of a member that has only the state in {@code file}. */
@@ -73,6 +77,7 @@ public final class BackupFile {
           "raft-meta",
           "term=%d\nvotedFor=\n".formatted(term));
     }
+    LogIdentity.createRandom(true).writeFile(stagingDirectory);
     syncPath(stagingDirectory);
     Files.move(stagingDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory.resolve(".."));

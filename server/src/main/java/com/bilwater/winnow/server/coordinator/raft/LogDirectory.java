@@ -120,7 +120,7 @@ final class LogDirectory {
     for (Path path : listDirectory(segmentDirectory)) {
       LogSegmentPath segmentPath = LogSegmentPath.matchLogSegment(path);
       if (segmentPath != null) {
-        segments.add(SegmentFile.recoverFile(segmentPath));
+        segments.add(SegmentFile.recoverFile(segmentPath, replicated));
       }
     }
     segments.removeIf(segment -> segment.entries().isEmpty());

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's reply to a probe.
@@ -29,7 +30,29 @@ record MemberReport(
       boolean hasFloor,
       boolean caughtUp,
       LogPosition entryFloor,
-      List<Long> lossAcceptedProcessIds) {}
+      List<Long> lossAcceptedProcessIds,
+      LogIdentity identity,
+      @Nullable Omission omission) {
+    /**
+     * Returns whether the member keeps its identity instead of adopting a leader's. Entry 0 holds
+     * no command, and a leader appends commands only after a majority has adopted its identity.
+     */
+    boolean isIdentityFixed(LogPosition lastEntry) {
+      return lastEntry.index() > 0 || !lossAcceptedProcessIds.isEmpty();
+    }
+  }
+
+  /**
+   * A member that was missing when another took its floors from restarted peers, and has not
+   * rejoined.
+   *
+   * @param latestEntry the most recent entry of the members that were present
+   */
+  record Omission(int memberIndex, LogPosition latestEntry) {}
+
+  boolean isIdentityFixed() {
+    return gate.isIdentityFixed(lastEntry);
+  }
 
   MemberState getState() {
     if (leader) {

@@ -21,13 +21,13 @@ final class OutageDiagnosis {
   }
 
   /** Logs each distinct cause of an outage that lasts. One thread calls this periodically. */
-  void logOutage(List<MemberReport> reports) {
+  void logOutage(List<MemberReport> reports, List<MemberReport> foreignPeers) {
     if (isServed(configuration, reports)) {
       previousNanos = System.nanoTime();
       loggedMessage = "";
     } else if (System.nanoTime() - previousNanos > LOG_INTERVAL.toNanos()) {
       previousNanos = System.nanoTime();
-      String message = describeOutage(configuration, reports);
+      String message = describeOutage(configuration, reports, foreignPeers);
       if (!message.equals(loggedMessage)) {
         LOG.warn("{}", message);
         loggedMessage = message;
@@ -36,9 +36,15 @@ final class OutageDiagnosis {
   }
 
   /** {@code reports} are those of the reachable members, this one included. */
-  static String describeOutage(RaftConfiguration configuration, List<MemberReport> reports) {
+  static String describeOutage(
+      RaftConfiguration configuration,
+      List<MemberReport> reports,
+      List<MemberReport> foreignPeers) {
     if (isServed(configuration, reports)) {
       return "This coordinator is catching up with the leader; retry";
+    }
+    if (!foreignPeers.isEmpty()) {
+      return describeForeignLogs(configuration, foreignPeers);
     }
     List<Integer> unreachableIndexes =
         IntStream.range(0, configuration.memberCount())
@@ -71,6 +77,19 @@ final class OutageDiagnosis {
     }
     return "The coordinators are electing a leader; retry. If this persists, check their disks and"
         + " logs";
+  }
+
+  static String describeForeignLogs(
+      RaftConfiguration configuration, List<MemberReport> foreignPeers) {
+    return ("The log of %s in %s is unrelated to that of %s: one of them began on empty data"
+            + " directories, or with a restore or recovery. Neither log was changed. If a disk"
+            + " was not mounted, stop all coordinators, and then start them on their data."
+            + " Otherwise move the obsolete data directory away, and start its coordinator with"
+            + " an empty one")
+        .formatted(
+            RaftConfiguration.getNodeId(configuration.memberIndex()),
+            configuration.directory(),
+            formatMembers(foreignPeers.stream().map(MemberReport::memberIndex).toList()));
   }
 
   /** A leader stays one for some seconds after its followers have restarted without a floor. */

@@ -8,15 +8,20 @@ import java.time.Duration;
 final class PeerChannel {
   /** Computes the payload of a reply. */
   interface PayloadHandler {
-    byte[] handlePayload(RaftEnvelope.Kind kind, byte[] payload) throws IOException;
+    byte[] handlePayload(RaftEnvelope request) throws IOException;
   }
 
   private final RaftConfiguration configuration;
   private final RaftNetwork network;
   private final IncarnationTracker incarnations;
+  private final VoteGate gate;
 
   PeerChannel(
-      RaftConfiguration configuration, RaftNetwork network, IncarnationTracker incarnations) {
+      RaftConfiguration configuration,
+      RaftNetwork network,
+      IncarnationTracker incarnations,
+      VoteGate gate) {
+    this.gate = gate;
     this.configuration = configuration;
     this.network = network;
     this.incarnations = incarnations;
@@ -44,10 +49,7 @@ final class PeerChannel {
                   configuration.memberCount()));
     }
     incarnations.mergeIncarnations(request.incarnations());
-    return encodeEnvelope(
-        request.kind(),
-        request.targetIndex(),
-        handler.handlePayload(request.kind(), request.payload()));
+    return encodeEnvelope(request.kind(), request.targetIndex(), handler.handlePayload(request));
   }
 
   private byte[] encodeEnvelope(RaftEnvelope.Kind kind, int targetIndex, byte[] payload) {
@@ -58,6 +60,7 @@ final class PeerChannel {
             targetIndex,
             configuration.memberCount(),
             incarnations.getRecentIncarnations(),
+            gate.getStatus().identity(),
             payload));
   }
 }

@@ -34,12 +34,14 @@ final class PeerMonitor implements AutoCloseable {
 
   private final RaftConfiguration configuration;
   private final PeerChannel channel;
+  private final VoteGate gate;
   private final Map<Integer, Observation> observations = new TreeMap<>();
   private final List<Thread> threads = new ArrayList<>();
   private long requestedRound;
   private volatile boolean closed;
 
-  PeerMonitor(RaftConfiguration configuration, PeerChannel channel) {
+  PeerMonitor(RaftConfiguration configuration, PeerChannel channel, VoteGate gate) {
+    this.gate = gate;
     this.configuration = configuration;
     this.channel = channel;
   }
@@ -56,8 +58,13 @@ final class PeerMonitor implements AutoCloseable {
                         .start(() -> probeUntilClosed(index))));
   }
 
+  /** Returns the {@link #getReplies} of the peers that are not foreign. */
+  List<MemberReport> getReports() {
+    return getReplies().stream().filter(report -> !gate.isForeign(report)).toList();
+  }
+
   /** Returns the latest report of each peer that is reachable now. */
-  synchronized List<MemberReport> getReports() {
+  synchronized List<MemberReport> getReplies() {
     long nowNanos = System.nanoTime();
     return observations.values().stream()
         .filter(observation -> nowNanos - observation.receivedNanos() < REPORT_LIFETIME.toNanos())
@@ -85,6 +92,7 @@ final class PeerMonitor implements AutoCloseable {
     return observations.values().stream()
         .filter(observation -> observation.round() >= round)
         .map(Observation::report)
+        .filter(report -> !gate.isForeign(report))
         .filter(report -> report.gate().hasFloor() && report.term() <= term)
         .count();
   }

@@ -11,15 +11,9 @@ import java.util.Objects;
  * so a replacement is a process with the same index and an empty directory.
  *
  * @param snapshotIntervalEntries the number of log entries between two snapshots
- * @param restored whether {@link BackupFile#restoreMember} has just created the directory, so that
- *     the operator accepts the loss of later entries
  */
 public record RaftConfiguration(
-    int memberIndex,
-    int memberCount,
-    Path directory,
-    int snapshotIntervalEntries,
-    boolean restored) {
+    int memberIndex, int memberCount, Path directory, int snapshotIntervalEntries) {
   public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 2_000;
 
   public RaftConfiguration {
@@ -29,10 +23,6 @@ public record RaftConfiguration(
           "The coordinator count is %d but must be 1, 3 or 5".formatted(memberCount));
     }
     Objects.checkIndex(memberIndex, memberCount);
-  }
-
-  RaftConfiguration(int memberIndex, int memberCount, Path directory, int snapshotIntervalEntries) {
-    this(memberIndex, memberCount, directory, snapshotIntervalEntries, false);
   }
 
   /** Returns the id of the coordinator at {@code memberIndex}. */

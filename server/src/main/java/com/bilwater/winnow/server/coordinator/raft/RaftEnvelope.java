@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param targetIndex the index of the member that handles the request
  * @param incarnations the sender's {@link IncarnationTracker#getRecentIncarnations}
+ * @param identity that of the sender's log
  * @param payload a Ratis protocol buffer, or the {@link MemberReport} that answers a probe
  */
 record RaftEnvelope(
@@ -14,6 +15,7 @@ record RaftEnvelope(
     int targetIndex,
     int memberCount,
     List<IncarnationTracker.Incarnation> incarnations,
+    LogIdentity identity,
     byte[] payload) {
   enum Kind {
     PROBE,

@@ -96,8 +96,8 @@ public final class RatisLog implements ReplicatedLog {
             configuration.memberCount(),
             new IncarnationTracker.Incarnation(configuration.memberIndex(), processId));
     gate = new VoteGate(configuration);
-    channel = new PeerChannel(configuration, network, incarnations);
-    monitor = new PeerMonitor(configuration, channel);
+    channel = new PeerChannel(configuration, network, incarnations, gate);
+    monitor = new PeerMonitor(configuration, channel, gate);
     var tally = new VoteTally(configuration.getMajorityCount(), this::reportFailure);
     rpc = new GatedRpc(channel, gate, incarnations, lock, tally);
     rpcFactory = new GatedRpcType.Factory(rpc, tally);
@@ -105,6 +105,7 @@ public final class RatisLog implements ReplicatedLog {
         IntStream.range(0, configuration.memberCount())
             .mapToObj(index -> RaftPeer.newBuilder().setId(GatedRpc.getPeerId(index)).build())
             .toList();
+    SupersededLog.archiveIfOmitted(configuration, channel);
     directory = new LogDirectory(configuration);
     directory.deleteBootstrapMembers();
     ratisStateMachine = new RatisStateMachine(stateMachine, directory, this::reportFailure);
@@ -120,6 +121,7 @@ public final class RatisLog implements ReplicatedLog {
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
+      gate.loadIdentity(getLastEntry());
     } catch (IOException | RuntimeException exception) {
       server.close();
       throw new IOException(
@@ -152,17 +154,33 @@ public final class RatisLog implements ReplicatedLog {
     return channel.handleMessage(message, this::handlePayload);
   }
 
-  private byte[] handlePayload(RaftEnvelope.Kind kind, byte[] payload) throws IOException {
-    return switch (kind) {
+  private byte[] handlePayload(RaftEnvelope envelope) throws IOException {
+    return switch (envelope.kind()) {
       case PROBE -> handleProbe();
-      case REQUEST_VOTE ->
-          rpc.handleVote(server, RequestVoteRequestProto.parseFrom(payload)).toByteArray();
-      case APPEND_ENTRIES ->
-          rpc.handleAppend(server, AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
-      case INSTALL_SNAPSHOT ->
-          rpc.handleSnapshot(division, directory, InstallSnapshotRequestProto.parseFrom(payload))
-              .toByteArray();
+      case REQUEST_VOTE -> {
+        gate.admitSender(envelope.identity(), false, getLastEntry());
+        yield rpc.handleVote(server, RequestVoteRequestProto.parseFrom(envelope.payload()))
+            .toByteArray();
+      }
+      case APPEND_ENTRIES -> {
+        var request = AppendEntriesRequestProto.parseFrom(envelope.payload());
+        admitLeader(envelope.identity(), request.getLeaderTerm());
+        yield rpc.handleAppend(server, request).toByteArray();
+      }
+      case INSTALL_SNAPSHOT -> {
+        var request = InstallSnapshotRequestProto.parseFrom(envelope.payload());
+        admitLeader(envelope.identity(), request.getLeaderTerm());
+        yield rpc.handleSnapshot(division, directory, request).toByteArray();
+      }
     };
+  }
+
+  private void admitLeader(LogIdentity identity, long term) throws IOException {
+    if (!gate.getStatus().hasFloor()) {
+      throw new IOException("The vote gate has no floor for the leader of term " + term);
+    }
+    boolean current = gate.allowsLeader(term) && term >= division.getInfo().getCurrentTerm();
+    gate.admitSender(identity, current, getLastEntry());
   }
 
   /**
@@ -225,6 +243,7 @@ public final class RatisLog implements ReplicatedLog {
     boolean leading =
         !stopped.get()
             && info.isLeaderReady()
+            && gate.getStatus().hasFloor()
             && info.getCurrentTerm() == term
             && monitor.getReports().stream().filter(peer -> peer.gate().hasFloor()).count() + 1
                 >= configuration.getMajorityCount();
@@ -258,7 +277,11 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public String describeOutage() {
-    return OutageDiagnosis.describeOutage(configuration, listReports());
+    return OutageDiagnosis.describeOutage(configuration, listReports(), listForeignPeers());
+  }
+
+  private List<MemberReport> listForeignPeers() {
+    return monitor.getReplies().stream().filter(gate::isForeign).toList();
   }
 
   @Override
@@ -275,10 +298,9 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean isLossAccepted() {
-    return Stream.concat(
-            Stream.of(gate.getStatus()), monitor.getReports().stream().map(MemberReport::gate))
-        .anyMatch(status -> isMajorityAmong(status.lossAcceptedProcessIds()));
+  public long getRecoveryId() {
+    LogIdentity identity = gate.getStatus().identity();
+    return identity.recoveryCount() == 0 ? 0 : identity.id();
   }
 
   @Override
@@ -355,11 +377,13 @@ public final class RatisLog implements ReplicatedLog {
         }
         List<MemberReport> peers = monitor.getReports();
         gate.updateFloors(
-            createReport(peers), peers, Duration.ofNanos(System.nanoTime() - startNanos));
+            createReport(peers),
+            monitor.getReplies(),
+            Duration.ofNanos(System.nanoTime() - startNanos));
         lock.runIfUnlocked(() -> electionTrigger.startElectionIfNeeded(createReport(peers), peers));
         flushMonitor.observeLog(division.getRaftLog().getFlushIndex(), getLastEntry().index());
         rpcFactory.signalAppenders();
-        outageDiagnosis.logOutage(listReports());
+        outageDiagnosis.logOutage(listReports(), listForeignPeers());
         Thread.sleep(PeerMonitor.PROBE_INTERVAL.dividedBy(2));
       }
     } catch (InterruptedException | ReflectiveOperationException | RuntimeException exception) {

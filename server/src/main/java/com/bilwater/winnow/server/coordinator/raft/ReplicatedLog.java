@@ -65,8 +65,10 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   boolean acceptLoss();
 
-  /** Returns whether {@link #acceptLoss} took effect on a majority of the running processes. */
-  boolean isLossAccepted();
+  /**
+   * Returns the durable id of the latest restore or {@link #acceptLoss}, or 0 if there was none.
+   */
+  long getRecoveryId();
 
   @Override
   void close();

@@ -1,11 +1,19 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * not empty and the missing peer has been absent for {@link #MISSING_PEER_TIMEOUT}. If a majority
  * has evidently lost its log, the rest may lack committed entries, and no report counts until an
  * operator accepts that loss.
+ *
+ * <p>Terms and entries are comparable only within one {@link LogIdentity}. A member with another
+ * one is foreign, and counts as unreachable.
  */
 final class VoteGate {
   static final Duration MISSING_PEER_TIMEOUT = Duration.ofSeconds(10);
@@ -37,27 +48,77 @@ final class VoteGate {
   private long termFloor;
   private LogPosition entryFloor = LogPosition.EMPTY;
   private List<Long> lossAcceptedProcessIds = List.of();
+  private LogIdentity identity = LogIdentity.LEGACY;
+  private LogPosition lastEntry = LogPosition.EMPTY;
+  private MemberReport.@Nullable Omission omission;
 
   VoteGate(RaftConfiguration configuration) {
     this.configuration = configuration;
   }
 
-  /** Updates the floors from {@code peers}, the replies of the peers that are reachable now. */
-  synchronized void updateFloors(MemberReport local, List<MemberReport> peers, Duration uptime) {
-    for (MemberReport peer : peers) {
+  /** Reads or creates the identity of the log, which ends with {@code storedEntry}. */
+  synchronized void loadIdentity(LogPosition storedEntry) throws IOException {
+    lastEntry = storedEntry;
+    Optional<LogIdentity> stored = LogIdentity.readFile(configuration.directory());
+    if (stored.isPresent()) {
+      identity = stored.get();
+    } else if (!getStatus().isIdentityFixed(storedEntry)) {
+      storeIdentity(LogIdentity.createRandom(false));
+    }
+  }
+
+  private void storeIdentity(LogIdentity newIdentity) throws IOException {
+    newIdentity.writeFile(configuration.directory());
+    identity = newIdentity;
+  }
+
+  /**
+   * Throws if the sender of a Raft message is foreign.
+   *
+   * @param currentLeader whether its entries will be stored, so that its identity must be adopted
+   */
+  synchronized void admitSender(LogIdentity sender, boolean currentLeader, LogPosition localEntry)
+      throws IOException {
+    if (sender.id() == identity.id()) {
+      return;
+    }
+    if (getStatus().isIdentityFixed(localEntry)) {
+      throw new IOException(
+          "The sender has log %x but this member has log %x".formatted(sender.id(), identity.id()));
+    }
+    if (currentLeader) {
+      storeIdentity(sender);
+    }
+  }
+
+  synchronized boolean isForeign(MemberReport peer) {
+    return peer.gate().identity().id() != identity.id()
+        && peer.isIdentityFixed()
+        && getStatus().isIdentityFixed(lastEntry);
+  }
+
+  /** Updates the floors from {@code replies}, those of all reachable peers, foreign or not. */
+  synchronized void updateFloors(MemberReport local, List<MemberReport> replies, Duration uptime) {
+    lastEntry = local.lastEntry();
+    for (MemberReport peer : replies) {
+      if (omission != null
+          && omission.memberIndex() == peer.memberIndex()
+          && peer.gate().hasFloor()) {
+        omission = null;
+      }
       // A process that started later is not covered, so the next loss stops the cluster again.
-      if (lossAcceptedProcessIds.isEmpty()
+      if (peer.gate().identity().recoveryCount() > identity.recoveryCount()
           && peer.gate().lossAcceptedProcessIds().contains(local.processId())) {
-        lossAcceptedProcessIds = peer.gate().lossAcceptedProcessIds();
+        recordAcceptance(peer.gate().identity(), peer.gate().lossAcceptedProcessIds());
       }
     }
-    if (caughtUp) {
+    if (caughtUp || (identity.restoring() && !acceptBackup(local, replies))) {
       return;
     }
-    if (configuration.restored()
-        && lossAcceptedProcessIds.isEmpty()
-        && !acceptBackup(local, peers)) {
-      return;
+    requireNoForeignMajority(replies);
+    List<MemberReport> peers = replies.stream().filter(peer -> !isForeign(peer)).toList();
+    if (!hasFloor) {
+      requireNoOmittedEntries(local, peers);
     }
     if (isSufficient(local, peers, uptime)) {
       LogPosition latestEntry = getLatestEntry(peers);
@@ -65,6 +126,7 @@ final class VoteGate {
         termFloor = peers.stream().mapToLong(MemberReport::term).max().orElse(0);
         entryFloor = latestEntry;
         hasFloor = true;
+        omission = findOmission(local, peers);
       }
       // Every sufficient set gives a valid floor, so the lowest is kept. An earlier one may name an
       // entry that was never flushed, and later ones would recede while the leader appends.
@@ -79,6 +141,68 @@ final class VoteGate {
           termFloor,
           local.lastEntry());
     }
+  }
+
+  private MemberReport.@Nullable Omission findOmission(
+      MemberReport local, List<MemberReport> peers) {
+    if (peers.stream().filter(peer -> peer.gate().caughtUp()).count()
+        >= configuration.getMajorityCount()) {
+      // Inherited, so that a rolling restart does not forget it.
+      return peers.stream()
+          .map(peer -> peer.gate().omission())
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(null);
+    }
+    List<MemberReport> members = Stream.concat(Stream.of(local), peers.stream()).toList();
+    return IntStream.range(0, configuration.memberCount())
+        .filter(index -> members.stream().noneMatch(member -> member.memberIndex() == index))
+        .mapToObj(index -> new MemberReport.Omission(index, getLatestEntry(members)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Stops a running member that must become a {@link SupersededLog}. */
+  private static void requireNoOmittedEntries(MemberReport local, List<MemberReport> peers) {
+    for (MemberReport peer : peers) {
+      MemberReport.Omission omitted = peer.gate().omission();
+      if (omitted != null
+          && omitted.memberIndex() == local.memberIndex()
+          && local.lastEntry().compareTo(omitted.latestEntry()) > 0) {
+        throw new IllegalStateException(
+            "The other coordinators restarted without the entries of this one after %s; restart it"
+                .formatted(omitted.latestEntry()));
+      }
+    }
+  }
+
+  private void requireNoForeignMajority(List<MemberReport> replies) {
+    // A process that this member's acceptance covers is about to adopt its identity.
+    Map<Long, List<MemberReport>> peersByLogId =
+        replies.stream()
+            .filter(peer -> isForeign(peer) && !lossAcceptedProcessIds.contains(peer.processId()))
+            .collect(Collectors.groupingBy(peer -> peer.gate().identity().id()));
+    for (List<MemberReport> peers : peersByLogId.values()) {
+      if (peers.size() >= configuration.getMajorityCount()) {
+        throw new ConfigurationRejectedException(
+            OutageDiagnosis.describeForeignLogs(configuration, peers));
+      }
+    }
+  }
+
+  private void recordAcceptance(List<MemberReport> members) {
+    recordAcceptance(
+        LogIdentity.createRecovered(members),
+        members.stream().map(MemberReport::processId).toList());
+  }
+
+  private void recordAcceptance(LogIdentity newIdentity, List<Long> processIds) {
+    try {
+      storeIdentity(newIdentity);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    lossAcceptedProcessIds = processIds;
   }
 
   /**
@@ -113,7 +237,7 @@ final class VoteGate {
     boolean lost = findLostMembers(reports).size() >= configuration.getMajorityCount();
     if (lost) {
       LOG.warn("An operator accepted the loss of the entries after {}", getLatestEntry(reports));
-      lossAcceptedProcessIds = reports.stream().map(MemberReport::processId).toList();
+      recordAcceptance(reports);
     }
     return lost;
   }
@@ -132,8 +256,7 @@ final class VoteGate {
     if (peers.size() < configuration.memberCount() - 1) {
       return false;
     }
-    lossAcceptedProcessIds =
-        Stream.concat(Stream.of(local), peers.stream()).map(MemberReport::processId).toList();
+    recordAcceptance(Stream.concat(Stream.of(local), peers.stream()).toList());
     return true;
   }
 
@@ -165,7 +288,8 @@ final class VoteGate {
   }
 
   synchronized MemberReport.GateStatus getStatus() {
-    return new MemberReport.GateStatus(hasFloor, caughtUp, entryFloor, lossAcceptedProcessIds);
+    return new MemberReport.GateStatus(
+        hasFloor, caughtUp, entryFloor, lossAcceptedProcessIds, identity, omission);
   }
 
   synchronized long getTermFloor() {

@@ -7,7 +7,6 @@ import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.DriverMessage;
-import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -227,19 +226,17 @@ public final class CoordinatorService implements AutoCloseable {
   public Message handleWorkerRequest(Message request) {
     return runOperation(
         (current, onReply) -> {
+          Optional<Message> reply;
           try {
-            if (request instanceof MembershipMessage.RegisterWorker registration) {
-              continuity.checkRegistration(registration);
-            }
+            reply = continuity.checkRequest(request);
           } catch (WinnowException rejection) {
-            onReply.accept(new Message.Failure(rejection.getReason()));
-            return;
+            reply = Optional.of(new Message.Failure(rejection.getReason()));
           }
-          current.handleRequest(request, onReply);
+          reply.ifPresentOrElse(onReply, () -> current.handleRequest(request, onReply));
         });
   }
 
-  /** Throws while workers show that the catalog has lost jobs, whose ids must not be reused. */
+  /** Throws while workers show that the catalog has lost jobs. */
   public void requireNoLoss() {
     synchronized (catalog) {
       continuity.requireNoLoss();

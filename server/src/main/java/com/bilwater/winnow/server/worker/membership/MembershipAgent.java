@@ -6,6 +6,8 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import java.io.IOException;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,11 +31,17 @@ public final class MembershipAgent implements AutoCloseable {
   private static final long VIEW_RETENTION_MILLIS = 60_000;
   private static final long VIEW_TIMEOUT_SECONDS = 10;
 
-  /** The rest of the worker. Both methods run on the heartbeat thread and must not block. */
+  /**
+   * The rest of the worker. Its methods run on the heartbeat thread, and only {@link #joinCatalog}
+   * may block.
+   */
   public interface Participant {
     MembershipMessage.Heartbeat createHeartbeat(@Nullable Long membershipVersion);
 
     void applyReply(MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply);
+
+    /** Carries out a {@link MembershipMessage.JoinCatalog}. */
+    void joinCatalog(long catalogId) throws IOException, InterruptedException;
   }
 
   private final CoordinatorClient coordinators;
@@ -47,7 +55,9 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile Set<String> suspectAddresses = Set.of();
   private volatile boolean connected;
   private volatile @Nullable Thread thread;
+  private volatile @Nullable Reason rejection;
   private boolean registered;
+  private long generationId;
 
   public MembershipAgent(CoordinatorClient coordinators) {
     this.coordinators = coordinators;
@@ -104,6 +114,11 @@ public final class MembershipAgent implements AutoCloseable {
     return connected;
   }
 
+  /** Returns why the latest registration was rejected, if it was. */
+  public Optional<Reason> findRejection() {
+    return Optional.ofNullable(rejection);
+  }
+
   /** Sends the next heartbeat at once. */
   public void requestHeartbeat() {
     heartbeatRequests.release();
@@ -130,8 +145,10 @@ public final class MembershipAgent implements AutoCloseable {
         int delayMillis = REJECTION_DELAY_MILLIS;
         try {
           delayMillis =
-              registered ? sendHeartbeat(participant) : registerWorker(registration.get());
-        } catch (RuntimeException e) {
+              registered
+                  ? sendHeartbeat(participant)
+                  : registerWorker(registration.get(), participant);
+        } catch (IOException | RuntimeException e) {
           LOG.error("Heartbeat failed", e);
         }
         if (heartbeatRequests.tryAcquire(delayMillis, TimeUnit.MILLISECONDS)) {
@@ -144,17 +161,25 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   /** Returns the delay before the next request, in milliseconds. */
-  private int registerWorker(MembershipMessage.RegisterWorker registration) {
+  private int registerWorker(MembershipMessage.RegisterWorker registration, Participant participant)
+      throws IOException, InterruptedException {
     Message reply = coordinators.callLeader(registration);
     if (reply instanceof Message.Failure(Reason reason)) {
       LOG.warn("Registration was rejected with {}: {}", reason.code(), reason.message());
+      rejection = reason;
       return REJECTION_DELAY_MILLIS;
+    }
+    if (reply instanceof MembershipMessage.JoinCatalog(long catalogId)) {
+      LOG.info("Joining catalog {}", Long.toHexString(catalogId));
+      participant.joinCatalog(catalogId);
+      return 0;
     }
     if (reply instanceof Message.Unreachable) {
       return RETRY_DELAY_MILLIS;
     }
     LOG.info("Registered as worker {}", registration.worker().id());
     registered = true;
+    rejection = null;
     VersionedView current = view;
     // The catalog may be a new one, whose versions are unrelated to this view's.
     view = current == null ? null : new VersionedView(0, current.cluster());
@@ -172,6 +197,12 @@ public final class MembershipAgent implements AutoCloseable {
       connected = false;
       registered = message instanceof Message.Unreachable;
       return RETRY_DELAY_MILLIS;
+    }
+    if (reply.generationId() != generationId) {
+      // The leader must check the stored jobs, and resend the view, before any reply is applied.
+      generationId = reply.generationId();
+      registered = false;
+      return 0;
     }
     if (actionCount > 0 || !heartbeat.drivers().isEmpty()) {
       viewIdleMillis.set(0);

@@ -44,7 +44,7 @@ class CatalogFormatTest {
       var time = new LogTime(1_000_000, 0);
       catalog.applyRecord(
           new CatalogRecord.ResumeCatalog(
-              List.of(1L), CatalogRecord.ResumeCatalog.Cause.MAJORITY_RESTART, 0),
+              List.of(1L), CatalogRecord.ResumeCatalog.Cause.MAJORITY_RESTART, 0, null),
           time);
       catalog.applyRecord(
           new CatalogRecord.InitializeCluster(0.01, new ReplicatedSettings(0.01, 1, 2, 3)), time);

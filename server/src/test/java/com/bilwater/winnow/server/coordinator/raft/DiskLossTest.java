@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +85,43 @@ class DiskLossTest {
       assertThat(cluster.getLog(lagging).acceptLoss()).isTrue();
       cluster.commitValues(20, 21);
       cluster.waitForValueCount(21);
+    }
+  }
+
+  @Test
+  void preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.backUpDisk(0);
+      cluster.backUpDisk(1);
+      cluster.stopMembers(3, 4);
+      cluster.commitValues(20, 25);
+      cluster.waitForValueCount(25);
+      cluster.stopMembers(0, 1, 2);
+      cluster.replaceDisk(0);
+      cluster.replaceDisk(1);
+      cluster.startMembers(0, 1, 3, 4);
+      cluster.waitForLeader();
+
+      cluster.startMembers(2);
+
+      RaftCluster.waitUntil(
+          "the late member has caught up", () -> cluster.getReport(2).gate().caughtUp());
+      cluster.stopMembers(0, 1, 2, 3, 4);
+      Path lateDirectory = cluster.getDirectory(2);
+      try (Stream<Path> paths = Files.list(lateDirectory.getParent())) {
+        List<Path> archives =
+            paths.filter(path -> path.toString().contains(".superseded-")).toList();
+        assertThat(archives).hasSize(1);
+        for (int index = 0; index < 5; index++) {
+          FileUtils.deleteFully(cluster.getDirectory(index));
+        }
+        Files.move(archives.getFirst(), lateDirectory);
+      }
+      cluster.startMembers(0, 1, 2, 3, 4);
+      RaftCluster.waitUntil("the loss is accepted", () -> cluster.getLog(0).acceptLoss());
+      cluster.waitForValueCount(25);
     }
   }
 

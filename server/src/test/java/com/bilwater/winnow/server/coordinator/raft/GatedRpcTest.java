@@ -32,7 +32,7 @@ class GatedRpcTest {
       };
   private final GatedRpc rpc =
       new GatedRpc(
-          new PeerChannel(configuration, network, incarnations),
+          new PeerChannel(configuration, network, incarnations, gate),
           gate,
           incarnations,
           lock,

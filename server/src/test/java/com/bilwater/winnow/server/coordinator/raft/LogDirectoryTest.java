@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,48 @@ class LogDirectoryTest {
     content[5_000] ^= 2;
     Files.write(resolvePath(name), content);
     assertThrows(IOException.class, () -> new ScriptedMember(directory));
+  }
+
+  @Test
+  void refusesEveryFlippedBitInTheLengthOfAnEntry() throws Exception {
+    Path segment = resolvePath("current/log_inprogress_9");
+    byte[] content = Arrays.copyOf(Files.readAllBytes(segment), 1 << 16);
+    int offset = 8;
+    for (int entryIndex = 9; entryIndex <= 11; entryIndex++) {
+      for (int bit = 0; bit < 16; bit++) {
+        byte[] damaged = content.clone();
+        damaged[offset + bit / 8] ^= (byte) (1 << (bit % 8));
+        Files.write(segment, damaged);
+        assertThrows(
+            IOException.class,
+            () -> recoverSegment(segment),
+            "entry " + entryIndex + ", bit " + bit);
+        assertArrayEquals(damaged, Files.readAllBytes(segment));
+      }
+      offset += 2 + (content[offset] & 0x7f) + (content[offset + 1] << 7) + 4;
+    }
+    assertEquals(0, content[offset]);
+  }
+
+  @ParameterizedTest(name = "zeros from {0} to {1}")
+  @CsvSource({"0,512,0", "2560,3072,1"})
+  void dropsIntactEntriesOfASingleMemberOnlyOnRequest(
+      int startOffset, int endOffset, int entryCount) throws Exception {
+    Path segment = resolvePath("current/log_inprogress_9");
+    byte[] content = Arrays.copyOf(Files.readAllBytes(segment), 2 << 20);
+    Arrays.fill(content, startOffset, endOffset, (byte) 0);
+    Files.write(segment, content);
+
+    String message = assertThrows(IOException.class, () -> recoverSegment(segment)).getMessage();
+
+    assertArrayEquals(content, Files.readAllBytes(segment));
+    int size = Integer.parseInt(message.replaceAll(".*truncate --size (\\d+) .*", "$1"));
+    Files.write(segment, Arrays.copyOf(content, size));
+    assertEquals(entryCount, recoverSegment(segment).entries().size());
+  }
+
+  private static SegmentFile recoverSegment(Path segment) throws IOException {
+    return SegmentFile.recoverFile(LogSegmentPath.matchLogSegment(segment), false);
   }
 
   @Test

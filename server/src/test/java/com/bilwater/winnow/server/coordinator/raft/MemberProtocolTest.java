@@ -109,7 +109,7 @@ class MemberProtocolTest {
     Set<Thread> appenders = ConcurrentHashMap.newKeySet();
     var monitorHeld = new CompletableFuture<Boolean>();
     var refusalCount = new AtomicInteger();
-    PeerChannel.PayloadHandler peerHandler =
+    ScriptedMember.PeerHandler peerHandler =
         (kind, payload) -> {
           if (kind == RaftEnvelope.Kind.REQUEST_VOTE) {
             return grantVote(payload);
@@ -167,7 +167,7 @@ class MemberProtocolTest {
   void leaderStepsDownWhenARestartedAppenderIsRefused() throws Exception {
     long refusalTerm = 1_000_000;
     Set<String> failedAppenders = ConcurrentHashMap.newKeySet();
-    PeerChannel.PayloadHandler peerHandler =
+    ScriptedMember.PeerHandler peerHandler =
         (kind, payload) -> {
           if (kind == RaftEnvelope.Kind.REQUEST_VOTE) {
             return grantVote(payload);

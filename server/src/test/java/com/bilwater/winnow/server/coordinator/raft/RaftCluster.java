@@ -40,6 +40,10 @@ final class RaftCluster implements AutoCloseable {
 
   private final Path directory;
   private final int memberCount;
+
+  /** The member that is being constructed, which may already send probes, or -1. */
+  private volatile int startingIndex = -1;
+
   private final int snapshotIntervalEntries;
   private final Map<Integer, RatisLog> logs = new ConcurrentHashMap<>();
   private final Map<Integer, ValueSet> states = new ConcurrentHashMap<>();
@@ -94,6 +98,7 @@ final class RaftCluster implements AutoCloseable {
       states.put(index, state);
       var configuration =
           new RaftConfiguration(index, memberCount, getDirectory(index), snapshotIntervalEntries);
+      startingIndex = index;
       logs.put(
           index,
           new RatisLog(
@@ -101,6 +106,7 @@ final class RaftCluster implements AutoCloseable {
               (target, request, timeout) -> deliverRequest(index, target, request, timeout),
               state,
               failures::add));
+      startingIndex = -1;
     }
   }
 
@@ -108,7 +114,7 @@ final class RaftCluster implements AutoCloseable {
       throws IOException {
     RatisLog log = logs.get(target);
     if (log == null
-        || !logs.containsKey(source)
+        || !(logs.containsKey(source) || source == startingIndex)
         || isolatedMembers.contains(source)
         || isolatedMembers.contains(target)) {
       throw new ConnectException("Member " + target + " is unreachable");

@@ -32,6 +32,11 @@ import org.apache.ratis.util.MD5FileUtil;
  * entry's value is its index.
  */
 final class ScriptedMember implements AutoCloseable {
+  /** Computes the replies of the scripted peers. */
+  interface PeerHandler {
+    byte[] handlePayload(RaftEnvelope.Kind kind, byte[] payload) throws IOException;
+  }
+
   private static final int COMMAND_BYTES = 2_000;
 
   private final RaftCluster.ValueSet state = new RaftCluster.ValueSet();
@@ -49,13 +54,15 @@ final class ScriptedMember implements AutoCloseable {
         });
   }
 
-  ScriptedMember(Path directory, boolean peersHaveLeader, PeerChannel.PayloadHandler peerHandler)
+  ScriptedMember(Path directory, boolean peersHaveLeader, PeerHandler peerHandler)
       throws IOException, InterruptedException {
     this.directory = directory;
     RaftNetwork network =
         (target, message, _) -> {
           RaftEnvelope request = RecordCodec.decode(RaftEnvelope.class, message);
-          var gate = new MemberReport.GateStatus(true, true, LogPosition.EMPTY, List.of());
+          var gate =
+              new MemberReport.GateStatus(
+                  true, true, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, null);
           var report =
               new MemberReport(
                   target, 1, 0, LogPosition.EMPTY, gate, false, false, peersHaveLeader);
@@ -195,7 +202,8 @@ final class ScriptedMember implements AutoCloseable {
   private static byte[] encodeEnvelope(RaftEnvelope.Kind kind, byte[] payload) {
     var incarnations = List.of(new IncarnationTracker.Incarnation(1, 1));
     return RecordCodec.encode(
-        RaftEnvelope.class, new RaftEnvelope(kind, 0, 3, incarnations, payload));
+        RaftEnvelope.class,
+        new RaftEnvelope(kind, 0, 3, incarnations, LogIdentity.LEGACY, payload));
   }
 
   @Override

@@ -19,7 +19,9 @@ class VoteGateTest {
   private final VoteGate gate = new VoteGate(new RaftConfiguration(0, 5, Path.of("unused"), 1));
 
   private static MemberReport createReport(int index, LogPosition entry, boolean caughtUp) {
-    var status = new MemberReport.GateStatus(caughtUp, caughtUp, LogPosition.EMPTY, List.of());
+    var status =
+        new MemberReport.GateStatus(
+            caughtUp, caughtUp, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, null);
     return new MemberReport(index, index, entry.term(), entry, status, false, false, false);
   }
 

@@ -29,7 +29,7 @@ class VoteTallyTest {
   @Test
   void candidateWithoutVotesStopsBeforeItWritesAnEntry(@TempDir Path directory) throws Exception {
     var finished = new CompletableFuture<Boolean>();
-    PeerChannel.PayloadHandler silentPeers =
+    ScriptedMember.PeerHandler silentPeers =
         (kind, _) -> {
           finished.join();
           throw new IOException("No reply to " + kind);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,6 +25,33 @@ class MembershipAgentTest implements MembershipAgent.Participant {
   private final MembershipMessage.RegisterWorker registration =
       CoordinatorFixtures.createRegistration("worker", 1, "worker:1");
   private final BlockingQueue<MembershipMessage.Heartbeat> heartbeats = new LinkedBlockingQueue<>();
+
+  private final AtomicInteger registrationCount = new AtomicInteger();
+  private volatile long generationId;
+
+  @Test
+  void registersAgainAndReplacesItsViewInANewGeneration() throws InterruptedException {
+    var coordinators = new FakeCoordinators();
+    coordinators.leaderHandler = this::handleRequest;
+    try (var client = coordinators.createClient();
+        var agent = new MembershipAgent(client)) {
+      agent.start(() -> registration, this);
+      heartbeats.take();
+      assertThat(agent.getView().workers()).containsOnlyKeys("worker");
+      heartbeats.take();
+
+      generationId = 1;
+      agent.requestHeartbeat();
+
+      assertThat(heartbeats.take().membershipVersion()).isZero();
+      assertThat(registrationCount).hasValue(2);
+    }
+  }
+
+  @Override
+  public void joinCatalog(long catalogId) {
+    throw new AssertionError("The leader has the worker's catalog");
+  }
 
   @Test
   void keepsAViewOnlyWhileItIsUsed() throws InterruptedException {
@@ -46,6 +74,9 @@ class MembershipAgentTest implements MembershipAgent.Participant {
   }
 
   private Message handleRequest(Message request) {
+    if (request instanceof MembershipMessage.RegisterWorker) {
+      registrationCount.incrementAndGet();
+    }
     if (!(request instanceof MembershipMessage.Heartbeat heartbeat)) {
       return new Message.Ack();
     }
@@ -68,7 +99,8 @@ class MembershipAgentTest implements MembershipAgent.Participant {
         List.of(),
         List.of(),
         INTERVAL_MILLIS,
-        ProbePlan.WITHOUT_PEERS);
+        ProbePlan.WITHOUT_PEERS,
+        generationId);
   }
 
   @Override

@@ -1,0 +1,41 @@
+package com.bilwater.winnow.server.coordinator.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ContinuityGuardTest {
+  private final Catalog catalog = new Catalog();
+
+  @Test
+  void appliesEachRecoveryOnce() {
+    assertThat(resumeCatalog(1, 7)).isEqualTo(ResumeCatalog.Cause.RECOVERY);
+    assertThat(resumeCatalog(2, 7)).isEqualTo(ResumeCatalog.Cause.MAJORITY_RESTART);
+    assertThat(resumeCatalog(2, 8)).isEqualTo(ResumeCatalog.Cause.RECOVERY);
+  }
+
+  private ResumeCatalog.Cause resumeCatalog(long processId, long recoveryId) {
+    var log =
+        (ReplicatedLog)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ReplicatedLog.class},
+                (_, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getRecoveryId" -> recoveryId;
+                      case "listProcessIds" -> List.of(processId);
+                      case "isMajorityAmong" -> ((List<?>) arguments[0]).contains(processId);
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    });
+    var record =
+        (ResumeCatalog) new ContinuityGuard(catalog, log).findPendingRecord().orElseThrow();
+    assertThat(catalog.applyRecord(record, new LogTime(1_000, 1_000))).isNull();
+    return record.cause();
+  }
+}
