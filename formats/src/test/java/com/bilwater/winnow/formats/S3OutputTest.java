@@ -32,7 +32,7 @@ class S3OutputTest {
     byte[] content = new byte[(int) S3ObjectWriter.MIN_PART_BYTES + 3];
     new SplittableRandom(1).nextBytes(content);
     S3ObjectWriter writer = openObject(key, S3TestServer.SECRET_KEY);
-    String uploadId = writer.createUpload("text/csv", "abc");
+    String uploadId = writer.createUpload("text/csv", "abc", "abc");
     writer.uploadPart(
         uploadId,
         2,
@@ -56,7 +56,7 @@ class S3OutputTest {
     S3ObjectWriter writer = openObject("out/replaced", S3TestServer.SECRET_KEY);
     writer.putObject("text/plain", "first");
     String firstTag = writer.findObject().orElseThrow().entityTag();
-    String uploadId = writer.createUpload("text/csv", "abc");
+    String uploadId = writer.createUpload("text/csv", "abc", "abc");
     writer.uploadPart(
         uploadId, 1, Payload.measureContent(output -> output.write(new byte[] {'x'})));
     writer.putObject("text/plain", "second");
@@ -72,7 +72,7 @@ class S3OutputTest {
 
   @Test
   void rejectsWrongKeysAndLocationsOutsideTheRoots() {
-    assertThatThrownBy(() -> openObject("out/a", "wrong").createUpload("text/csv", "abc"))
+    assertThatThrownBy(() -> openObject("out/a", "wrong").createUpload("text/csv", "abc", "abc"))
         .hasFieldOrPropertyWithValue("code", ErrorCode.OUTPUT_NOT_ALLOWED);
     for (String key : List.of("outside", "out/../a")) {
       assertThatThrownBy(() -> openObject(key, S3TestServer.SECRET_KEY))

@@ -35,14 +35,18 @@ public final class S3ObjectWriter {
   public static final long MIN_PART_BYTES = 5 << 20;
 
   private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
+  private static final String PRIMARY_DIGEST_HEADER = "x-amz-meta-winnow-primary-digest";
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
   private static final int NOT_FOUND = HttpURLConnection.HTTP_NOT_FOUND;
   private static final int NOT_IMPLEMENTED = HttpURLConnection.HTTP_NOT_IMPLEMENTED;
   private static final Set<Integer> CHANGE_STATUSES =
       Set.of(NOT_FOUND, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED);
 
-  /** An existing object. {@code digest} is that of its table if a job wrote it, or else empty. */
-  public record StoredObject(String entityTag, String digest) {}
+  /**
+   * An existing object. The digests of its table and of its result's primary table are empty unless
+   * a job wrote it.
+   */
+  public record StoredObject(String entityTag, String digest, String primaryDigest) {}
 
   /** A part that S3 has received in full. */
   public record StoredPart(int partNumber, long byteCount, String entityTag) {}
@@ -80,12 +84,20 @@ public final class S3ObjectWriter {
         : Optional.of(
             new StoredObject(
                 response.headers().apply("ETag").orElseThrow(),
-                response.headers().apply(DIGEST_HEADER).orElse("")));
+                response.headers().apply(DIGEST_HEADER).orElse(""),
+                response.headers().apply(PRIMARY_DIGEST_HEADER).orElse("")));
   }
 
-  /** Returns the id of a new upload, whose object will have {@code digest} in its metadata. */
-  public String createUpload(String contentType, String digest) {
-    Map<String, String> headers = Map.of("content-type", contentType, DIGEST_HEADER, digest);
+  /** Returns the id of a new upload, whose object will have both digests in its metadata. */
+  public String createUpload(String contentType, String digest, String primaryDigest) {
+    Map<String, String> headers =
+        Map.of(
+            "content-type",
+            contentType,
+            DIGEST_HEADER,
+            digest,
+            PRIMARY_DIGEST_HEADER,
+            primaryDigest);
     return runWithRetries(
         client ->
             sendRequest(client, "POST", Map.of("uploads", ""), headers, createPayload(""), Set.of())

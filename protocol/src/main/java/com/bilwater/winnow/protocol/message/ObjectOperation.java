@@ -14,7 +14,7 @@ public sealed interface ObjectOperation {
    * Resumes {@code loggedUpload} if possible, and otherwise creates an upload. The summary is an
    * {@link UploadState}.
    */
-  record OpenUpload(String digest, @Nullable ObjectUpload loggedUpload)
+  record OpenUpload(String digest, String primaryDigest, @Nullable ObjectUpload loggedUpload)
       implements ObjectOperation {}
 
   /** The upload and the parts that it has. It is null if the object has already been written. */
@@ -38,6 +38,21 @@ public sealed interface ObjectOperation {
 
   /** The size of a part, and its {@code layout}, which is opaque to the driver. */
   record PartSummary(long byteCount, byte[] layout) {}
+
+  /** An object beside the primary table. {@code digest} is null if the result lacks that table. */
+  record ExtraTable(String location, @Nullable String digest, boolean completed) {}
+
+  /**
+   * Precedes each completion, at the primary table's location. It fails if another writer has
+   * replaced a table, and deletes the objects that would describe the earlier result.
+   */
+  record PrepareCompletion(
+      String primaryDigest, String previousEntityTag, List<ExtraTable> extraTables)
+      implements ObjectOperation {}
+
+  /** Deletes a failed export's extra tables beside another primary table, and never fails. */
+  record DeleteExtraTables(String primaryDigest, List<ExtraTable> extraTables)
+      implements ObjectOperation {}
 
   /** Makes the object appear. */
   record CompleteUpload(ObjectUpload upload, long[] partSizes) implements ObjectOperation {}

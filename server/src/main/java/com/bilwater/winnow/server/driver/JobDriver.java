@@ -170,7 +170,7 @@ public final class JobDriver {
   private @Nullable Phase createFirstPhase() {
     JobAssignment assignment = job.context.assignment;
     if (assignment.export() != null) {
-      return new ExportPhase(job, assignment.export().result());
+      return new ExportPhase(job, assignment.export().result(), algorithms.listExtraTableNames());
     }
     if (job.workers.getUpMachineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
       job.context.reportWait(
@@ -200,7 +200,9 @@ public final class JobDriver {
     UploadOffer loadOffer = offer;
     Supplier<Phase> loadPhase = () -> new LoadPhase(job, algorithm, loadOffer);
     String output = assignment.spec().output();
-    return output == null ? loadPhase.get() : new OutputCheckPhase(job, output, loadPhase);
+    return output == null
+        ? loadPhase.get()
+        : new OutputCheckPhase(job, algorithm, output, loadPhase);
   }
 
   private boolean isUploadRequired() {

@@ -20,14 +20,13 @@ import com.bilwater.winnow.server.driver.output.BlockTable;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one table as one multipart upload: it opens the upload, logs it, has the workers write the
- * parts, and completes it.
+ * parts, and completes it when {@link ResultExport} requests that.
  *
  * <p>Only a logged upload gets parts, and S3 completes an upload once. So a stale driver can at
  * most repeat what its successor does, with the same bytes.
@@ -42,8 +41,10 @@ public final class TableExport {
     OPEN,
     LOG,
     WRITE_PARTS,
+    UPLOADED,
     COMPLETE,
     ABORT,
+    FAILED,
     FINISHED
   }
 
@@ -101,29 +102,52 @@ public final class TableExport {
     return stage;
   }
 
-  /** Returns whether the object is complete. A failure is thrown after the upload is aborted. */
-  public boolean advanceExport() {
-    if (step == Step.ABORT && stage.checkFinished()) {
-      throw requireNonNull(failure);
+  /** Returns whether the export has ended, or has all its parts and awaits its completion. */
+  boolean isIdle() {
+    return step == Step.UPLOADED || step == Step.FAILED || step == Step.FINISHED;
+  }
+
+  boolean isFinished() {
+    return step == Step.FINISHED;
+  }
+
+  @Nullable WinnowException getFailure() {
+    return failure;
+  }
+
+  String getPreviousEntityTag() {
+    return upload == null ? "" : upload.previousEntityTag();
+  }
+
+  void abortIfUploaded(WinnowException cause) {
+    if (step == Step.UPLOADED) {
+      abortUpload(cause);
     }
+  }
+
+  private void abortUpload(WinnowException cause) {
+    failure = cause;
+    startOperation(Step.ABORT, new ObjectOperation.AbortUpload(requireNonNull(upload)));
+  }
+
+  /** After a failure, the export is idle once its upload is aborted. */
+  void advanceExport() {
     try {
-      if (stage.checkFinished()) {
+      if (!isIdle() && stage.checkFinished()) {
         finishStep();
       }
     } catch (WinnowException e) {
       if (upload == null || step == Step.ABORT) {
-        throw e;
-      }
-      if (e.getCode() == ErrorCode.OUTPUT_CHANGED
+        failure = failure == null ? e : failure;
+        step = Step.FAILED;
+      } else if (e.getCode() == ErrorCode.OUTPUT_CHANGED
           && step != Step.OPEN
           && openCount < MAX_OPEN_COUNT) {
         openUpload();
       } else {
-        failure = e;
-        startOperation(Step.ABORT, new ObjectOperation.AbortUpload(upload));
+        abortUpload(e);
       }
     }
-    return step == Step.FINISHED;
   }
 
   private void finishStep() {
@@ -134,18 +158,24 @@ public final class TableExport {
         if (writtenParts.size() < parts.size()) {
           writeParts();
         } else {
-          completeUpload();
+          requirePublishedSize();
+          step = Step.UPLOADED;
         }
       }
       case COMPLETE -> step = Step.FINISHED;
-      case LOG, ABORT, FINISHED -> {}
+      case ABORT -> step = Step.FAILED;
+      case LOG, UPLOADED, FAILED, FINISHED -> {}
     }
   }
 
   private void openUpload() {
     openCount++;
     writtenParts.clear();
-    startOperation(Step.OPEN, new ObjectOperation.OpenUpload(table.digest(), upload));
+    ResultManifest result = requireNonNull(context.assignment.export()).result().manifest();
+    startOperation(
+        Step.OPEN,
+        new ObjectOperation.OpenUpload(
+            table.digest(), result.tables().getFirst().digest(), upload));
   }
 
   private void resumeUpload(UploadState state) {
@@ -193,15 +223,18 @@ public final class TableExport {
     startStep(Step.WRITE_PARTS, partStage);
   }
 
-  private void completeUpload() {
-    long[] partSizes = writtenParts.stream().mapToLong(PartSummary::byteCount).toArray();
-    long byteCount = Arrays.stream(partSizes).sum();
+  private void requirePublishedSize() {
+    long byteCount = writtenParts.stream().mapToLong(PartSummary::byteCount).sum();
     if (format == ResultFormat.CSV && byteCount != table.csvBytes()) {
       throw new WinnowException(
           ErrorCode.NONDETERMINISTIC_TASK,
           "The parts of %s have %d bytes, but the published table has %d"
               .formatted(location, byteCount, table.csvBytes()));
     }
+  }
+
+  void completeUpload() {
+    long[] partSizes = writtenParts.stream().mapToLong(PartSummary::byteCount).toArray();
     startOperation(
         Step.COMPLETE, new ObjectOperation.CompleteUpload(requireNonNull(upload), partSizes));
   }

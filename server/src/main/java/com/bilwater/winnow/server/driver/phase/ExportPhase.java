@@ -3,10 +3,9 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
-import com.bilwater.winnow.server.driver.export.TableExport;
+import com.bilwater.winnow.server.driver.export.ResultExport;
 import com.bilwater.winnow.server.driver.schedule.Stage;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExportPhase implements Phase {
   private final JobServices job;
-  private final Deque<ResultManifest.Table> remainingTables;
+  private final ResultExport export;
   private final ResultManifest manifest;
   private @Nullable ExportReplication replication;
-  private @Nullable TableExport export;
 
-  public ExportPhase(JobServices job, CatalogMessage.PublishedResult result) {
+  public ExportPhase(
+      JobServices job, CatalogMessage.PublishedResult result, List<String> extraTableNames) {
     this.job = job;
     manifest = result.manifest();
-    remainingTables = new ArrayDeque<>(result.manifest().tables());
+    export =
+        new ResultExport(
+            job.context, job.scheduler, job.storage.blocks, manifest.tables(), extraTableNames);
     long storedRecords = result.manifest().maxStoredRecords();
     // Downloads keep the other half of the buffers.
     job.storage.placement.setCap(
@@ -42,20 +43,9 @@ public final class ExportPhase implements Phase {
       replication = new ExportReplication(job, manifest);
     }
     replication.commitHoldersIfDue();
-    if (export != null && export.advanceExport()) {
-      export = null;
-      remainingTables.removeLast();
-    }
-    if (remainingTables.isEmpty()) {
-      if (replication.commitHolders()) {
-        job.context.endJob(
-            new CatalogMessage.FinishExport(job.context.lease, job.context.getCounters()),
-            () -> {});
-      }
-    } else if (export == null) {
-      export =
-          TableExport.startExport(
-              job.context, job.scheduler, job.storage.blocks, remainingTables.getLast());
+    if (export.advanceExport() && replication.commitHolders()) {
+      job.context.endJob(
+          new CatalogMessage.FinishExport(job.context.lease, job.context.getCounters()), () -> {});
     }
     return this;
   }
@@ -67,8 +57,6 @@ public final class ExportPhase implements Phase {
 
   @Override
   public Stage getCurrentStage() {
-    return export == null
-        ? new Stage(TableExport.STAGE_NAME, Stage.Output.NONE)
-        : export.getCurrentStage();
+    return export.getCurrentStage();
   }
 }

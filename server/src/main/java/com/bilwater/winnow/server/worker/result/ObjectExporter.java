@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,7 @@ public final class ObjectExporter {
 
   private final String location;
   private final S3ObjectWriter writer;
+  private final ObjectReplacement replacement;
   private final ReadSession session;
   private final TaskMemory memory;
   private final long bufferedRecords;
@@ -37,12 +39,13 @@ public final class ObjectExporter {
   /** Creates an exporter that holds at most {@code bufferedRecords} rows. */
   public ObjectExporter(
       String location,
-      S3ObjectWriter writer,
+      Function<String, S3ObjectWriter> objectOpener,
       ReadSession session,
       TaskMemory memory,
       long bufferedRecords) {
     this.location = location;
-    this.writer = writer;
+    writer = objectOpener.apply(location);
+    replacement = new ObjectReplacement(location, objectOpener);
     this.session = session;
     this.memory = memory;
     this.bufferedRecords = bufferedRecords;
@@ -67,6 +70,8 @@ public final class ObjectExporter {
               complete.upload().uploadId(),
               complete.partSizes(),
               complete.upload().previousEntityTag());
+      case ObjectOperation.PrepareCompletion work -> replacement.prepareCompletion(work);
+      case ObjectOperation.DeleteExtraTables work -> deleteExtraTables(work);
       case ObjectOperation.AbortUpload abort -> abortUpload(abort.upload());
     }
     return new byte[0];
@@ -74,7 +79,7 @@ public final class ObjectExporter {
 
   /** Uses each permission that an export needs. */
   private void checkAccess() {
-    String uploadId = createUpload("none");
+    String uploadId = createUpload("none", "none");
     try {
       var _ = writer.listParts(uploadId);
       var _ = writer.findObject();
@@ -83,8 +88,9 @@ public final class ObjectExporter {
     }
   }
 
-  private String createUpload(String digest) {
-    return writer.createUpload(ResultFormat.fromLocation(location).getContentType(), digest);
+  private String createUpload(String digest, String primaryDigest) {
+    return writer.createUpload(
+        ResultFormat.fromLocation(location).getContentType(), digest, primaryDigest);
   }
 
   private UploadState openUpload(ObjectOperation.OpenUpload open) {
@@ -92,7 +98,7 @@ public final class ObjectExporter {
     // The parts are listed first, so that the object shows a completion that ended the upload.
     Optional<List<StoredPart>> parts =
         logged == null ? Optional.empty() : writer.listParts(logged.uploadId());
-    StoredObject object = writer.findObject().orElse(new StoredObject("", ""));
+    StoredObject object = writer.findObject().orElse(new StoredObject("", "", ""));
     if (logged != null) {
       boolean replaced =
           !object.entityTag().isEmpty() && !object.entityTag().equals(logged.previousEntityTag());
@@ -108,7 +114,8 @@ public final class ObjectExporter {
       }
     }
     return new UploadState(
-        new ObjectUpload(createUpload(open.digest()), object.entityTag()), List.of());
+        new ObjectUpload(createUpload(open.digest(), open.primaryDigest()), object.entityTag()),
+        List.of());
   }
 
   /** Formats the part twice, because the cap may not allow buffering its 5 MiB or more. */
@@ -139,6 +146,17 @@ public final class ObjectExporter {
     MemorySegment buffer = memory.allocateBytes("input buffer", READ_BUFFER_BYTES);
     return (firstRow, rowCount) ->
         session.openRuns(rows.selectRows(firstRow, rowCount, 0), buffer, bufferedRecords / 3);
+  }
+
+  private void deleteExtraTables(ObjectOperation.DeleteExtraTables work) {
+    try {
+      replacement.deleteExtraTables(work);
+    } catch (WinnowException e) {
+      LOG.warn(
+          "The extra tables of the failed export to {} were not deleted: {}",
+          location,
+          e.getMessage());
+    }
   }
 
   private void abortUpload(ObjectUpload upload) {

@@ -126,7 +126,7 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.WriteObject work ->
           new ObjectExporter(
                   work.location(),
-                  outputStore.openObject(work.location(), context::checkCancellation),
+                  location -> outputStore.openObject(location, context::checkCancellation),
                   session,
                   memory,
                   context.getAttempt().bufferedRecords())

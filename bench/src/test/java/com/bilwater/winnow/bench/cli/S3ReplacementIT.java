@@ -1,0 +1,237 @@
+package com.bilwater.winnow.bench.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.bench.s3.MockS3Server;
+import com.bilwater.winnow.bench.s3.MockS3Server.Fault;
+import com.bilwater.winnow.cli.console.ExitStatus;
+import com.sun.net.httpserver.HttpExchange;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs and batches whose S3 output already has objects. */
+class S3ReplacementIT {
+  private static final String PRIMARY = "forest.csv";
+  private static final String COMPONENTS = "forest.components.csv";
+  private static final String MANIFEST = "_MANIFEST.json";
+  private static final AtomicInteger TEST_COUNT = new AtomicInteger();
+
+  @TempDir static Path directory;
+  private static CommandRunner runner;
+  private static MockS3Server server;
+
+  private final String prefix = "test" + TEST_COUNT.incrementAndGet();
+  private final String prefixUrl = "s3://bucket/" + prefix + "/";
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    runner = CommandRunner.create(directory);
+    server = new MockS3Server();
+    for (String night : List.of("first", "second")) {
+      Files.writeString(directory.resolve(night), "source,target\n" + night + ",other\n");
+    }
+    runner
+        .startProgram(
+            CommandRunner.WINNOW,
+            "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false",
+            server.getEnvironment())
+        .expectExit(0);
+  }
+
+  @BeforeEach
+  void resetFaults() {
+    server.setFaultSelector(_ -> Fault.NONE);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    runner.runWinnow(0, "cluster down cluster");
+    server.close();
+  }
+
+  private static String runWinnow(
+      int expectedStatus, String arguments, Map<String, String> variables) throws Exception {
+    Map<String, String> environment = new HashMap<>(server.getEnvironment());
+    environment.putAll(variables);
+    return runner
+        .startProgram(CommandRunner.WINNOW, arguments + " --cluster cluster --json", environment)
+        .expectExit(expectedStatus)
+        .readStdout();
+  }
+
+  private String runJob(int expectedStatus, String inputAndOptions) throws Exception {
+    return runWinnow(
+        expectedStatus,
+        "run msf --output " + prefixUrl + PRIMARY + " --input " + inputAndOptions,
+        Map.of());
+  }
+
+  private String runBatch(
+      int expectedStatus, String night, String format, Map<String, String> variables)
+      throws Exception {
+    Files.writeString(
+        directory.resolve("night.json"),
+        "{\"jobs\": [{\"name\": \"forest\", \"type\": \"msf\", \"input\": \"" + night + "\"}]}");
+    return runWinnow(
+        expectedStatus,
+        "batch night.json --output %s --output-format %s --request-id %s"
+            .formatted(prefixUrl, format, prefix + night),
+        variables);
+  }
+
+  /** Returns the empty string for an absent object. */
+  private String readObject(String name) {
+    return new String(server.findObject(prefix + "/" + name).orElse(new byte[0]), UTF_8);
+  }
+
+  private void writeObject(String name, String text) {
+    server.putObject(prefix + "/" + name, text.getBytes(UTF_8));
+  }
+
+  private static boolean isUploadRequest(HttpExchange exchange, String method, String name) {
+    return exchange.getRequestMethod().equals(method)
+        && exchange.getRequestURI().getPath().endsWith("/" + name)
+        && !MockS3Server.getParameter(exchange, "uploadId").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.csv", COMPONENTS})
+  void refusesATableThatItsInputSelects(String input) throws Exception {
+    writeObject(COMPONENTS, "1,2\n");
+    String command =
+        "submit msf --list-components --input "
+            + prefixUrl
+            + input
+            + " --output "
+            + prefixUrl
+            + PRIMARY;
+    assertThat(runWinnow(ExitStatus.REFUSED, command, Map.of())).contains("outside the input");
+  }
+
+  @Test
+  void replacesNoTableUnlessAllAreUploaded() throws Exception {
+    runJob(0, "first --list-components");
+    server.setFaultSelector(
+        exchange -> isUploadRequest(exchange, "PUT", PRIMARY) ? Fault.ACCESS_DENIED : Fault.NONE);
+
+    assertThat(runJob(1, "second --list-components")).contains("OUTPUT_NOT_ALLOWED");
+    assertThat(readObject(PRIMARY)).contains("first");
+    assertThat(readObject(COMPONENTS)).contains("first");
+    assertThat(server.getOpenUploadIds()).isEmpty();
+  }
+
+  @Test
+  void neverHasANewExtraTableBesideAnOldPrimaryTable() throws Exception {
+    runJob(0, "first --list-components");
+    List<String> primaryTexts = new CopyOnWriteArrayList<>();
+    server.setFaultSelector(
+        _ -> {
+          if (readObject(COMPONENTS).contains("second")) {
+            primaryTexts.add(readObject(PRIMARY));
+          }
+          return Fault.NONE;
+        });
+
+    runJob(0, "second --list-components");
+
+    assertThat(primaryTexts).isNotEmpty().noneMatch(text -> text.contains("first"));
+    assertThat(readObject(PRIMARY)).contains("second");
+  }
+
+  @Test
+  void keepsTheOldPrimaryTableIfTheServerIgnoresDeletionConditions() throws Exception {
+    runJob(0, "first --list-components");
+    server.setFaultSelector(
+        exchange ->
+            isUploadRequest(exchange, "POST", PRIMARY)
+                ? Fault.ACCESS_DENIED
+                : Fault.IGNORED_PRECONDITION);
+
+    assertThat(runJob(1, "second --list-components")).contains("OUTPUT_NOT_ALLOWED");
+    assertThat(readObject(PRIMARY)).contains("first");
+    assertThat(readObject(COMPONENTS)).isEmpty();
+  }
+
+  @Test
+  void removesItsExtraTableIfAnotherWriterStoresThePrimaryTable() throws Exception {
+    server.setFaultSelector(
+        exchange -> {
+          if (isUploadRequest(exchange, "POST", COMPONENTS)) {
+            writeObject(PRIMARY, "another writer");
+          }
+          return Fault.NONE;
+        });
+
+    assertThat(runJob(1, "first --list-components")).contains("OUTPUT_CHANGED");
+    assertThat(readObject(PRIMARY)).isEqualTo("another writer");
+    assertThat(readObject(COMPONENTS)).isEmpty();
+  }
+
+  @Test
+  void deletesAnObsoleteTableOnlyIfAJobWroteIt() throws Exception {
+    runJob(0, "first --list-components");
+    runJob(0, "second");
+    assertThat(readObject(COMPONENTS)).isEmpty();
+
+    writeObject(COMPONENTS, "own object");
+    runJob(0, "first");
+    assertThat(readObject(COMPONENTS)).isEqualTo("own object");
+  }
+
+  @Test
+  void repeatedBatchReportsAReplacedObject() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    writeObject(PRIMARY, "another writer");
+
+    assertThat(runBatch(1, "first", "csv", Map.of())).contains("OUTPUT_CHANGED");
+    assertThat(readObject(MANIFEST)).contains("ERROR").doesNotContain("SUCCEEDED");
+  }
+
+  @Test
+  void throttledBatchSubmitsNothing() throws Exception {
+    server.setFaultSelector(
+        exchange ->
+            exchange.getRequestURI().getPath().endsWith(MANIFEST) ? Fault.SLOW_DOWN : Fault.NONE);
+
+    assertThat(runBatch(1, "first", "csv", Map.of("AWS_MAX_ATTEMPTS", "1")))
+        .contains("OUTPUT_UNWRITABLE");
+    assertThat(readObject(PRIMARY)).isEmpty();
+  }
+
+  @Test
+  void batchWithoutAccessLeavesNoManifestOfReplacedObjects() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    server.setFaultSelector(
+        exchange ->
+            MockS3Server.getAccessKey(exchange).equals("denied")
+                ? Fault.ACCESS_DENIED
+                : Fault.NONE);
+
+    runBatch(0, "second", "csv", Map.of("AWS_ACCESS_KEY_ID", "denied"));
+
+    assertThat(readObject(PRIMARY)).contains("second");
+    assertThat(readObject(MANIFEST)).isEmpty();
+  }
+
+  @Test
+  void batchDeletesItsEarlierResultInAnotherFormat() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    runBatch(0, "second", "parquet", Map.of());
+
+    assertThat(readObject("forest.parquet")).isNotEmpty();
+    assertThat(readObject(PRIMARY)).isEmpty();
+  }
+}

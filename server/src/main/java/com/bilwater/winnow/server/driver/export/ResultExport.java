@@ -1,0 +1,159 @@
+package com.bilwater.winnow.server.driver.export;
+
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputSelection;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.output.BlockTable;
+import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes all tables of a result. No upload is completed before every upload has its parts, and the
+ * primary table is completed last.
+ */
+public final class ResultExport {
+  private final DriverContext context;
+  private final TaskScheduler scheduler;
+  private final BlockTable blocks;
+  private final List<ResultManifest.Table> tables;
+  private final String output;
+  private final List<String> obsoleteLocations;
+
+  /** In the order of {@link #tables}, which has the primary table first. */
+  private final List<TableExport> exports = new ArrayList<>();
+
+  private @Nullable Stage preparation;
+  private @Nullable Stage cleanup;
+  private @Nullable WinnowException failure;
+
+  /** {@code extraTableNames} are those that an earlier job with the same output may have had. */
+  public ResultExport(
+      DriverContext context,
+      TaskScheduler scheduler,
+      BlockTable blocks,
+      List<ResultManifest.Table> tables,
+      List<String> extraTableNames) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.blocks = blocks;
+    this.tables = tables;
+    JobSpec spec = context.assignment.spec();
+    output = Objects.requireNonNull(spec.output());
+    obsoleteLocations =
+        extraTableNames.stream()
+            .filter(name -> tables.stream().noneMatch(table -> table.name().equals(name)))
+            .map(name -> ResultTable.formatLocation(output, name))
+            .filter(location -> !InputSelection.canSelect(spec.input(), location))
+            .filter(location -> !location.equals(spec.sideInput()))
+            .toList();
+  }
+
+  /** Returns whether all objects are complete. A failure is thrown after the cleanup. */
+  public boolean advanceExport() {
+    for (TableExport export : exports) {
+      export.advanceExport();
+      failure = failure == null ? export.getFailure() : failure;
+    }
+    if (failure != null) {
+      abortExport(failure);
+      return false;
+    }
+    if (!startTables() || !exports.stream().allMatch(TableExport::isIdle)) {
+      return false;
+    }
+    Optional<TableExport> nextExport =
+        exports.reversed().stream().filter(export -> !export.isFinished()).findFirst();
+    nextExport.ifPresent(this::completeTable);
+    return nextExport.isEmpty();
+  }
+
+  private boolean startTables() {
+    while (exports.size() < tables.size()) {
+      TableExport export =
+          TableExport.startExport(context, scheduler, blocks, tables.get(exports.size()));
+      if (export == null) {
+        return false;
+      }
+      exports.add(export);
+    }
+    return true;
+  }
+
+  private void completeTable(TableExport export) {
+    if (preparation == null) {
+      preparation =
+          startOperation(
+              new ObjectOperation.PrepareCompletion(
+                  tables.getFirst().digest(),
+                  exports.getFirst().getPreviousEntityTag(),
+                  listExtraTables()));
+    }
+    try {
+      if (preparation.checkFinished()) {
+        preparation = null;
+        export.completeUpload();
+      }
+    } catch (WinnowException e) {
+      failure = e;
+      abortExport(e);
+    }
+  }
+
+  private void abortExport(WinnowException cause) {
+    exports.forEach(export -> export.abortIfUploaded(cause));
+    if (!exports.stream().allMatch(TableExport::isIdle)) {
+      return;
+    }
+    if (exports.size() < 2) {
+      throw cause;
+    }
+    if (cleanup == null) {
+      cleanup =
+          startOperation(
+              new ObjectOperation.DeleteExtraTables(tables.getFirst().digest(), listExtraTables()));
+    }
+    if (cleanup.checkFinished()) {
+      throw cause;
+    }
+  }
+
+  private List<ObjectOperation.ExtraTable> listExtraTables() {
+    List<ObjectOperation.ExtraTable> extraTables = new ArrayList<>();
+    for (int index = 1; index < exports.size(); index++) {
+      ResultManifest.Table table = tables.get(index);
+      extraTables.add(
+          new ObjectOperation.ExtraTable(
+              ResultTable.formatLocation(output, table.name()),
+              table.digest(),
+              exports.get(index).isFinished()));
+    }
+    obsoleteLocations.forEach(
+        location -> extraTables.add(new ObjectOperation.ExtraTable(location, null, false)));
+    return extraTables;
+  }
+
+  private Stage startOperation(ObjectOperation operation) {
+    Stage stage = ObjectTask.createStage(TableExport.STAGE_NAME, context, output, operation);
+    scheduler.submitStage(stage);
+    context.requestAdvance();
+    return stage;
+  }
+
+  public Stage getCurrentStage() {
+    return exports.stream()
+        .filter(export -> !export.isIdle())
+        .map(TableExport::getCurrentStage)
+        .findFirst()
+        .or(() -> Optional.ofNullable(cleanup == null ? preparation : cleanup))
+        .orElseGet(() -> new Stage(TableExport.STAGE_NAME, Stage.Output.NONE));
+  }
+}

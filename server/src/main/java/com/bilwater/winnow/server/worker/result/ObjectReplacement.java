@@ -1,0 +1,147 @@
+package com.bilwater.winnow.server.worker.result;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.formats.source.S3ObjectWriter;
+import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
+import com.bilwater.winnow.protocol.message.ObjectOperation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+
+/** Deletes the objects beside a primary table that would describe another result. */
+public final class ObjectReplacement {
+  private static final String MANIFEST_NAME = "_MANIFEST.json";
+
+  private final String primaryLocation;
+  private final Function<String, S3ObjectWriter> objectOpener;
+
+  public ObjectReplacement(String primaryLocation, Function<String, S3ObjectWriter> objectOpener) {
+    this.primaryLocation = primaryLocation;
+    this.objectOpener = objectOpener;
+  }
+
+  void prepareCompletion(ObjectOperation.PrepareCompletion work) {
+    S3ObjectWriter primaryWriter = objectOpener.apply(primaryLocation);
+    Optional<StoredObject> oldPrimary =
+        primaryWriter.findObject().filter(object -> !object.digest().equals(work.primaryDigest()));
+    if (oldPrimary.isPresent() && !oldPrimary.get().entityTag().equals(work.previousEntityTag())) {
+      throw primaryWriter.createChangeFailure();
+    }
+    List<StoredObject> oldObjects = new ArrayList<>(oldPrimary.stream().toList());
+    Map<String, StoredObject> obsoleteObjectsByLocation = new HashMap<>();
+    for (ObjectOperation.ExtraTable table : work.extraTables()) {
+      if (table.digest() == null) {
+        // An object with its own digest as the primary digest is another job's primary table.
+        findPermittedObject(table.location())
+            .filter(object -> !object.digest().equals(object.primaryDigest()))
+            .ifPresent(object -> obsoleteObjectsByLocation.put(table.location(), object));
+      } else {
+        S3ObjectWriter writer = objectOpener.apply(table.location());
+        Optional<StoredObject> object = writer.findObject();
+        if (!table.digest().equals(object.map(StoredObject::digest).orElse(""))) {
+          if (table.completed()) {
+            throw writer.createChangeFailure();
+          }
+          object.ifPresent(oldObjects::add);
+        }
+      }
+    }
+    oldObjects.addAll(obsoleteObjectsByLocation.values());
+    deleteManifest(oldObjects);
+    obsoleteObjectsByLocation.forEach(this::deleteObsoleteObject);
+    if (oldPrimary.isPresent()
+        && work.extraTables().stream()
+            .anyMatch(table -> table.digest() != null && !table.completed())
+        && supportsConditionalDeletion()) {
+      deleteObsoleteObject(primaryLocation, oldPrimary.get());
+    }
+  }
+
+  /** Deletes a failed export's extra tables if they are beside another result's primary table. */
+  void deleteExtraTables(ObjectOperation.DeleteExtraTables work) {
+    if (objectOpener
+        .apply(primaryLocation)
+        .findObject()
+        .filter(object -> !object.digest().equals(work.primaryDigest()))
+        .isEmpty()) {
+      return;
+    }
+    for (ObjectOperation.ExtraTable table : work.extraTables()) {
+      findPermittedObject(table.location())
+          .filter(object -> object.digest().equals(table.digest()))
+          .filter(object -> object.primaryDigest().equals(work.primaryDigest()))
+          .ifPresent(object -> deleteObsoleteObject(table.location(), object));
+    }
+  }
+
+  /** Deletes a batch's manifest if it has the digest of one of {@code oldObjects}. */
+  private void deleteManifest(List<StoredObject> oldObjects) {
+    List<String> digests =
+        oldObjects.stream().map(StoredObject::digest).filter(digest -> !digest.isEmpty()).toList();
+    String location = resolveSibling(MANIFEST_NAME);
+    Optional<StoredObject> manifest =
+        digests.isEmpty() ? Optional.empty() : findPermittedObject(location);
+    if (manifest.isPresent()
+        && digests.stream()
+            .anyMatch(objectOpener.apply(location).findText().orElse("")::contains)) {
+      deleteObsoleteObject(location, manifest.get());
+    }
+  }
+
+  /** Without the condition, a delayed request could delete the new primary table. */
+  private boolean supportsConditionalDeletion() {
+    try {
+      S3ObjectWriter probe = objectOpener.apply(resolveSibling(".winnow-" + UUID.randomUUID()));
+      // This fails without the permission, before there is an object to delete.
+      probe.deleteObject();
+      probe.putObject("text/plain", "");
+      boolean conditionIgnored = probe.deleteObject('"' + "0".repeat(32) + '"');
+      probe.deleteObject();
+      return !conditionIgnored;
+    } catch (WinnowException e) {
+      requireDeniedAccess(e);
+      return false;
+    }
+  }
+
+  /** No job has written an object to which the workers have no access. */
+  private Optional<StoredObject> findPermittedObject(String location) {
+    try {
+      return objectOpener.apply(location).findObject();
+    } catch (WinnowException e) {
+      requireDeniedAccess(e);
+      return Optional.empty();
+    }
+  }
+
+  private void deleteObsoleteObject(String location, StoredObject object) {
+    S3ObjectWriter writer = objectOpener.apply(location);
+    try {
+      if (!writer.deleteObject(object.entityTag())) {
+        throw writer.createChangeFailure();
+      }
+    } catch (WinnowException e) {
+      requireDeniedAccess(e);
+      throw new WinnowException(
+          e.getCode(),
+          "%s would stay beside another result; delete it, or allow s3:DeleteObject: %s"
+              .formatted(location, e.getReason().message()),
+          e);
+    }
+  }
+
+  private static void requireDeniedAccess(WinnowException failure) {
+    if (failure.getCode() != ErrorCode.OUTPUT_NOT_ALLOWED) {
+      throw failure;
+    }
+  }
+
+  private String resolveSibling(String name) {
+    return primaryLocation.substring(0, primaryLocation.lastIndexOf('/') + 1) + name;
+  }
+}
