@@ -13,6 +13,7 @@ from urllib.parse import quote, urlencode
 
 from .download import download_table
 from .model import Job, WinnowError
+from .tables import replace_tables
 from .transport import RetrySchedule, TransientError, Transport
 from .upload import LocalInput, Upload, resolve_location
 
@@ -142,10 +143,12 @@ class Client:
 
     def download_tables(self, job: Job, output_file: str | Path) -> None:
         """Writes the primary table to NAME.csv, last, and any other to NAME.TABLE.csv, as the commands do."""
-        path = Path(output_file)
-        for table in job.tables.keys() - {"result"}:
-            self.download_result(job, path.with_suffix(f".{table}{path.suffix}"), table)
-        self.download_result(job, output_file)
+        replace_tables(
+            job.document.get("type", ""),
+            job.tables,
+            Path(output_file),
+            lambda file, table: self.download_result(job, file, table),
+        )
 
     def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
         request = dict(members, request_id=request_id or str(uuid.uuid4()))

@@ -26,7 +26,8 @@ MAX_MISMATCH_COUNT = 3
 URL_PREFIX = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):/")
 
 
-def download_table(transport: Transport, job_path: str, table_name: str, table: Table, output_file: str | Path) -> None:
+def resolve_target(output_file: str | Path) -> Path:
+    """Returns the file that a write to output_file replaces."""
     if match := URL_PREFIX.match(str(output_file)):
         raise WinnowError(
             "INVALID_PARAMETER", f"output_file {output_file} has the scheme {match[1]}, but must be a local path"
@@ -34,6 +35,11 @@ def download_table(transport: Transport, job_path: str, table_name: str, table: 
     target = Path(output_file).resolve()
     if target.exists() and not target.is_file():
         raise WinnowError("INVALID_PARAMETER", f"output_file {target} is not a regular file")
+    return target
+
+
+def download_table(transport: Transport, job_path: str, table_name: str, table: Table, output_file: str | Path) -> None:
+    target = resolve_target(output_file)
     is_parquet = str(output_file).lower().endswith(".parquet")
     query = f"?table={quote(table_name)}"
 
