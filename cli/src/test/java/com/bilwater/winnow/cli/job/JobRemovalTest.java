@@ -11,13 +11,18 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands cancel and delete only the jobs that the user selected. */
 @Timeout(120)
@@ -74,6 +79,29 @@ class JobRemovalTest {
 
     assertThat(cluster.runCommand(BATCH + " --retry-failed")).isZero();
     assertThat(responseLost).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("The cluster does not record the cancellation of a batch")
+  void cancelledBatchSubmitsNoFurtherJobs() throws IOException {
+    Files.writeString(
+        directory.resolve("night.json"),
+        IntStream.range(0, 129)
+            .mapToObj(
+                "{\"name\": \"job%d\", \"type\": \"msf\", \"input\": \"links.csv\"}"::formatted)
+            .collect(Collectors.joining(",", "{\"jobs\": [", "]}")));
+    Map<String, Integer> statusesByCommand = new ConcurrentHashMap<>();
+    cluster.requestHook =
+        request -> {
+          if (request.contains("/parts")) {
+            // Every download waits for the one cancellation.
+            statusesByCommand.computeIfAbsent("cancel --request-id night", cluster::runCommand);
+          }
+        };
+
+    cluster.runCommand(BATCH);
+
+    assertThat(cluster.jobsByRequestId.keySet()).doesNotContain("night/job128");
   }
 
   @Test
