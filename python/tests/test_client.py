@@ -81,9 +81,9 @@ class ClientTest(unittest.TestCase):
         other = (200, encode_job("SUCCEEDED", request_id="other"))
         client = Client(self.start_server((200, encode_job("ACCEPTED")), other), self.directory)
         job = client.submit_job("msf", "worker:///edges", request_id="own")
-        for operation in (client.wait_for_job, client.get_job, client.cancel_job, client.delete_job):
+        for method_name in ("wait_for_job", "get_job", "cancel_job", "delete_job"):
             with self.assertRaisesRegex(WinnowError, "JOB_NOT_FOUND: Job 7 belongs to request 'other'"):
-                operation(job.id)
+                getattr(client, method_name)(job.id)
 
     def test_does_not_retry_rejected_request(self) -> None:
         url = self.start_server((404, b'{"code": "JOB_NOT_FOUND", "message": "No job 7"}'))
