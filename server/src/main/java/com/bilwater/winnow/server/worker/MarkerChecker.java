@@ -25,7 +25,6 @@ final class MarkerChecker {
       return new Message.Unreachable(true);
     }
     try {
-      inputs.requireMarker(request.location(), 0);
       requireCurrentMarker(request.location());
       return new Message.Ack();
     } finally {
@@ -41,6 +40,7 @@ final class MarkerChecker {
       if (failure.getCode() == ErrorCode.INPUT_NOT_READY) {
         throw failure;
       }
+      inputs.requireMarker(location, 0);
     }
   }
 }
