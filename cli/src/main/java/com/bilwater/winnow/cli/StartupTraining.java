@@ -10,6 +10,7 @@ import com.bilwater.winnow.core.result.PageStream;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ResultPartList;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadList;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -24,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +36,8 @@ public final class StartupTraining {
   /** The digest is that of the CSV form of {@link #encodeResult}. */
   private static final String JOB_JSON =
       """
-      {"id": "1", "name": "job", "type": "msf", "state": "STATE", "planned_rounds": 1,
+      {"id": "1", "request_id": "REQUEST_ID", "name": "job", "type": "msf", "state": "STATE",
+       "planned_rounds": 1,
        "input": {"columns": []}, "rounds": [{"name": "round"}],
        "progress": {"phase": "loading", "upload_required": true},
        "result": {"record_count": 0, "digest": "", "total_weight": 0.5, "tables": [{"name": "result",
@@ -53,13 +56,14 @@ public final class StartupTraining {
         Files.writeString(
             directory.resolve("night.json"),
             "{\"jobs\": [{\"name\": \"job\", \"type\": \"msf\", \"input\": \"input.csv\"}]}");
+    AtomicReference<String> requestId = new AtomicReference<>("");
     // HTTPS loads the classes of HTTP too.
     HttpsServer server =
         HttpsServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             "/",
-            exchange -> sendResponse(exchange, input));
+            exchange -> sendResponse(exchange, input, requestId));
     server.setHttpsConfigurator(new HttpsConfigurator(serverCredentials.getSslContext()));
     server.start();
     try {
@@ -107,7 +111,8 @@ public final class StartupTraining {
     return stream.toByteArray();
   }
 
-  private static void sendResponse(HttpExchange exchange, Path input) throws IOException {
+  private static void sendResponse(
+      HttpExchange exchange, Path input, AtomicReference<String> requestId) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
       String url = "https://" + exchange.getRequestHeaders().getFirst("Host");
@@ -123,9 +128,17 @@ public final class StartupTraining {
         ResultPartList.Part part = new ResultPartList.Part(0, 1, List.of(url));
         body = ApiJson.GSON.toJson(new ResultPartList(List.of(part))).getBytes(UTF_8);
       } else {
-        JobState state =
-            exchange.getRequestMethod().equals("POST") ? JobState.LOADING : JobState.SUCCEEDED;
-        body = JOB_JSON.replace("STATE", state.name()).getBytes(UTF_8);
+        boolean isSubmission = exchange.getRequestMethod().equals("POST");
+        if (isSubmission) {
+          String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          requestId.set(ApiJson.GSON.fromJson(request, SubmitRequest.class).requestId());
+        }
+        JobState state = isSubmission ? JobState.LOADING : JobState.SUCCEEDED;
+        body =
+            JOB_JSON
+                .replace("STATE", state.name())
+                .replace("REQUEST_ID", requestId.get())
+                .getBytes(UTF_8);
       }
       exchange.sendResponseHeaders(200, 0);
       exchange.getResponseBody().write(body);
