@@ -53,6 +53,11 @@ final class DiskQueue {
     waitersByJobId
         .values()
         .removeIf(waiter -> nowMillis - waiter.requestMillis() > WAITER_TIMEOUT_MILLIS);
+    if (request.diskBytes() == 0 && request.requiredBytes() == 0) {
+      releaseReservation(job);
+      onReply.accept(new Message.Ack());
+      return;
+    }
     ReservableSpace space = new ReservableSpace(catalog.getWorkers().getEntries(), detector);
     long totalBytes =
         catalog.getWorkers().getEntries().stream()

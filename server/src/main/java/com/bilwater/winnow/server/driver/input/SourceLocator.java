@@ -137,6 +137,11 @@ public final class SourceLocator {
     return provenComplete;
   }
 
+  /** Returns whether the listing waits for the host's {@link ListingBudget}. */
+  public boolean isQueued() {
+    return queued;
+  }
+
   /** Returns whether two finished listings of worker parts found the same ones. */
   public boolean hasSameParts(SourceLocator other) {
     return sha256.equals(other.sha256);

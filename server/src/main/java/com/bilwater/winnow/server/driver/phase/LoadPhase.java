@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
+import com.bilwater.winnow.server.driver.commit.DiskRelease;
 import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.LoadBalance;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
@@ -25,6 +26,7 @@ public final class LoadPhase implements Phase {
   private final Algorithm algorithm;
   private final JobSpec spec;
   private final UploadOffer offer;
+  private final DiskRelease diskRelease;
   private int machineCount;
 
   /** The disk space that must be reserved before loading starts. */
@@ -50,6 +52,7 @@ public final class LoadPhase implements Phase {
     this.algorithm = algorithm;
     this.offer = offer;
     spec = job.context.assignment.spec();
+    diskRelease = new DiskRelease(job.context);
     algorithm.validateSpec(spec);
     resetLoad(null);
   }
@@ -205,6 +208,13 @@ public final class LoadPhase implements Phase {
 
   /** Returns whether disk space is reserved for loading, and asks for it once the size is known. */
   private boolean admitLoad() {
+    if (mainLoader.getLocator().isQueued()) {
+      // The holders of the listing budget may be waiting for this job's disk space.
+      diskRelease.requestRelease();
+    }
+    if (diskRelease.isPending()) {
+      return false;
+    }
     if (reservation == null && mainLoader.estimateDiskBytes().isPresent()) {
       long estimatedBytes = mainLoader.estimateDiskBytes().orElseThrow();
       reservation =
