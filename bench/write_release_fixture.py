@@ -5,6 +5,7 @@ Usage: write_release_fixture.py LAUNCHER ARCHIVE, where LAUNCHER is that release
 
 The archive has a killed cluster with a Raft snapshot, published results, a refused job, and accepted
 jobs whose sources are deleted. `expected/` has the result of each job, and `jobs.json` its status.
+From release 2.0.0 on, it also has a job that is exporting to S3, and `catalog.backup`.
 """
 
 import json
@@ -15,9 +16,11 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +32,27 @@ JOBS: list[dict[str, Any]] = [
 ]
 # Each refused and deleted job adds 3 log entries, and a snapshot follows 2,000.
 FILLER_JOB_COUNT = 720
+
+
+class StalledS3Handler(BaseHTTPRequestHandler):
+    """Creates and aborts uploads but stores no part, so that a job stays EXPORTING."""
+
+    def send_reply(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        body = b"<Result><UploadId>expired</UploadId></Result>" if self.command in ("GET", "POST") else b""
+        self.send_response({"PUT": 503, "DELETE": 204, "HEAD": 404}.get(self.command, 200))
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_DELETE = do_GET = do_HEAD = do_POST = do_PUT = send_reply
+
+
+def start_s3_server() -> None:
+    server = ThreadingHTTPServer(("127.0.0.1", 0), StalledS3Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    endpoint = f"http://127.0.0.1:{server.server_port}"
+    os.environ.update(AWS_ENDPOINT_URL=endpoint, AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret")
 
 
 def run_winnow(*arguments: str, node_options: str = "") -> None:
@@ -49,11 +73,11 @@ def call_api(method: str, path: str, body: object = None) -> Any:
         return json.loads(response.read() or "null")
 
 
-def submit_job(job: dict[str, Any], name: str) -> int:
+def submit_job(job: dict[str, Any], name: str, **options: str) -> int:
     parameters = {key: str(job[key]).lower() for key in ("k", "list_unmatched") if key in job}
     path = str(Path(job["input"]).absolute())
     spec = {"name": name, "type": job["type"], "input": path, "seed": job.get("seed", 0), "parameters": parameters}
-    return int(call_api("POST", "jobs", {"request_id": name, "job": spec})["id"])
+    return int(call_api("POST", "jobs", {"request_id": name, "job": spec | options})["id"])
 
 
 def run_refused_job(name: str, deleted: bool) -> None:
@@ -74,12 +98,18 @@ def write_fixture(archive: Path) -> None:
     run_winnow("generate", "graph", "--edges=5000", "--vertices=1000", "--ids=names", "--output=names.csv")
     run_winnow("generate", "points", "--points=5000", "--output=points.csv")
     Path("night.json").write_text(json.dumps({"jobs": JOBS}))
+    is_first_release = subprocess.check_output([LAUNCHER, "--version"], text=True).split()[-1] == "1.0.0"
+    start_s3_server()
     run_winnow("cluster", "up", "cluster", "--workers=3", "--coordinators=1", "--worker-option=warm-up=false")
     try:
         run_winnow("batch", "night.json", "--output=expected", "--cluster=cluster", "--request-id=released")
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(lambda index: run_refused_job(f"filler-{index}", True), range(FILLER_JOB_COUNT)))
         run_refused_job("refused", False)
+        if not is_first_release:
+            job_id = submit_job(JOBS[2], "exporting-pairs", output="s3://bucket/results/pairs.csv")
+            while call_api("GET", f"jobs/{job_id}")["state"] != "EXPORTING":
+                time.sleep(0.01)
         # Interpreted workers are slow enough to be killed between acceptance and publication.
         kill_nodes("worker*.pid")
         time.sleep(1)
@@ -93,13 +123,17 @@ def write_fixture(archive: Path) -> None:
         jobs = [call_api("GET", f"jobs/{job['id']}") for job in call_api("GET", "jobs")["jobs"]]
         print({job["name"]: (job["state"], len(job["rounds"])) for job in jobs})
         Path("jobs.json").write_text(json.dumps({"jobs": jobs}, indent=1))
+        if not is_first_release:
+            run_winnow("cluster", "backup", "catalog.backup", "--cluster=cluster")
         kill_nodes("coordinator*.pid")
     finally:
         run_winnow("cluster", "down", "cluster")
     shutil.rmtree("cluster/logs")
     shutil.rmtree("cluster/pids")
+    for probe in Path("cluster/data").glob("*/disk-probe"):
+        probe.unlink()  # Scratch files of random bytes, which would be most of the archive.
     with tarfile.open(archive, "w:gz") as output:
-        for name in ("cluster", "expected", "jobs.json", "night.json"):
+        for name in ("cluster", "expected", "jobs.json", "night.json", *Path().glob("*.backup")):
             output.add(name)
 
 

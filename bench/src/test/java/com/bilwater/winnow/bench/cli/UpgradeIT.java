@@ -2,6 +2,7 @@ package com.bilwater.winnow.bench.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.bench.s3.MockS3Server;
 import com.bilwater.winnow.cli.cluster.LoopbackPorts;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobList;
@@ -13,20 +14,77 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens the data directories that {@code bench/write_release_fixture.py} wrote with release 1.0.0.
+ * Opens the data directories that {@code bench/write_release_fixture.py} wrote with each release.
  */
 class UpgradeIT {
   private static final String ACCEPTED_PREFIX = "accepted-";
 
   @TempDir Path directory;
 
-  @Test
-  void opensTheDataOfTheFirstRelease() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1.0.0, 9, 0", "2.0.0, 10, 1"})
+  void opensTheDataOfARelease(String release, int jobCount, int exportCount) throws Exception {
     CommandRunner runner = new CommandRunner(directory);
+    List<JobStatus> jobs = unpackFixture(runner, release);
+    assertThat(jobs).hasSize(jobCount);
+    assertThat(jobs).anyMatch(job -> job.result() == null && !job.rounds().isEmpty());
+    assertThat(jobs).filteredOn(job -> job.state() == JobState.EXPORTING).hasSize(exportCount);
+    try (MockS3Server server = new MockS3Server()) {
+      runner
+          .startProgram(CommandRunner.WINNOW, "cluster up cluster", server.getEnvironment())
+          .expectExit(0);
+      for (JobStatus job : jobs) {
+        if (job.state() == JobState.EXPORTING) {
+          checkExport(runner, server, job);
+        } else {
+          checkJob(runner, job);
+        }
+      }
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  @Test
+  void restoresABackupOfTheSecondRelease() throws Exception {
+    CommandRunner runner = new CommandRunner(directory);
+    List<JobStatus> jobs = unpackFixture(runner, "2.0.0");
+    assertThat(jobs).anyMatch(job -> job.state() == JobState.SUCCEEDED);
+    Files.move(directory.resolve("cluster/data/coordinator-0"), directory.resolve("old-data"));
+    try {
+      runner.runWinnow(
+          0,
+          "cluster up cluster --coordinator-option restore=" + directory.resolve("catalog.backup"));
+      for (JobStatus job : jobs) {
+        if (job.state() == JobState.SUCCEEDED || job.state() == JobState.REFUSED) {
+          checkJob(runner, job);
+        } else {
+          assertThat(runner.runWinnow(1, "wait --json --cluster cluster " + job.id()).readStdout())
+              .contains("CATALOG_RECOVERED");
+        }
+      }
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
+  private void checkExport(CommandRunner runner, MockS3Server server, JobStatus job)
+      throws Exception {
+    runner.runWinnow(0, "wait --cluster cluster " + job.id());
+    for (String name : List.of("pairs.csv", "pairs.unmatched.csv")) {
+      assertThat(directory.resolve("expected/" + name))
+          .hasBinaryContent(server.findObject("results/" + name).orElseThrow());
+    }
+  }
+
+  /** Unpacks the archive of {@code release}, and returns the statuses that it has recorded. */
+  private List<JobStatus> unpackFixture(CommandRunner runner, String release) throws Exception {
     Path archive =
-        CommandRunner.REPOSITORY.resolve("bench/src/test/resources/release-1.0.0.tar.gz");
+        CommandRunner.REPOSITORY.resolve("bench/src/test/resources/release-" + release + ".tar.gz");
     runner.startProgram(Path.of("tar"), "--no-same-owner -xzf " + archive, Map.of()).expectExit(0);
     Path settings = directory.resolve("cluster/cluster.json");
     int port = LoopbackPorts.selectAddresses(1).getFirst().nodePort();
@@ -40,20 +98,9 @@ class UpgradeIT {
     runner.runWinnow(0, "generate points --points=5000 --output=points.csv");
     runner.runWinnow(0, "verify-batch night.json --results expected");
 
-    List<JobStatus> jobs =
-        ApiJson.GSON
-            .fromJson(Files.readString(directory.resolve("jobs.json")), JobList.class)
-            .jobs();
-    assertThat(jobs).hasSize(9);
-    assertThat(jobs).anyMatch(job -> job.result() == null && !job.rounds().isEmpty());
-    try {
-      runner.runWinnow(0, "cluster up cluster");
-      for (JobStatus job : jobs) {
-        checkJob(runner, job);
-      }
-    } finally {
-      runner.runWinnow(0, "cluster down cluster");
-    }
+    return ApiJson.GSON
+        .fromJson(Files.readString(directory.resolve("jobs.json")), JobList.class)
+        .jobs();
   }
 
   private void checkJob(CommandRunner runner, JobStatus stored) throws Exception {
