@@ -23,7 +23,10 @@ public final class ClusteringChecker implements Checker {
   /** Covers the rounding of a center to degrees and back. */
   private static final double GEOGRAPHIC_TOLERANCE_KM = 1e-9;
 
-  /** Relative to the largest coordinate, a smaller distance may have a square that underflows. */
+  /** The largest binary exponent of a scaled center, which leaves room for sums of squares. */
+  private static final int MAX_EXPONENT = 440;
+
+  /** A smaller scaled distance may have a square that underflows. */
   private static final double UNDERFLOW_TOLERANCE = 0x1p-500;
 
   /** The error of a distance column, relative to the center's maximum distance. */
@@ -43,6 +46,7 @@ public final class ClusteringChecker implements Checker {
 
   private final double tolerance;
   private final double[][] centers;
+  private final Set<double[]> positions = new TreeSet<>(Arrays::compare);
 
   /** The first of each set of identical centers, because ties go to the lowest index. */
   private final int[] distinctCenters;
@@ -63,14 +67,14 @@ public final class ClusteringChecker implements Checker {
             .map(Math::abs)
             .max()
             .orElseThrow();
+    int exponent = Math.getExponent(maxCoordinate);
     scale =
         schema.geographic() || maxCoordinate == 0
             ? 1
-            : Math.scalb(1.0, Math.clamp(-Math.getExponent(maxCoordinate), -1022, 1022));
+            : Math.scalb(1.0, Math.min(Math.clamp(exponent, 0, MAX_EXPONENT) - exponent, 1022));
     tolerance = schema.geographic() ? GEOGRAPHIC_TOLERANCE_KM : UNDERFLOW_TOLERANCE;
     centers =
         IntStream.range(0, centerCount).mapToObj(this::convertCenter).toArray(double[][]::new);
-    Set<double[]> positions = new TreeSet<>(Arrays::compare);
     distinctCenters =
         IntStream.range(0, centerCount).filter(index -> positions.add(centers[index])).toArray();
     tree = new CenterTree(centers, distinctCenters);
@@ -94,7 +98,8 @@ public final class ClusteringChecker implements Checker {
       EarthCoordinates.convertToCartesian(columns[0][row], columns[1][row], point);
     } else {
       for (int axis = 0; axis < point.length; axis++) {
-        point[axis] = columns[axis][row] * scale;
+        // Adding 0.0 turns -0.0 into 0.0.
+        point[axis] = columns[axis][row] * scale + 0.0;
       }
     }
   }
@@ -302,9 +307,22 @@ public final class ClusteringChecker implements Checker {
         } else {
           addPoint(getGroup(points.nearestCenters[row], false), weight, squaredDistance);
         }
+        if (squaredDistance < Double.MIN_NORMAL && !schema.geographic()) {
+          requireCenterAtPoint(firstRow + row);
+        }
         cost += weight == 0 ? 0 : weight * squaredDistance;
       }
       sums[sums.length - 1] += cost;
+    }
+
+    /** The cluster publishes no result with a positive distance whose square underflows. */
+    private void requireCenterAtPoint(int row) {
+      convertPoint(columns, row, point);
+      if (!positions.contains(point)) {
+        throw new InvalidResultException(
+            "The squared distance of a row from its center underflows in 64-bit arithmetic, so the"
+                + " point counts and the cost are unreliable; remove the rows with no-data values");
+      }
     }
 
     /** Returns the squared distance. */

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusteringCheckerTest {
   /** The points are 0, 1 and 2, and the centers are 0, 2 and 2. */
@@ -146,5 +148,16 @@ class ClusteringCheckerTest {
     assertThatThrownBy(
             () -> checkCounts(3, counts, new double[] {0.5, 0, 0}, new double[] {-7, 0, 0}))
         .hasMessageContaining("maximum distance -7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1e200, -Double.MAX_VALUE})
+  void rejectsWrongCountsBesideANoDataValue(double outlier) {
+    List<double[]> points =
+        DoubleStream.of(outlier, 0, 10, 11).mapToObj(value -> new double[] {value}).toList();
+    BatchInput input = ListInput.ofPoints(points, 1, false);
+
+    assertThatThrownBy(() -> checkCenters(input, points.subList(0, 3), 3, new long[] {1, 3, 0}))
+        .isInstanceOf(InvalidResultException.class);
   }
 }

@@ -103,6 +103,9 @@ record AssignTask(
         searched -> {
           totals.addBatch(searched, centers);
           if (format.kind() != CellTotals.Kind.CENTROIDS) {
+            if (!format.space().geographic()) {
+              format.space().underflowCheck().checkDistances(searched, centers);
+            }
             cost.addProducts(searched.weights, searched.squaredDistances, searched.rowCount);
           }
         };

@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.kmeans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
+import com.bilwater.winnow.algorithms.kmeans.points.UnderflowCheck;
 import com.bilwater.winnow.algorithms.kmeans.totals.CellTotals;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
@@ -16,7 +17,9 @@ class ResultColumnsTest {
   void givesColumnsDistinctNames() {
     CellTotals.Format format =
         new CellTotals.Format(
-            new PointSpace(1, false, false, 0, 0, null), CellTotals.Kind.COUNTS, 20);
+            new PointSpace(1, false, false, 0, 0, null, UnderflowCheck.UNIT),
+            CellTotals.Kind.COUNTS,
+            20);
     assertThat(
             ReportTask.getColumns(format, List.of(new Column("point_count", ColumnType.FLOAT64))))
         .extracting(Column::name)

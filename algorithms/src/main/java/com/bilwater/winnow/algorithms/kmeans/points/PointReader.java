@@ -87,7 +87,7 @@ public final class PointReader implements AutoCloseable {
   /** Opens points that a task wrote, which need no conversion. Their last column is a weight. */
   public static PointReader openState(RecordReader reader, int dimensionCount) {
     return new PointReader(
-        new PointSpace(dimensionCount, false, true, 0, 0, null),
+        new PointSpace(dimensionCount, false, true, 0, 0, null, UnderflowCheck.UNIT),
         reader,
         PointBatch.getMaxRowCount(dimensionCount),
         true,
@@ -146,17 +146,32 @@ public final class PointReader implements AutoCloseable {
     }
     source.rowCount = records.getRowCount();
     for (double[] column : source.positions) {
+      if (space.coordinateExponent() < 0) {
+        requireExactScaling(column);
+      }
       scaleColumn(column, space.coordinateExponent());
     }
     scaleColumn(source.weights, weighted ? space.weightExponent() : 0);
     return true;
   }
 
+  /** Distinct coordinates could otherwise become equal. */
+  private void requireExactScaling(double[] column) {
+    double minMagnitude = Math.scalb(Double.MIN_NORMAL, -space.coordinateExponent());
+    for (int row = 0; row < source.rowCount; row++) {
+      if (column[row] != 0 && Math.abs(column[row]) < minMagnitude) {
+        throw space.underflowCheck().createCoordinateError();
+      }
+    }
+  }
+
+  /** A positive value stays positive, so that {@link UnderflowCheck} notices its underflow. */
   private void scaleColumn(double[] column, int exponent) {
     if (exponent != 0) {
       double factor = Math.scalb(1.0, exponent);
       for (int row = 0; row < source.rowCount; row++) {
-        column[row] *= factor;
+        double scaled = column[row] * factor;
+        column[row] = scaled == 0 && column[row] > 0 ? Double.MIN_VALUE : scaled;
       }
     }
   }

@@ -6,6 +6,9 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatistics;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,8 @@ public record PointSpace(
     boolean weighted,
     int coordinateExponent,
     int weightExponent,
-    @Nullable ColumnType idType) {
+    @Nullable ColumnType idType,
+    UnderflowCheck underflowCheck) {
   /** The largest binary exponent of a scaled input coordinate. */
   static final int MAX_EXPONENT = 440;
 
@@ -30,13 +34,13 @@ public record PointSpace(
     InputSchema schema = statistics.schema();
     int columnCount = schema.getCoordinateCount();
     Column idColumn = schema.getRowIdColumn();
-    double maxMagnitude = 0;
-    for (int column = 0; column < Math.min(columnCount, statistics.maxValues().size()); column++) {
-      maxMagnitude =
-          Math.max(
-              maxMagnitude,
-              Math.max(statistics.maxValues().get(column), -statistics.minValues().get(column)));
-    }
+    List<Double> extremes =
+        Stream.of(statistics.minValues(), statistics.maxValues())
+            .flatMap(values -> values.stream().limit(columnCount))
+            .filter(value -> value != 0)
+            .sorted(Comparator.comparingDouble(Math::abs))
+            .toList();
+    double extremeCoordinate = extremes.isEmpty() ? 0 : extremes.getLast();
     double maxWeight = schema.weighted() ? statistics.maxValues().getLast() : 1;
     if (maxWeight == 0) {
       throw new WinnowException(
@@ -44,14 +48,28 @@ public record PointSpace(
           "Weight column '%s' is 0 in every row; name a column with a positive value or omit --weight-column"
               .formatted(schema.columns().get(columnCount).name()));
     }
-    int exponent = schema.geographic() || maxMagnitude == 0 ? 0 : Math.getExponent(maxMagnitude);
+    int exponent =
+        schema.geographic() || extremes.isEmpty() ? 0 : Math.getExponent(extremeCoordinate);
+    UnderflowCheck underflowCheck = new UnderflowCheck(extremeCoordinate, maxWeight);
+    if (exponent > MAX_EXPONENT
+        && Math.scalb(Math.abs(extremes.getFirst()), MAX_EXPONENT - exponent)
+            < UnderflowCheck.MIN_COORDINATE) {
+      throw underflowCheck.createCoordinateError();
+    }
+    double minWeight = schema.weighted() ? statistics.minValues().getLast() : 1;
+    if (Math.getExponent(maxWeight) > MAX_EXPONENT
+        && minWeight > 0
+        && minWeight < maxWeight * UnderflowCheck.MIN_SUM) {
+      throw underflowCheck.createWeightError();
+    }
     return new PointSpace(
         schema.geographic() ? Sphere.DIMENSION_COUNT : columnCount,
         schema.geographic(),
         schema.weighted(),
         Math.clamp(exponent, -64, MAX_EXPONENT) - exponent,
         -Math.getExponent(maxWeight),
-        idColumn == null ? null : idColumn.type());
+        idColumn == null ? null : idColumn.type(),
+        underflowCheck);
   }
 
   /** Returns the number of coordinate columns in the input and in the result. */
@@ -90,6 +108,7 @@ public record PointSpace(
 
   /** Converts a sum of weights to the unit of the input, or to the largest double if it is more. */
   public double convertWeight(double weight) {
+    underflowCheck.checkSum(weight, weighted);
     return Math.min(Math.scalb(weight, -weightExponent), Double.MAX_VALUE);
   }
 
@@ -101,6 +120,7 @@ public record PointSpace(
 
   /** Returns a weighted sum of squared distances in {@link #getCostUnit}; it can be infinite. */
   public double convertCost(double cost) {
+    underflowCheck.checkSum(cost, weighted);
     double factor = geographic ? Sphere.RADIUS_KM * Sphere.RADIUS_KM : 1;
     return Math.scalb(cost * factor, -2 * coordinateExponent - weightExponent);
   }

@@ -20,6 +20,9 @@ public final class BinnedSums {
   private static final int HEADER_LENGTH = 2;
   private static final int MIN_EXPONENT = -960;
 
+  /** The unit of the lowest bin. A much smaller term is rounded to 0. */
+  static final double MIN_TERM = Math.scalb(1.0, MIN_EXPONENT);
+
   /** Per cell: the row count, the bin, then a high and a low integer per component. */
   private final LongArray fields;
 

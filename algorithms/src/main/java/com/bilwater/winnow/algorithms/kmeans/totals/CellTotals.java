@@ -81,6 +81,7 @@ public final class CellTotals {
   private final @Nullable BinnedSums weights;
   private final @Nullable DoubleArray maxDistances;
   private final double[][] terms;
+  private final double[][] weightTerms;
   private final double[] bounds;
 
   public CellTotals(TaskMemory memory, Format format, int firstCenter, int cellCount) {
@@ -100,6 +101,7 @@ public final class CellTotals {
     }
     bounds = new double[PointBatch.getMaxRowCount(format.space().dimensionCount())];
     terms = new double[format.getComponentCount()][bounds.length];
+    weightTerms = new double[weights == null ? 0 : 1][bounds.length];
   }
 
   /** Adds a searched batch. The totals must cover all {@code centers}. */
@@ -114,8 +116,13 @@ public final class CellTotals {
     }
     sums.addRows(batch.nearestCenters, terms, bounds, batch.rowCount);
     if (weights != null) {
-      System.arraycopy(batch.weights, 0, bounds, 0, batch.rowCount);
-      weights.addRows(batch.nearestCenters, new double[][] {batch.weights}, bounds, batch.rowCount);
+      // A reported sum of positive weights stays positive, so that its underflow is noticed.
+      double minWeight = format.kind() == Kind.CENTROIDS ? 0 : BinnedSums.MIN_TERM;
+      for (int row = 0; row < batch.rowCount; row++) {
+        bounds[row] = batch.weights[row] > 0 ? Math.max(batch.weights[row], minWeight) : 0;
+        weightTerms[0][row] = bounds[row];
+      }
+      weights.addRows(batch.nearestCenters, weightTerms, bounds, batch.rowCount);
     }
   }
 

@@ -18,6 +18,10 @@ public final class ExactSum {
   public void addProducts(double[] first, double[] second, int count) {
     for (int index = 0; index < count; index++) {
       long bits = Double.doubleToRawLongBits(first[index] * second[index]);
+      if (bits == 0 && first[index] > 0 && second[index] > 0) {
+        // The smallest positive double, so that only a sum of zeros is 0.
+        bits = 1;
+      }
       int shift = Math.max(0, (int) (bits >>> FRACTION_BITS) - 1);
       long sum = significands[shift] + bits - ((long) shift << FRACTION_BITS);
       significands[shift] = sum & Long.MAX_VALUE;

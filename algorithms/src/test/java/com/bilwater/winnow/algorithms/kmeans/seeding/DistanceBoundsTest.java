@@ -7,6 +7,7 @@ import com.bilwater.winnow.algorithms.kmeans.points.PointBatch;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
 import com.bilwater.winnow.algorithms.kmeans.points.Sphere;
+import com.bilwater.winnow.algorithms.kmeans.points.UnderflowCheck;
 import com.bilwater.winnow.algorithms.kmeans.search.CenterIndex;
 import com.bilwater.winnow.algorithms.testing.CheckedTaskContext;
 import java.util.Arrays;
@@ -64,7 +65,9 @@ class DistanceBoundsTest {
           new DistinctSample(context.getMemory(), points.length, 1, threshold, false);
       DistanceBounds bounds =
           DistanceBounds.createSupplier(
-                  new PointSpace(points.length, geographic, false, 0, 0, null), candidates, sample)
+                  new PointSpace(points.length, geographic, false, 0, 0, null, UnderflowCheck.UNIT),
+                  candidates,
+                  sample)
               .get();
       CenterIndex.Search index =
           new CenterIndex(context, candidates, geographic, 1 << 19).createSearch(context);
