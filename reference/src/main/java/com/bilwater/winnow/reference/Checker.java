@@ -11,4 +11,9 @@ public interface Checker {
 
   /** Returns the statistics of a valid result, given the combined evidence of the whole input. */
   Record finishCheck(Evidence evidence);
+
+  /**
+   * Completes {@link #finishCheck}. It reads the whole input only if the evidence is not decisive.
+   */
+  default void recheckInput(BatchInput input, Evidence evidence) {}
 }

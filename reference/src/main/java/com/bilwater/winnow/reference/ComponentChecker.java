@@ -1,10 +1,13 @@
 package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Checks that a table has each vertex of the input once, with the lowest vertex of its component,
- * in ascending order. String ids have no order here, so any one vertex may name a component.
+ * in ascending order. String ids other than IPv4 addresses have no order here, so any one vertex
+ * may name a component.
  *
  * <p>If the endpoints of every edge have the same label, each label covers whole components. A
  * spanning forest gives the number of components, and if there are as many labels, each covers
@@ -31,18 +34,21 @@ final class ComponentChecker {
     int[] rowLabelSlots = vertices.listSlots(rows.targets, new int[rows.size]);
     labelSlots = new int[vertices.getSlotCount()];
     Arrays.fill(labelSlots, UNLISTED);
+    LongUnaryOperator idValues = Objects.requireNonNullElse(table.findIdValues(), _ -> 0);
     for (int row = 0; row < rows.size; row++) {
       if (labelSlots[rowSlots[row]] != UNLISTED) {
         throw createFailure(row, "is listed twice");
       }
-      if (table.hasOrderedIds() && row > 0 && rows.sources[row] < rows.sources[row - 1]) {
+      if (row > 0
+          && idValues.applyAsLong(rows.sources[row])
+              < idValues.applyAsLong(rows.sources[row - 1])) {
         throw createFailure(row, "follows a greater vertex");
       }
       labelSlots[rowSlots[row]] = rowLabelSlots[row];
     }
     for (int row = 0; row < rows.size; row++) {
       if (labelSlots[rowLabelSlots[row]] != rowLabelSlots[row]
-          || (table.hasOrderedIds() && rows.targets[row] > rows.sources[row])) {
+          || idValues.applyAsLong(rows.targets[row]) > idValues.applyAsLong(rows.sources[row])) {
         throw createFailure(
             row,
             "has component %s, which is not the lowest vertex with that component"

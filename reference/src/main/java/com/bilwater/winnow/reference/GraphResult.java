@@ -5,6 +5,10 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.function.LongUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,11 @@ final class GraphResult {
    * target of its self-loop, is {@link NameIndex#ABSENT}.
    */
   private static final long UNKNOWN_TARGET = -2;
+
+  /** A canonical IPv4 address, which has no leading zeros. */
+  private static final Pattern ADDRESS =
+      Pattern.compile(
+          String.join("\\.", Collections.nCopies(4, "(25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)")));
 
   private final @Nullable NameIndex names;
   private final EdgeList edges;
@@ -62,6 +71,26 @@ final class GraphResult {
   /** Returns whether ids have an order. That of string ids depends on the job's seed. */
   boolean hasOrderedIds() {
     return names == null;
+  }
+
+  /**
+   * Returns the number that an id denotes if all ids are integers or IPv4 addresses, or else null.
+   */
+  @Nullable LongUnaryOperator findIdValues() {
+    if (names == null) {
+      return id -> id;
+    }
+    long[] addresses = new long[names.getNameCount()];
+    for (int id = 0; id < addresses.length; id++) {
+      Matcher matcher = ADDRESS.matcher(names.getName(id));
+      if (!matcher.matches()) {
+        return null;
+      }
+      for (int octet = 1; octet <= matcher.groupCount(); octet++) {
+        addresses[id] = 256 * addresses[id] + Long.parseLong(matcher.group(octet));
+      }
+    }
+    return id -> addresses[(int) id];
   }
 
   /** Compares an edge with a result edge in the order of {@link Edge}, as far as that is known. */

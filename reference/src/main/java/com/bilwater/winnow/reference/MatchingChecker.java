@@ -2,6 +2,7 @@ package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * This check uses the matched vertices for n, and requires K/5 edges, which a valid job misses with
  * a probability below 1e-17.
  *
- * <p>For m input edges and n matched vertices: one pass, O(m + n) expected time and O(n) memory.
+ * <p>For m input edges and n matched vertices: one pass or rarely two, O(m + n) expected time and
+ * O(n) memory.
  */
 public final class MatchingChecker implements Checker {
   /** Statistics of a valid matching. */
@@ -81,32 +83,62 @@ public final class MatchingChecker implements Checker {
   @Override
   public Report finishCheck(Evidence evidence) {
     matching.requireEdgesFound(evidence);
-    if (weightOrder) {
-      checkWeightOrder(evidence);
+    if (weightOrder && evidence.recordCount() <= getGreedyRowLimit()) {
+      Edge skippedEdge = evidence.leastEdge();
+      if (skippedEdge != null) {
+        throw createOrderFailure(skippedEdge);
+      }
+      matching.requireSortedRows();
     }
     EdgeList pairs = matching.getEdges();
     return new Report(evidence.counts()[EdgeScan.EDGE_COUNT_INDEX], pairs.size, pairs.sumWeights());
   }
 
-  private void checkWeightOrder(Evidence evidence) {
-    long greedyRowLimit = Math.max(65_536, 8L * matching.getEdges().size);
-    boolean entirelyGreedy = evidence.recordCount() <= greedyRowLimit;
+  /** Requires K/5 edges before the least skipped edge of a large input. */
+  @Override
+  public void recheckInput(BatchInput input, Evidence evidence) {
     Edge skippedEdge = evidence.leastEdge();
-    if (skippedEdge != null) {
-      long lightEdgeCount =
-          Arrays.stream(
-                  evidence.counts(), FIRST_BUCKET_INDEX, getCountIndex(skippedEdge.weight()) + 1)
-              .sum();
-      if (entirelyGreedy || lightEdgeCount < greedyRowLimit / 5) {
-        throw new InvalidResultException(
-            ("The matching is not in weight order: it skips input edge %s for later ones. If the"
-                 + " job used --edge-order random or --maximize-pairs, give that option here too")
-                .formatted(matching.describeEdge(skippedEdge)));
-      }
+    if (skippedEdge == null) {
+      return;
     }
-    if (entirelyGreedy) {
-      matching.requireSortedRows();
+    long requiredCount = getGreedyRowLimit() / 5;
+    long lighterBucketsCount =
+        Arrays.stream(evidence.counts(), FIRST_BUCKET_INDEX, getCountIndex(skippedEdge.weight()))
+            .sum();
+    if (lighterBucketsCount < requiredCount && countEdgesUpTo(input, skippedEdge) < requiredCount) {
+      throw createOrderFailure(skippedEdge);
     }
+  }
+
+  private long getGreedyRowLimit() {
+    return Math.max(65_536, 8L * matching.getEdges().size);
+  }
+
+  private long countEdgesUpTo(BatchInput input, Edge limit) {
+    LongAdder count = new LongAdder();
+    ParallelScan.scanRecords(
+        input,
+        () ->
+            new EdgeScan(matching, range, vertices, pairIndexes) {
+              @Override
+              void checkEdges() {
+                for (int index = 0; index < edges.size; index++) {
+                  if (edges.weights[index] <= limit.weight()
+                      && (!matching.hasOrderedIds()
+                          || edges.getEdge(index).compareTo(limit) <= 0)) {
+                    count.increment();
+                  }
+                }
+              }
+            });
+    return count.sum();
+  }
+
+  private InvalidResultException createOrderFailure(Edge skippedEdge) {
+    return new InvalidResultException(
+        ("The matching is not in weight order: it skips input edge %s for later ones. If the"
+                + " job used --edge-order random or --maximize-pairs, give that option here too")
+            .formatted(matching.describeEdge(skippedEdge)));
   }
 
   private int getCountIndex(double weight) {

@@ -149,6 +149,10 @@ final class NameIndex {
     return equal;
   }
 
+  int getNameCount() {
+    return nameCount;
+  }
+
   String getName(int number) {
     int record = recordIndexes[number];
     int length = (int) records[record];

@@ -34,7 +34,9 @@ public final class ResultVerifier {
     Checker checker = createChecker(store, job, input.getSchema(), resultLocation);
     Evidence evidence = checker.scanInput(input);
     skipConsumer.accept(input.checkSkippedRows(job));
-    return checker.finishCheck(evidence);
+    Record report = checker.finishCheck(evidence);
+    checker.recheckInput(input, evidence);
+    return report;
   }
 
   /**

@@ -1,10 +1,14 @@
 package com.bilwater.winnow.reference;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.hash.Hashing;
+import com.bilwater.winnow.core.job.InputSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -77,7 +81,10 @@ class GraphCheckerTest {
     MatchingChecker checker =
         new MatchingChecker(
             new GraphResult(ListInput.ofEdges(result)), WeightRange.ALL, weightOrder);
-    return checker.finishCheck(scanInTwoParts(checker, input));
+    Evidence evidence = scanInTwoParts(checker, input);
+    MatchingChecker.Report report = checker.finishCheck(evidence);
+    checker.recheckInput(ListInput.ofEdges(input), evidence);
+    return report;
   }
 
   private static Evidence scanInTwoParts(Checker checker, List<Edge> input) {
@@ -260,5 +267,51 @@ class GraphCheckerTest {
         .hasMessageContaining("already matched");
     assertThatThrownBy(() -> checkMatching(input, List.of(new Edge(2, 9, 1))))
         .hasMessageContaining("not in the input");
+  }
+
+  @Test
+  void rejectsTheHeaviestMatchingOfAnInputInDescendingOrder() {
+    List<Edge> input =
+        generateEdges(1, 2_000, 70_000, 1_000_000).stream().sorted().toList().reversed();
+    List<Edge> heaviest =
+        computeMatching(List.copyOf(createRankedGraph(input).edgeSet()).reversed());
+    List<Edge> heavierPairs =
+        heaviest.stream().map(edge -> new Edge(edge.lowerId(), edge.higherId(), 2e6)).toList();
+    Graph<Long, Edge> pairs = createRankedGraph(heavierPairs);
+    List<Edge> rows =
+        Stream.concat(
+                heavierPairs.stream(),
+                input.stream().filter(edge -> !pairs.containsEdge(edge.lowerId(), edge.higherId())))
+            .toList();
+    assertThat(rows).hasSizeGreaterThan(65_536);
+    assertThat(checkMatching(rows, heavierPairs, false).pairCount()).isEqualTo(heaviest.size());
+
+    assertThatThrownBy(() -> checkMatching(rows, heavierPairs, true))
+        .hasMessageContaining("not in weight order");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9.0.0.1 9.0.0.1;10.0.0.1 9.0.0.1, null",
+    "10.0.0.1 9.0.0.1;9.0.0.1 9.0.0.1, follows a greater vertex",
+    "9.0.0.1 10.0.0.1;10.0.0.1 10.0.0.1, is not the lowest vertex",
+    "host-b host-b;host-a host-b, null"
+  })
+  void ordersTheAddressesOfAComponentTableByNumber(String rows, String expectedFailure) {
+    List<Column> columns = Collections.nCopies(2, new Column("vertex", ColumnType.STRING));
+    BatchInput table =
+        new ListInput<>(
+            new InputSchema(columns, false, false, 0),
+            List.of(rows.split(";")),
+            (batch, row, text) -> {
+              for (int column = 0; column < columns.size(); column++) {
+                byte[] id = text.split(" ", -1)[column].getBytes(UTF_8);
+                batch.getStrings(column).setValue(row, id, 0, id.length);
+              }
+            });
+
+    Throwable failure = catchThrowable(() -> new ComponentChecker(new GraphResult(table)));
+
+    assertThat(String.valueOf(failure)).contains(expectedFailure);
   }
 }

@@ -122,7 +122,9 @@ public final class GeneratedNightVerifier implements Callable<Integer> {
         }
         evidence = files.combineParts();
       }
-      System.out.println(job.name() + ": valid; " + checker.finishCheck(evidence));
+      Record report = checker.finishCheck(evidence);
+      checker.recheckInput(new GeneratedInput(job, 0, 1), evidence);
+      System.out.println(job.name() + ": valid; " + report);
       return true;
     } catch (InvalidResultException | WinnowException e) {
       System.out.println(job.name() + ": INVALID. " + e.getMessage());
