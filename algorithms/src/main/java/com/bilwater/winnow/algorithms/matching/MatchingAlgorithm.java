@@ -37,7 +37,7 @@ public final class MatchingAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 2;
+    return 3;
   }
 
   @Override

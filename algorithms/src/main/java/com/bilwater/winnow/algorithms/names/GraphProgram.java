@@ -37,11 +37,6 @@ final class GraphProgram implements JobProgram {
     bindingsByLoadTask = bindings.stream().collect(Collectors.toMap(Run::task, run -> run));
   }
 
-  /** Wraps a program for whose ids no dictionary is needed. */
-  GraphProgram(JobProgram program) {
-    this(program, null, List.of(), List.of(), List.of());
-  }
-
   static List<Run> concatenateRuns(List<Run> first, List<Run> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }

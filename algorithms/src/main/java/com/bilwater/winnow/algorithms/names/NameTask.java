@@ -5,7 +5,13 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.TaskContext;
 
 /** The arguments and the code of one task of a {@link NamedVertexAlgorithm}. */
-sealed interface NameTask permits CollectNamesTask, DictionaryTask, GraphTask, ResolveNamesTask {
+sealed interface NameTask
+    permits CollectNamesTask,
+        DictionaryTask,
+        GraphTask,
+        RecountProgram.MergeTask,
+        RecountProgram.SketchTask,
+        ResolveNamesTask {
   /** Runs the task and returns its summary. */
   byte[] runTask(Algorithm graphAlgorithm, TaskContext context);
 

@@ -62,7 +62,20 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     if (!hasNames(statistics)) {
-      return graphAlgorithm.planJob(spec, getGraphStatistics(statistics), limits);
+      return graphAlgorithm.planJob(spec, getGraphStatistics(statistics, false), limits);
+    }
+    if (needsRecount(statistics)) {
+      // The job was accepted without this round, so it does not count against max_rounds.
+      return RecountProgram.prependRound(
+          planDictionary(spec, statistics, limits),
+          planJob(
+              spec,
+              statistics.withVertices(
+                  statistics.minId(),
+                  statistics.maxId(),
+                  statistics.maxVertexCount(),
+                  statistics.maxVertexCount()),
+              limits));
     }
     long taskBytes = planDictionary(spec, statistics, limits).getTaskBytes();
     JobPlan graphPlan = planGraphRounds(spec, statistics, limits, false);
@@ -125,7 +138,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     }
     try {
       return graphAlgorithm.planJob(
-          graphSpec, getGraphStatistics(statistics), getGraphLimits(limits));
+          graphSpec, getGraphStatistics(statistics, true), getGraphLimits(limits));
     } catch (WinnowException refusal) {
       throw refusal.getCode() == ErrorCode.ROUND_LIMIT_EXCEEDED
           ? new WinnowException(
@@ -143,14 +156,48 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
       ClusterLimits limits,
       List<Run> input,
       List<Run> sideInput) {
-    InputStatistics graphStatistics = getGraphStatistics(statistics);
-    if (!hasNames(statistics)) {
+    if (needsRecount(statistics)) {
+      return new RecountProgram(
+          planDictionary(spec, statistics, limits),
+          statistics.schema(),
+          spec.seed(),
+          input,
+          recount ->
+              createGraphProgram(
+                  spec,
+                  statistics.withVertices(
+                      recount.minId(),
+                      recount.maxId(),
+                      recount.maxVertexCount(),
+                      recount.unseededVertexCount()),
+                  hasNames(recount),
+                  limits,
+                  input,
+                  sideInput));
+    }
+    return createGraphProgram(spec, statistics, hasNames(statistics), limits, input, sideInput);
+  }
+
+  private JobProgram createGraphProgram(
+      JobSpec spec,
+      InputStatistics statistics,
+      boolean hasNames,
+      ClusterLimits limits,
+      List<Run> input,
+      List<Run> sideInput) {
+    InputStatistics graphStatistics = getGraphStatistics(statistics, hasNames);
+    ClusterLimits graphLimits = hasNames(statistics) ? getGraphLimits(limits) : limits;
+    if (!hasNames) {
+      // Addresses that are stored as text have the plan of names, which converts them.
       JobProgram program =
           new GraphProgram(
-              graphAlgorithm.createProgram(spec, graphStatistics, limits, input, sideInput));
+              graphAlgorithm.createProgram(spec, graphStatistics, graphLimits, input, sideInput),
+              hasNames(statistics) ? planDictionary(spec, statistics, limits) : null,
+              List.of(),
+              List.of(),
+              List.of());
       return statistics.schema().hasStringIds() ? new AddressProgram(program) : program;
     }
-    ClusterLimits graphLimits = getGraphLimits(limits);
     return new NamedVertexProgram(
         planDictionary(spec, statistics, limits),
         graphAlgorithm.createProgram(
@@ -174,6 +221,14 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     return statistics.schema().hasStringIds() && DictionaryPlan.getBindings(statistics).count() > 0;
   }
 
+  /** Returns whether the result depends on a count that the input's statistics lack. */
+  private boolean needsRecount(InputStatistics statistics) {
+    return graphAlgorithm.needsUnseededVertexCount()
+        && hasNames(statistics)
+        && statistics.bindings() == null
+        && statistics.unseededVertexCount() == 0;
+  }
+
   private DictionaryPlan planDictionary(
       JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     return DictionaryPlan.createPlan(
@@ -194,7 +249,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         limits.maxInputFraction());
   }
 
-  private static InputStatistics getGraphStatistics(InputStatistics statistics) {
+  private static InputStatistics getGraphStatistics(InputStatistics statistics, boolean hasNames) {
     InputSchema schema = statistics.schema();
     if (!schema.hasStringIds()) {
       return statistics;
@@ -209,8 +264,8 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
             schema.skipsInvalidRows()),
         statistics.recordCount(),
         statistics.byteCount(),
-        hasNames(statistics) ? -NameIds.MAX_COLLIDING_NAMES : statistics.minId(),
-        hasNames(statistics) ? Long.MAX_VALUE : statistics.maxId(),
+        hasNames ? -NameIds.MAX_COLLIDING_NAMES : statistics.minId(),
+        hasNames ? Long.MAX_VALUE : statistics.maxId(),
         statistics.maxVertexCount(),
         statistics.minValues(),
         statistics.maxValues(),

@@ -22,7 +22,6 @@ import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.OmittedRows;
-import com.bilwater.winnow.core.job.RoundBound;
 import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -126,12 +125,15 @@ class NamedVertexAlgorithmTest {
     Algorithm algorithm = createAlgorithm(spec, hashBits);
     JobPlan plan = Admission.admitJob(algorithm, spec, input.statistics(), limits);
     if (hashBits < NameHash.BIT_COUNT) {
-      RoundBound discarded = plan.rounds().getFirst();
+      int discardedIndex = plan.rounds().getFirst().name().equals("count vertices") ? 1 : 0;
       JobPlan restart =
           algorithm.planJob(spec.withMaxRounds(spec.maxRounds() - 1), input.statistics(), limits);
       plan =
           new JobPlan(
-              Stream.concat(Stream.of(discarded), restart.rounds().stream()).toList(),
+              Stream.concat(
+                      plan.rounds().stream().limit(discardedIndex + 1),
+                      restart.rounds().stream().skip(discardedIndex))
+                  .toList(),
               plan.storedRecords() + restart.storedRecords(),
               0);
     }
@@ -372,5 +374,28 @@ class NamedVertexAlgorithmTest {
       assertTrue(
           plan.rounds().stream().allMatch(round -> round.taskMemoryBytes() <= WORKER_TASK_BYTES));
     }
+  }
+
+  @Test
+  void matchingThatTheFirstReleaseLoadedHasTheResultOfANewJob() {
+    JobInput input = createInput(150_000, 20_000, NamedVertexAlgorithmTest::getAddress);
+    LoadedInput encoded = LoadedInput.encodeStringIds(input, MATCHING.seed(), 63, 3);
+    InputStatistics current = encoded.statistics();
+    // Release 1.0.0 estimated the count from the text of the addresses.
+    InputStatistics stored =
+        new InputStatistics(
+            input.schema(),
+            current.recordCount(),
+            current.byteCount(),
+            0,
+            0,
+            current.unseededVertexCount() + 600,
+            current.minValues(),
+            current.maxValues());
+    LoadedInput text = new LoadedInput(LoadedInput.storeUnchanged(input).tasks(), stored);
+
+    JobOutcome expected = runLoaded(MATCHING, 63, encoded, EVERYDAY, 1);
+
+    assertTrue(expected.tables().equals(runLoaded(MATCHING, 63, text, EVERYDAY, 1).tables()));
   }
 }

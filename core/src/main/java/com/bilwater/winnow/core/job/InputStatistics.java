@@ -65,6 +65,24 @@ public record InputStatistics(
         0);
   }
 
+  /** Returns these statistics with another range of ids and other vertex counts. */
+  public InputStatistics withVertices(
+      long minId, long maxId, long maxVertexCount, long unseededVertexCount) {
+    return new InputStatistics(
+        schema,
+        recordCount,
+        byteCount,
+        minId,
+        maxId,
+        maxVertexCount,
+        minValues,
+        maxValues,
+        unseededVertexCount,
+        bindings,
+        omittedRows,
+        rowIdBytes);
+  }
+
   /** Returns the rows of the source files, skipped ones included. */
   public long countSourceRows() {
     return recordCount + (omittedRows == null ? 0 : omittedRows.unstoredCount());

@@ -36,6 +36,7 @@ final class ComputePhase implements Phase {
   private final long startMillis;
   private final RecordCap cap;
   private final RoundBound lastRound;
+  private final int maxRounds;
   private final @Nullable OmittedRows omittedRows;
 
   /** The most records that one round adds to the cluster's blocks. */
@@ -62,6 +63,8 @@ final class ComputePhase implements Phase {
     preparation = new ResultPreparation(job);
     omittedRows = statistics.omittedRows();
     lastRound = plan.rounds().getLast();
+    // Only the plan of a job that an earlier release accepted can exceed its max_rounds.
+    maxRounds = Math.max(job.context.assignment.spec().maxRounds(), plan.rounds().size());
     startMillis = job.context.getTimeMillis();
     cap = limits.getRecordCap(statistics.recordCount());
     job.scheduler.setInputBytes(statistics.byteCount());
@@ -189,7 +192,6 @@ final class ComputePhase implements Phase {
   }
 
   private void startRound(Step.Round plan) {
-    int maxRounds = job.context.assignment.spec().maxRounds();
     if (roundCount == maxRounds) {
       throw new WinnowException(
           ErrorCode.ROUND_LIMIT_EXCEEDED,
