@@ -80,7 +80,7 @@ final class PartitionWriter implements RecordWriter {
 
   /** Refuses a directory weight=VALUE if a first part without one made the graph unweighted. */
   private static void checkUnusedWeight(String location, ColumnSelection selection) {
-    if (!selection.evidence().checksPartitionKeys()
+    if (selection.hasLegacyRules()
         || !selection.evidence().columnsInferred()
         || selection.schema().weighted()
         || selection.schema().getTypes().getFirst() == ColumnType.FLOAT64) {

@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.text.TextDialect;
 import com.bilwater.winnow.formats.text.TextLayout;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A layout that release 2.0.0 stored must give the records that it accepted. */
 class LegacyLayoutTest {
@@ -45,7 +49,10 @@ class LegacyLayoutTest {
 
   /** The components that {@link InputLayout} has in release 2.0.0. */
   record StoredLayout(
-      StoredSelection selection, StoredText text, FileSignature signature, boolean hasRecords) {}
+      StoredSelection selection,
+      @Nullable StoredText text,
+      FileSignature signature,
+      boolean hasRecords) {}
 
   private static List<List<Object>> reloadRows(MemoryInput input) {
     StoredLayout stored =
@@ -85,5 +92,24 @@ class LegacyLayoutTest {
             .addPart("weight=5/a.csv", "source,target,weight\n2,3,9\n")
             .setOption("columns", "source,target,weight");
     assertThat(reloadRows(input)).containsExactly(List.of(1L, 2L, 2.0), List.of(2L, 3L, 5.0));
+  }
+
+  @Test
+  void matchesNamesThatDifferOnlyInCaseByPosition() {
+    assertThat(reloadRows(createPoints("t,T\n1,2\n", "T,t\n4,3\n")))
+        .containsExactly(List.of(1.0, 2.0), List.of(4.0, 3.0));
+  }
+
+  @Test
+  void readsUuidAndRoundedIds(@TempDir Path directory) throws Exception {
+    String query = "SELECT %s AS source, 1e17::DOUBLE AS target";
+    String uuid = "61616161-6161-6161-6161-616161616161";
+    MemoryInput input =
+        new MemoryInput(
+            InputShape.EDGES,
+            DuckDb.exportParquet(directory, query.formatted("'a'::BLOB"), ""),
+            DuckDb.exportParquet(directory, query.formatted("'" + uuid + "'::UUID"), ""));
+    assertThat(reloadRows(input))
+        .containsExactly(List.of("a", "100000000000000000"), List.of(uuid, "100000000000000000"));
   }
 }

@@ -95,6 +95,7 @@ final class FieldDescriptions {
               column.name(),
               numeric ? numberKind : SourceField.Kind.TEXT,
               unitsByName.getOrDefault(column.name(), ""),
+              column.isUuid(),
               indexNames.contains(column.name()),
               numeric ? valueCount : 1,
               () -> column.describeType() + (valueCount > 0 ? "" : ", and the lengths differ")));

@@ -48,8 +48,7 @@ final class InterleavedReader implements RowGroupReader {
     file.source().announceRanges(chunks.stream().map(SelectedChunk::range).toList());
     try {
       for (SelectedChunk chunk : chunks) {
-        ValueConverter converter =
-            new ValueConverter(chunk.column(), schema, batch, chunk.batchColumn());
+        ValueConverter converter = new ValueConverter(chunk, schema, batch, chunk.batchColumn());
         readers.add(
             new ColumnReader(
                 split,

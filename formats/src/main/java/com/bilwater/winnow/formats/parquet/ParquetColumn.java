@@ -82,6 +82,11 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
     return hasLogicalType(LogicalType::isSetUUID) && getValueBytes() == UUID_BYTES;
   }
 
+  /** Returns whether the column has bytes that no annotation declares as text or a number. */
+  boolean isRawBinary() {
+    return isBinary() && !element.isSetLogicalType() && !element.isSetConverted_type();
+  }
+
   boolean isUnsigned() {
     ConvertedType converted = element.getConverted_type();
     return converted == ConvertedType.UINT_32

@@ -134,6 +134,7 @@ public final class ParquetReader {
       List<SourceField> fields = descriptions.listFields();
       ColumnSelection part = selection.matchPart(file.getLocation(), fields);
       checkColumns(footer, fields, part);
+      checkEndpointTypes(footer, part);
       List<ParquetColumn> columns =
           part.getStoredFields().stream().map(footer.getColumns()::get).toList();
       RowGroupReader reader =
@@ -192,6 +193,28 @@ public final class ParquetReader {
                 .formatted(
                     InputErrors.quoteText(column.name()), fields.get(field).example().get()));
       }
+    }
+  }
+
+  /** Refuses a UUID beside raw bytes, because one id would have two spellings. */
+  private void checkEndpointTypes(ParquetFooter footer, ColumnSelection selection) {
+    if (!selection.schema().hasStringIds() || selection.hasLegacyRules()) {
+      return;
+    }
+    List<ParquetColumn> endpoints =
+        selection.fieldIndexes().stream()
+            .limit(2)
+            .filter(field -> field != ColumnSelection.NOT_STORED)
+            .map(footer.getColumns()::get)
+            .toList();
+    if (endpoints.stream().anyMatch(ParquetColumn::isUuid)
+        && endpoints.stream().anyMatch(ParquetColumn::isRawBinary)) {
+      throw InputErrors.createMalformed(
+          file.getLocation(),
+          "of the columns %s and %s, one has UUIDs and one has binary values, so equal ids would be different vertices; export both with the same type"
+              .formatted(
+                  InputErrors.quoteText(selection.describeColumn(0)),
+                  InputErrors.quoteText(selection.describeColumn(1))));
     }
   }
 }

@@ -19,6 +19,7 @@ import org.apache.parquet.format.CompressionCodec;
  * @param firstRow the 0-based index in the file of the row group's first row
  * @param valuesPerRow the length of each list, or 1
  * @param batchColumn the column of the batch that receives the first value of each row
+ * @param hasLegacyRules see {@link ColumnSelection#hasLegacyRules}
  */
 record SelectedChunk(
     ParquetColumn column,
@@ -27,7 +28,8 @@ record SelectedChunk(
     long uncompressedBytes,
     long firstRow,
     int valuesPerRow,
-    int batchColumn) {
+    int batchColumn,
+    boolean hasLegacyRules) {
   /** Returns the chunks of the stored columns of {@code selection}, in file order. */
   static List<SelectedChunk> selectChunks(
       OpenFile file,
@@ -53,7 +55,8 @@ record SelectedChunk(
                 metadata.getTotal_uncompressed_size(),
                 group.firstRow(),
                 endColumn - batchColumn,
-                batchColumn);
+                batchColumn,
+                selection.hasLegacyRules());
         chunk.checkValueCount(file, group.rowCount(), metadata.getNum_values());
         chunks.add(chunk);
       }

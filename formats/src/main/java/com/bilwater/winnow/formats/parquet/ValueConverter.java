@@ -32,8 +32,11 @@ final class ValueConverter {
   private final int scale;
   private final boolean skipsInvalidRows;
 
-  ValueConverter(ParquetColumn source, InputSchema schema, RecordBatch batch, int column) {
-    this.source = source;
+  /** From this magnitude on, distinct floating-point ids may have been rounded to one value. */
+  private final double floatIdLimit;
+
+  ValueConverter(SelectedChunk chunk, InputSchema schema, RecordBatch batch, int column) {
+    source = chunk.column();
     this.batch = batch;
     this.column = column;
     targetType = schema.columns().get(column).type();
@@ -45,6 +48,14 @@ final class ValueConverter {
     plainText = !source.isDecimal() && !source.isUuid();
     scale = source.getScale();
     skipsInvalidRows = schema.skipsInvalidRows();
+    floatIdLimit =
+        targetType == ColumnType.STRING && chunk.hasLegacyRules()
+            ? Double.POSITIVE_INFINITY
+            : switch (storedType) {
+              case DOUBLE -> 0x1p53;
+              case FLOAT -> 0x1p24;
+              default -> 0x1p11;
+            };
   }
 
   boolean skipsInvalidRows() {
@@ -96,13 +107,13 @@ final class ValueConverter {
   }
 
   private boolean storeId(long word, int row) {
+    if (floatingPoint && Math.abs(toDouble(word)) >= floatIdLimit) {
+      return false;
+    }
     if (targetType == ColumnType.INT64 && floatingPoint) {
       double value = toDouble(word);
       batch.getLongs(column)[row] = (long) value;
-      // From this magnitude on, distinct ids may have been rounded to one value.
-      return value == Math.rint(value)
-          && Math.abs(value)
-              < (storedType == Type.DOUBLE ? 0x1p53 : storedType == Type.FLOAT ? 0x1p24 : 0x1p11);
+      return value == Math.rint(value);
     }
     if (targetType == ColumnType.INT64 && scale == 0) {
       long value = toInteger(word);
@@ -168,11 +179,9 @@ final class ValueConverter {
   }
 
   private boolean storeText(String text, int row) {
-    // Equal numbers must give one string id, whatever the types of their columns.
+    // Equal numbers must give one id, whatever the types of their columns.
     String canonicalText =
-        targetType == ColumnType.STRING
-                && !source.isUuid()
-                && (scale > 0 || source.isFloatingPoint())
+        scale > 0 || floatingPoint
             ? new BigDecimal(text).stripTrailingZeros().toPlainString()
             : text;
     return textParser.storeValue(
@@ -181,6 +190,13 @@ final class ValueConverter {
 
   /** Explains why the value {@code text} was not stored. */
   String describeInvalidValue(String text) {
+    if (floatingPoint && targetType != ColumnType.FLOAT64) {
+      double magnitude = Math.abs(Double.parseDouble(text));
+      if (Double.isFinite(magnitude) && magnitude >= floatIdLimit) {
+        return "the floating-point id %s has a magnitude of at least %d, so distinct ids may have been rounded to it; export the ids as integers or strings"
+            .formatted(text, (long) floatIdLimit);
+      }
+    }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return "the value %s is not %s; %s%s"
         .formatted(

@@ -126,7 +126,7 @@ final class WindowReader implements RowGroupReader {
             split,
             idChunk,
             ColumnReader.Position.createStart(idChunk),
-            new ValueConverter(idChunk.column(), schema, batch, idChunk.batchColumn()),
+            new ValueConverter(idChunk, schema, batch, idChunk.batchColumn()),
             workspace.asSlice(0, idBytes))) {
       readWindows(
           chunks.stream().filter(chunk -> !chunk.equals(idChunk)).toList(),
@@ -224,7 +224,7 @@ final class WindowReader implements RowGroupReader {
     int stride = chunk.valuesPerRow();
     ValueConverter converter =
         new ValueConverter(
-            chunk.column(), VALUE_SCHEMA.withSkipping(schema.skipsInvalidRows()), decodedValues, 0);
+            chunk, VALUE_SCHEMA.withSkipping(schema.skipsInvalidRows()), decodedValues, 0);
     try (ColumnReader reader =
         new ColumnReader(split, chunk, window.position, converter, pageMemory)) {
       long valueCount = 0;
@@ -290,7 +290,7 @@ final class WindowReader implements RowGroupReader {
       if (invalidRow < endRow) {
         throw InputErrors.createMalformed(
             chunk.describeRow(file, firstRow + invalidRow - startRow),
-            new ValueConverter(chunk.column(), schema, batch, column)
+            new ValueConverter(chunk, schema, batch, column)
                 .describeInvalidValue(Double.toString(values[invalidRow])));
       }
     }

@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -29,6 +28,8 @@ public record ColumnSelection(
   /** The field index of a column whose value is in the path of the file. */
   public static final int NOT_STORED = -1;
 
+  static final int RULE_VERSION = 1;
+
   /**
    * What the selection assumes about the other rows and parts.
    *
@@ -36,15 +37,15 @@ public record ColumnSelection(
    * @param indexFields the fields that are row indexes, which a part may lack
    * @param columnsInferred whether the names chose the columns, so that a further name could too
    * @param idTypeInferred whether the first records chose the id type, which later ones must fit
-   * @param checksPartitionKeys whether all parts must have a column in the same location, the file
-   *     or its path; false in the layouts of releases before 3.0.0, so that their inputs reload
+   * @param ruleVersion the version of the rules for names and types; 0 in the layouts of releases
+   *     before 3.0.0
    */
   public record Evidence(
       List<String> fieldTypes,
       Set<Integer> indexFields,
       boolean columnsInferred,
       boolean idTypeInferred,
-      boolean checksPartitionKeys) {}
+      int ruleVersion) {}
 
   /** Selects stored fields of any type. */
   public ColumnSelection(InputSchema schema, List<Integer> fieldIndexes, List<String> fieldNames) {
@@ -53,11 +54,19 @@ public record ColumnSelection(
         fieldIndexes,
         fieldNames,
         Map.of(),
-        new Evidence(List.of(), Set.of(), false, false, true));
+        new Evidence(List.of(), Set.of(), false, false, RULE_VERSION));
   }
 
   public ColumnSelection withSchema(InputSchema newSchema) {
     return new ColumnSelection(newSchema, fieldIndexes, fieldNames, partitionKeys, evidence);
+  }
+
+  /**
+   * Returns whether a release before 3.0.0 accepted the input. A reload must then match columns and
+   * convert values as that release did, to reproduce the accepted digest.
+   */
+  public boolean hasLegacyRules() {
+    return evidence.ruleVersion() == 0;
   }
 
   public boolean isStored(int column) {
@@ -93,7 +102,7 @@ public record ColumnSelection(
           isStored(column)
               ? fields.get(part.fieldIndexes.get(column)).describeType()
               : expectedType;
-      if (!type.equals(expectedType)) {
+      if (!normalizeType(type).equals(normalizeType(expectedType))) {
         throw InputErrors.createMalformed(
             location,
             "column %s has %s, but in the first part it has %s; export all parts with the same types and units"
@@ -103,16 +112,21 @@ public record ColumnSelection(
     return part;
   }
 
+  private String normalizeType(String type) {
+    return hasLegacyRules() ? type.replace(SourceField.UUID_TYPE, SourceField.STRING_TYPE) : type;
+  }
+
   /** As {@link #matchPart}, but without regard to the types of {@code fields}. */
   public ColumnSelection matchNames(List<SourceField> fields) throws ColumnMismatchException {
     List<String> names = fields.stream().map(SourceField::name).toList();
-    List<String> expectedKeys = foldNames(fieldNames);
-    List<String> keys = foldNames(names);
+    NameKeys nameKeys = new NameKeys(hasLegacyRules() ? List.of() : List.of(fieldNames, names));
+    List<String> expectedKeys = nameKeys.listKeys(fieldNames);
+    List<String> keys = nameKeys.listKeys(names);
     if (keys.equals(expectedKeys)) {
       return this;
     }
     for (String key : partitionKeys.values()) {
-      if (evidence.checksPartitionKeys() && keys.contains(key.toLowerCase(Locale.ROOT))) {
+      if (!hasLegacyRules() && names.stream().anyMatch(key::equalsIgnoreCase)) {
         throw createMismatch(
             names,
             "the first part has %s only as a partition directory, so store that column in all parts or in none"
@@ -144,10 +158,6 @@ public record ColumnSelection(
       }
     }
     return new ColumnSelection(schema, List.copyOf(indexes), names, partitionKeys, evidence);
-  }
-
-  private static List<String> foldNames(List<String> names) {
-    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
   }
 
   private static Map<String, Integer> indexUniqueKeys(List<String> keys) {

@@ -174,7 +174,7 @@ final class FieldTable {
                 .collect(Collectors.toUnmodifiableSet()),
             request.getRequestedColumns().isEmpty(),
             request.isGraph() && request.options().idType() == null,
-            true));
+            ColumnSelection.RULE_VERSION));
   }
 
   /** Refuses a list in a role that needs one value. */

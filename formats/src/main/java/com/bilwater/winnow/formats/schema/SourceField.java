@@ -9,12 +9,22 @@ import java.util.regex.Pattern;
  *
  * @param name the column's name, or empty if it has none
  * @param unit the unit that the stored type declares, such as {@code ns}, or empty
+ * @param uuid whether the values are UUIDs, which are read as their text instead of their bytes
  * @param index whether the file marks the column as a row index instead of data
  * @param valueCount the length of a list of numbers; 1 for any other column
  * @param example describes the value of the first record, or the stored type, for error messages
  */
 public record SourceField(
-    String name, Kind kind, String unit, boolean index, int valueCount, Supplier<String> example) {
+    String name,
+    Kind kind,
+    String unit,
+    boolean uuid,
+    boolean index,
+    int valueCount,
+    Supplier<String> example) {
+  static final String STRING_TYPE = "strings";
+  static final String UUID_TYPE = "UUIDs";
+
   private static final Pattern DIGITS = Pattern.compile("[+-]?[0-9]+");
   private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_[0-9]+__");
 
@@ -49,7 +59,7 @@ public record SourceField(
 
   /** Creates a column of single values without a unit. */
   public SourceField(String name, Kind kind, boolean index, Supplier<String> example) {
-    this(name, kind, "", index, 1, example);
+    this(name, kind, "", false, index, 1, example);
   }
 
   /** Returns whether {@code value} is text that does not stand for a number or a missing one. */
@@ -75,8 +85,9 @@ public record SourceField(
 
   /** Describes the type. The parts of an input must agree in this description. */
   String describeType() {
+    String textType = uuid ? UUID_TYPE : STRING_TYPE;
     return (valueCount == 1 ? "" : "lists of " + valueCount + " ")
-        + (kind == Kind.TEXT ? "strings" : "numbers")
+        + (kind == Kind.TEXT ? textType : "numbers")
         + (unit.isEmpty() ? "" : " in the unit " + unit);
   }
 }

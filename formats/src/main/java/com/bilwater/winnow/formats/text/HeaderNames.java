@@ -2,12 +2,12 @@ package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.formats.schema.ColumnRole;
+import com.bilwater.winnow.formats.schema.NameKeys;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -56,27 +56,24 @@ final class HeaderNames {
 
   /** Refuses a comment that has the column names in another order, or other known names. */
   void checkComment(String comment) {
-    List<String> names =
-        foldNames(HeaderDetector.splitComment(comment, layout.dialect(), fieldNames.size()));
+    List<String> names = HeaderDetector.splitComment(comment, layout.dialect(), fieldNames.size());
     if (names.size() != fieldNames.size() || names.stream().anyMatch(NumberParser::isNumber)) {
       return;
     }
     List<List<String>> headers =
-        (layout.headerStyle() == TextLayout.HeaderStyle.NONE
-                ? layout.commentNames()
-                : List.of(fieldNames))
-            .stream().map(HeaderNames::foldNames).toList();
-    if (!headers.contains(names)
-        && (headers.stream().map(Set::copyOf).anyMatch(Set.copyOf(names)::equals)
+        layout.headerStyle() == TextLayout.HeaderStyle.NONE
+            ? layout.commentNames()
+            : List.of(fieldNames);
+    NameKeys nameKeys = new NameKeys(headers);
+    List<List<String>> headerKeys = headers.stream().map(nameKeys::listKeys).toList();
+    List<String> keys = nameKeys.listKeys(names);
+    if (!headerKeys.contains(keys)
+        && (headerKeys.stream().map(Set::copyOf).anyMatch(Set.copyOf(keys)::equals)
             || (!layout.hasHeaderRow() && ColumnRole.containsKnownPair(names)))) {
       throw new LineException(
           ErrorCode.INPUT_AMBIGUOUS,
           "the comment %s may be a header that differs from the start of the input; remove it if the column order is the same, or give each part a header row without a comment marker"
               .formatted(InputErrors.quoteText(comment)));
     }
-  }
-
-  private static List<String> foldNames(List<String> names) {
-    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
   }
 }
