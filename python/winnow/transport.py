@@ -28,6 +28,10 @@ class TransientError(Exception):
     """A failure after which the request may be repeated."""
 
 
+class TokenRejectedError(TransientError):
+    """Status 401. It may be retried, because the node's own credentials may be outdated."""
+
+
 class RetrySchedule:
     """Starts with a short timeout, to escape a paused node, and doubles it, to tolerate a slow one."""
 
@@ -35,11 +39,20 @@ class RetrySchedule:
         self.timeout = INITIAL_TIMEOUT_SECONDS
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
+        self._last_reply: TransientError | None = None
+
+    def require_accepted_token(self) -> None:
+        """Raises UNAUTHENTICATED if the last node that replied rejected the token."""
+        if isinstance(self._last_reply, TokenRejectedError):
+            raise WinnowError("UNAUTHENTICATED", str(self._last_reply))
 
     def await_retry(self, error: TransientError) -> None:
+        if not isinstance(error.__cause__, NETWORK_ERRORS):
+            self._last_reply = error
         if self._deadline is None:
             self._deadline = time.monotonic() + self._retry_timeout
         elif time.monotonic() >= self._deadline:
+            self.require_accepted_token()
             message = f"Requests failed for {self._retry_timeout} s; last error: {error}"
             raise WinnowError("CLUSTER_UNAVAILABLE", message) from error
         if isinstance(error.__cause__, TimeoutError):
@@ -61,14 +74,23 @@ def read_body(response: http.client.HTTPResponse, byte_count: int | None = None)
 class CredentialFile:
     """Is read on each use, so that a running client follows a rotation."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, single_line: bool = False) -> None:
         self._path = path
-        self._text = path.read_text().strip()
+        self._single_line = single_line
+        self._text = self._read_file()
+
+    def _read_file(self) -> str:
+        text = self._path.read_text(errors="replace").strip()
+        # http.client would quote an invalid header value in its exception.
+        if self._single_line and not (text.isascii() and text.isprintable()):
+            message = f"Credential file {self._path} must have one line of printable ASCII characters"
+            raise WinnowError("INVALID_PARAMETER", message)
+        return text
 
     def read_text(self) -> str:
-        """Returns the last content while the file is missing or empty, as during a copy."""
-        with suppress(OSError):
-            self._text = self._path.read_text().strip() or self._text
+        """Returns the last content while the file is missing, empty or invalid, as during a copy."""
+        with suppress(OSError, WinnowError):
+            self._text = self._read_file() or self._text
         return self._text
 
 
@@ -88,7 +110,8 @@ class Transport:
         self.retry_timeout = retry_timeout
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
-        self._token_file = CredentialFile(credentials_directory / "client.token")
+        self._token_file = CredentialFile(credentials_directory / "client.token", single_line=True)
+        self._token_accepted = False
         self._authority_file: CredentialFile | None = None
         if urlsplit(urls[0]).scheme == "https":
             self._authority_file = CredentialFile(credentials_directory / "ca.pem")
@@ -103,11 +126,15 @@ class Transport:
     ) -> T:
         schedule = RetrySchedule(self.retry_timeout)
         index = self._url_index
+        attempt_count = 0
         while True:
+            attempt_count += 1
             try:
                 return self.send_request(method, self._urls[index] + path, body, reader, schedule.timeout)
             except TransientError as error:
                 schedule.await_retry(error)
+                if not self._token_accepted and attempt_count >= len(self._urls):
+                    schedule.require_accepted_token()
                 self._url_index = index = (index + 1) % len(self._urls)
 
     def send_request(
@@ -129,6 +156,8 @@ class Transport:
                     response = connection.getresponse()
                 except NETWORK_ERRORS as error:
                     raise TransientError(f"{url}: {error!r}") from error
+                if response.status != http.client.UNAUTHORIZED:
+                    self._token_accepted = True
                 if response.status != http.client.TEMPORARY_REDIRECT:
                     _check_status(url, response)
                     return reader(response)
@@ -161,6 +190,8 @@ def _check_status(url: str, response: http.client.HTTPResponse) -> None:
         code, message = reason["code"], reason["message"]
     except (ValueError, KeyError, TypeError):
         code, message = "INTERNAL_ERROR", f"HTTP status {response.status} from {url}"
+    if response.status == http.client.UNAUTHORIZED:
+        raise TokenRejectedError(message)
     if response.status // 100 == 4 and response.status not in (408, 429):
         raise WinnowError(code, message)
     raise TransientError(message)

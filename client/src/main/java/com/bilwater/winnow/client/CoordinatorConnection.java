@@ -37,7 +37,10 @@ final class CoordinatorConnection {
   private static final int TEMPORARY_REDIRECT = 307;
   private static final int MAX_REDIRECTS = 4;
 
-  /** Applies until a coordinator has responded, so that a wrong address is reported quickly. */
+  /**
+   * Applies until a coordinator has accepted the token, so that a wrong address is reported
+   * quickly.
+   */
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(8);
 
   /** Outlasts a restart of the whole cluster. */
@@ -94,7 +97,7 @@ final class CoordinatorConnection {
     RetrySchedule schedule = new RetrySchedule();
     URI coordinatorUrl = preferredUrl;
     int index = coordinatorUrls.indexOf(coordinatorUrl);
-    while (true) {
+    for (int attemptCount = 1; ; attemptCount++) {
       try {
         return followRedirects(
             URI.create(coordinatorUrl + request.path()),
@@ -106,6 +109,9 @@ final class CoordinatorConnection {
             e,
             getRetryTimeout(),
             request.method() + " " + request.path() + " on " + coordinatorUrls);
+        if (!contacted && attemptCount >= coordinatorUrls.size()) {
+          schedule.requireAcceptedToken();
+        }
         index = (index + 1) % coordinatorUrls.size();
         coordinatorUrl = coordinatorUrls.get(index);
       }
@@ -124,7 +130,9 @@ final class CoordinatorConnection {
           connection.getResponseCode() == TEMPORARY_REDIRECT
               ? connection.getHeaderField("Location")
               : null;
-      contacted = true;
+      if (connection.getResponseCode() != HttpURLConnection.HTTP_UNAUTHORIZED) {
+        contacted = true;
+      }
       if (location != null) {
         connection.getInputStream().close();
         url = url.resolve(location);

@@ -76,6 +76,9 @@ public final class HttpTransport {
       return connection.getInputStream();
     }
     Reason reason = readReason(connection);
+    if (statusCode == HttpURLConnection.HTTP_UNAUTHORIZED) {
+      throw new TokenRejectedException(reason.message());
+    }
     if (statusCode / 100 == 4 && statusCode != 408 && statusCode != 429) {
       throw new WinnowException(reason);
     }
@@ -86,8 +89,7 @@ public final class HttpTransport {
     int statusCode = connection.getResponseCode();
     Reason fallback =
         new Reason(
-            statusCode == 401 ? ErrorCode.UNAUTHENTICATED : ErrorCode.INTERNAL_ERROR,
-            "HTTP status " + statusCode + " from " + connection.getURL());
+            ErrorCode.INTERNAL_ERROR, "HTTP status " + statusCode + " from " + connection.getURL());
     try (InputStream body = connection.getErrorStream()) {
       if (body == null) {
         return fallback;

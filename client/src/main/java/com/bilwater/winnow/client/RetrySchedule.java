@@ -8,6 +8,7 @@ import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The delays and timeouts of one operation's attempts.
@@ -22,7 +23,7 @@ final class RetrySchedule {
 
   private long firstFailureNanos;
   private int failureCount;
-  private String lastReply = "";
+  private @Nullable IOException lastReply;
   private int timeoutMillis = INITIAL_TIMEOUT_MILLIS;
 
   int getTimeoutMillis() {
@@ -38,11 +39,12 @@ final class RetrySchedule {
             || failure instanceof SocketTimeoutException
             || failure instanceof UnknownHostException;
     if (!unreachable) {
-      lastReply = String.valueOf(failure.getMessage());
+      lastReply = failure;
     }
     if (failureCount == 0) {
       firstFailureNanos = System.nanoTime();
     } else if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
+      requireAcceptedToken();
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
           "%s failed for %d s; last error: %s%s"
@@ -50,13 +52,22 @@ final class RetrySchedule {
                   operation,
                   retryTimeout.toSeconds(),
                   describeFailure(failure),
-                  unreachable && !lastReply.isEmpty() ? "; last reply: " + lastReply : ""),
+                  unreachable && lastReply != null
+                      ? "; last reply: " + lastReply.getMessage()
+                      : ""),
           failure);
     }
     if (failure instanceof SocketTimeoutException) {
       timeoutMillis = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
     }
     Thread.sleep(Math.min(5L * failureCount++, MAX_DELAY_MILLIS));
+  }
+
+  /** Throws {@code UNAUTHENTICATED} if the last node that replied rejected the token. */
+  void requireAcceptedToken() {
+    if (lastReply instanceof TokenRejectedException rejection) {
+      throw rejection.createRefusal();
+    }
   }
 
   private static String describeFailure(IOException failure) {
