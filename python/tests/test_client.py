@@ -127,6 +127,29 @@ class ClientTest(unittest.TestCase):
         Client(url, self.directory).submit_job("msf", input_file)
         self.assertIn(b"target", self.request_bodies)
 
+    def test_uploads_no_chunk_of_another_version(self) -> None:
+        input_file = self.directory / "input.csv"
+        input_file.write_bytes(RESULT)
+        chunk = {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))}
+        chunk["file"] = {"location": str(input_file), "size_bytes": len(RESULT), "version": "old"}
+        url = self.start_server(
+            (200, encode_job("LOADING", progress={"upload_required": True})),
+            (200, json.dumps({"chunks": [chunk]}).encode()),
+            (200, encode_job("LOADING")),
+            (200, encode_job("REFUSED")),
+        )
+        with self.assertRaisesRegex(WinnowError, "INPUT_CHANGED"):
+            Client(url, self.directory).submit_job("msf", input_file)
+        self.assertNotIn(b"target", self.request_bodies)
+        self.assertEqual(json.loads(self.request_bodies[-1])["upload"]["failure"]["code"], "INPUT_CHANGED")
+
+    def test_reports_a_dangling_link_instead_of_dropping_its_offer(self) -> None:
+        export = self.directory / "export"
+        export.mkdir()
+        (export / "part.csv").symlink_to("absent.csv")
+        with self.assertRaisesRegex(WinnowError, "INPUT_UNREADABLE"):
+            Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", export)
+
     def test_uploads_other_chunks_after_one_fails(self) -> None:
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)

@@ -152,22 +152,41 @@ class Client:
 
     def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
         request = dict(members, request_id=request_id or str(uuid.uuid4()))
-        upload = local_input.find_upload()
+        try:
+            upload = local_input.find_upload()
+        except WinnowError:
+            # A repetition needs no input once its job has left LOADING.
+            jobs = self.list_jobs(request_id) if request_id else []
+            if not any(job.document["request_id"] == request_id and job.state != "LOADING" for job in jobs):
+                raise
+            upload = None
         job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer if upload else None))
         request_id = self._request_ids_by_job_id[job.id] = job.document["request_id"]
         while job.is_waiting_for_input:
             job = self._poll_job(job.id, request_id, "accepted", POLL_SECONDS)
+            if not job.is_waiting_for_input:
+                break
+            previous_offer = upload.offer if upload else None
             try:
-                upload = local_input.find_upload() if job.is_waiting_for_input else None
-            except WinnowError:
-                self.cancel_job(job.id)
-                raise
-            if upload:
+                upload = local_input.find_upload()
+            except WinnowError as error:
+                return self._report_failure(job, request, {"files": []}, error)
+            if upload and (upload.offer["files"] or upload.offer != previous_offer):
                 # A repetition with files ends the wait.
                 job = self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
-        return self._await_acceptance(job, upload)
+        return self._await_acceptance(job, request, upload)
 
-    def _await_acceptance(self, job: Job, upload: Upload | None) -> Job:
+    def _report_failure(self, job: Job, request: dict[str, object], offer: Mapping[str, object], error: WinnowError) -> Job:
+        """Refuses a LOADING job and raises error. Returns a job whose upload another client has finished."""
+        job = self._poll_job(job.id, job.document["request_id"], "accepted", 0)
+        if job.state == "LOADING":
+            failure = {"code": error.code, "message": str(error).removeprefix(f"{error.code}: ")}
+            job = self._request_job("POST", "/v1/jobs", dict(request, upload=dict(offer, failure=failure)))
+        if job.state in ("LOADING", "REFUSED"):
+            raise error
+        return job
+
+    def _await_acceptance(self, job: Job, request: dict[str, object], upload: Upload | None) -> Job:
         schedule = RetrySchedule(self._transport.retry_timeout)
         while job.state == "LOADING":
             if upload and (job.document["progress"] or {}).get("upload_required"):
@@ -180,6 +199,10 @@ class Client:
                         schedule = RetrySchedule(self._transport.retry_timeout)
                     except TransientError as error:
                         schedule.await_retry(error)
+                    except WinnowError as error:
+                        if error.code not in ("INPUT_CHANGED", "INPUT_UNREADABLE"):
+                            raise
+                        return self._report_failure(job, request, upload.offer, error)
             job = self._poll_job(job.id, job.document["request_id"], "accepted", POLL_SECONDS)
         return job
 

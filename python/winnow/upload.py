@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import string
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -46,12 +47,19 @@ class Upload:
 
     def _send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
         location = chunk["location"]
-        if location not in self._files:
-            raise WinnowError("INPUT_CHANGED", f"The cluster requested {location}, which is not an input file")
-        with open(location, "rb") as file:
-            file.seek(chunk["offset"])
-            data = file.read(chunk["length"])
-        if _describe_file(Path(location)) != self._files[location]:
+        if location not in self._files or chunk.get("file") not in (None, self._files[location]):
+            raise WinnowError(
+                "INPUT_CHANGED",
+                f"The cluster requested {location}, but the input has no file of that name, size and version",
+            )
+        try:
+            with open(location, "rb") as file:
+                file.seek(chunk["offset"])
+                data = file.read(chunk["length"])
+            description = _describe_file(Path(location))
+        except OSError as error:
+            raise WinnowError("INPUT_UNREADABLE", f"Cannot read input file {location}: {error}") from error
+        if description != self._files[location]:
             raise WinnowError("INPUT_CHANGED", f"Input file {location} changed during the upload")
         try:
             transport.send_request("PUT", chunk["url"], data, read_body, timeout)
@@ -69,17 +77,43 @@ class LocalInput:
     marker_required: bool
 
     def find_upload(self) -> Upload | None:
-        """Returns None if the client cannot read the input, or must still wait for its _SUCCESS."""
+        """Returns None if there is nothing to offer. Until a required _SUCCESS exists, only side files are offered."""
         try:
-            if not self.location.startswith("/") or (self.marker_required and not has_marker(self.location)):
-                return None
-            paths = list_parts(self.location)
-            side_paths = list_parts(self.side_location) if self.side_location and "://" not in self.side_location else []
-            offered = paths and len(paths + side_paths) <= MAX_OFFERED_FILES
-            return Upload(paths, side_paths) if offered and all(map(Path.is_file, paths + side_paths)) else None
-        except OSError:
-            # The workers may see the input; otherwise the driver refuses the job with the reason.
-            return None
+            paths = _list_visible_parts(self.location) if self._is_ready() else []
+            if paths and not self._is_ready():
+                paths = []
+            try:
+                side_paths = _list_visible_parts(self.side_location or "")
+            except WinnowError as error:
+                if paths or not self.marker_required or error.code != "INPUT_INCOMPLETE":
+                    raise
+                side_paths = []
+            if len(paths + side_paths) > MAX_OFFERED_FILES:
+                # Only the workers can read so many files.
+                paths = []
+            return Upload(paths, side_paths) if paths or side_paths else None
+        except OSError as error:
+            # Without an offer, the workers would read whatever they have at that path.
+            raise WinnowError("INPUT_UNREADABLE", f"Cannot list input {self.location}: {error}") from error
+
+    def _is_ready(self) -> bool:
+        return not self.marker_required or (_is_visible(self.location) and has_marker(self.location))
+
+
+def _is_visible(location: str) -> bool:
+    """Returns False for a URL, and for a path in a directory that this user may not list."""
+    if not location.startswith("/"):
+        return False
+    nearest = next(path for path in (Path(location), *Path(location).parents) if os.path.exists(path))
+    return not nearest.is_dir() or os.access(nearest, os.R_OK | os.X_OK)
+
+
+def _list_visible_parts(location: str) -> list[Path]:
+    paths = list_parts(location) if _is_visible(location) else []
+    for path in paths:
+        if not path.is_file():
+            raise WinnowError("INPUT_UNREADABLE", f"Input {path} is not a regular file")
+    return paths
 
 
 def resolve_location(location: object, base_directory: Path) -> str:

@@ -56,10 +56,12 @@ final class ChunkUploader {
         while (!pending.isEmpty() && running.size() < CONCURRENT_UPLOADS) {
           UploadChunk chunk = pending.removeFirst();
           InputFile file = offeredFiles.get(chunk.location());
-          if (file == null) {
+          if (file == null || (chunk.file() != null && !file.equals(chunk.file()))) {
             throw new WinnowException(
                 ErrorCode.INPUT_CHANGED,
-                "The cluster requested " + chunk.location() + ", which is not a file of the input");
+                "The cluster requested "
+                    + chunk.location()
+                    + ", but the input has no file of that name, size and version");
           }
           running.add(new Upload(chunk, file, timeoutMillis));
           Thread.ofPlatform().daemon().start(running.getLast().task);

@@ -1,12 +1,13 @@
 package com.bilwater.winnow.client;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
-import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,39 +28,98 @@ final class OfferLister {
   }
 
   /**
-   * Returns the offer, or null if there is nothing to offer. Until a required marker exists, a
-   * forced offer has no files, which keeps the job waiting for this client.
-   *
-   * @throws WinnowException if repeated calls have found the marker but no valid input
+   * Returns the offer, or null if there is nothing to offer. Until a required marker exists, it has
+   * only side files, and if it is forced, it keeps the job waiting for this client.
    */
   @Nullable UploadOffer findOffer() {
-    if (spec.input().contains("://")) {
-      return null;
-    }
-    if (spec.waitForInputSeconds() != null && !hasMarker()) {
-      return forced ? new UploadOffer(List.of(), List.of(), true) : null;
-    }
+    boolean waiting = spec.waitForInputSeconds() != null;
     try {
-      return new UploadOffer(
-          LocalInputFiles.listFiles(spec.input()),
-          spec.sideInput() == null ? List.of() : LocalInputFiles.listFiles(spec.sideInput()),
-          forced);
+      List<InputFile> files = waiting ? listMarkedFiles() : listFiles(spec.input());
+      List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
+      return files.isEmpty() && sideFiles.isEmpty() && !(forced && isLocal(spec.input()))
+          ? null
+          : new UploadOffer(files, sideFiles, forced);
     } catch (WinnowException failure) {
-      // The workers may see the input; otherwise the driver refuses the job with the reason.
-      if (firstFailureNanos == null) {
-        firstFailureNanos = System.nanoTime();
-      } else if (System.nanoTime() - firstFailureNanos > WORKER_TIMEOUT.toNanos()) {
-        throw failure;
-      }
-      return null;
+      // Without an offer, the workers would read whatever they have at that path.
+      return UploadOffer.EMPTY.withFailure(failure.getReason());
     }
   }
 
-  private boolean hasMarker() {
+  private List<InputFile> listMarkedFiles() {
+    if (!hasMarker(0)) {
+      return List.of();
+    }
+    List<InputFile> files;
     try {
-      return Files.exists(SuccessMarker.resolvePath(Path.of(spec.input())));
-    } catch (InvalidPathException _) {
+      files = listFiles(spec.input());
+    } catch (WinnowException failure) {
+      if (hasMarker(Long.MAX_VALUE)) {
+        throw failure;
+      }
+      return List.of();
+    }
+    if (files.isEmpty()) {
+      if (firstFailureNanos == null) {
+        firstFailureNanos = System.nanoTime();
+      } else if (System.nanoTime() - firstFailureNanos > WORKER_TIMEOUT.toNanos()) {
+        files = LocalInputFiles.listFiles(spec.input());
+      }
+    }
+    return hasMarker(Long.MAX_VALUE) ? files : List.of();
+  }
+
+  /** While the job waits for its main input, the side input may not have been written either. */
+  private List<InputFile> listSideFiles(boolean waiting) {
+    try {
+      return spec.sideInput() == null ? List.of() : listFiles(spec.sideInput());
+    } catch (WinnowException failure) {
+      if (waiting
+          && (failure.getCode() == ErrorCode.INPUT_NOT_FOUND
+              || failure.getCode() == ErrorCode.INPUT_INCOMPLETE)) {
+        return List.of();
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns no files for a location that only the workers can see. */
+  private List<InputFile> listFiles(String location) {
+    try {
+      return isLocal(location) ? LocalInputFiles.listFiles(location) : List.of();
+    } catch (WinnowException failure) {
+      boolean invisible =
+          failure.getCode() == ErrorCode.INPUT_NOT_FOUND
+              || (failure.getCause() instanceof AccessDeniedException
+                  && isDenied(Path.of(location).toAbsolutePath()));
+      if (forced || !invisible) {
+        throw failure;
+      }
+      return List.of();
+    }
+  }
+
+  /** Returns whether this user may not list the nearest visible directory of {@code path}. */
+  private static boolean isDenied(Path path) {
+    Path parent = path.getParent();
+    return (parent != null && !Files.exists(path))
+        ? isDenied(parent)
+        : !(Files.isReadable(path) && Files.isExecutable(path));
+  }
+
+  private static boolean isLocal(String location) {
+    return !location.contains("://");
+  }
+
+  /** A failure to compare the marker with the parts is left to the listing. */
+  private boolean hasMarker(long maxEntryCount) {
+    if (!isLocal(spec.input())) {
       return false;
+    }
+    try {
+      LocalInputFiles.requireMarker(spec.input(), maxEntryCount, _ -> {});
+      return true;
+    } catch (WinnowException failure) {
+      return maxEntryCount > 0 && failure.getCode() != ErrorCode.INPUT_NOT_READY;
     }
   }
 }

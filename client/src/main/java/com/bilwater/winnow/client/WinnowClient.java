@@ -113,14 +113,14 @@ public final class WinnowClient {
     listener.accept(status);
     RetrySchedule schedule = new RetrySchedule();
     while (status.state() == JobState.LOADING) {
+      if (offer != null && offer.failure() != null) {
+        // The job is loading another listing, or the coordinator is of release 2.0.0.
+        throw new WinnowException(offer.failure());
+      }
       if (status.isWaitingForInput()) {
-        try {
-          offer = offers.findOffer();
-        } catch (WinnowException e) {
-          listener.accept(cancelJob(status.id()));
-          throw e;
-        }
-        if (offer != null && !offer.files().isEmpty()) {
+        UploadOffer previousOffer = offer;
+        offer = offers.findOffer();
+        if (offer != null && (!offer.files().isEmpty() || !offer.equals(previousOffer))) {
           sendSubmission(new SubmitRequest(requestId, spec, offer));
         }
       }
@@ -132,6 +132,15 @@ public final class WinnowClient {
         } catch (IOException e) {
           schedule.awaitRetry(
               e, coordinators.getRetryTimeout(), "The upload of job " + status.id());
+        } catch (WinnowException e) {
+          if (e.getCode() != ErrorCode.INPUT_CHANGED && e.getCode() != ErrorCode.INPUT_UNREADABLE) {
+            throw e;
+          }
+          // Another client may have finished the upload. The catalog refuses only a LOADING job.
+          offer = offer.withFailure(e.getReason());
+          if (getJob(status.id()).state() == JobState.LOADING) {
+            sendSubmission(new SubmitRequest(requestId, spec, offer));
+          }
         }
       }
       status = pollJob(status.id(), requestId, "accepted", POLL_MILLIS);
@@ -240,6 +249,12 @@ public final class WinnowClient {
         new Request("POST", "/v1/cluster/recover"), RecoveryOutcome.class);
   }
 
+  /** States that every worker has registered since a restore or recovery. */
+  public void confirmWorkers() throws InterruptedException {
+    coordinators.sendRequest(
+        new Request("POST", "/v1/cluster/confirm-workers"), InputStream::readAllBytes);
+  }
+
   /** Throws unless a downloaded file is intact. */
   @FunctionalInterface
   public interface FileVerifier {
@@ -329,7 +344,7 @@ public final class WinnowClient {
     return status;
   }
 
-  /** Returns whether a chunk was uploaded. Cancels the job if its input has become invalid. */
+  /** Returns whether a chunk was uploaded. */
   private boolean uploadListedChunks(String jobId, UploadOffer offer, int timeoutMillis)
       throws IOException, InterruptedException {
     List<UploadChunk> chunks =
@@ -340,12 +355,7 @@ public final class WinnowClient {
       Thread.sleep(UPLOAD_POLL_MILLIS);
       return false;
     }
-    try {
-      uploader.uploadChunks(chunks, offer, timeoutMillis);
-      return true;
-    } catch (WinnowException e) {
-      cancelJob(jobId);
-      throw e;
-    }
+    uploader.uploadChunks(chunks, offer, timeoutMillis);
+    return true;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
@@ -54,6 +55,7 @@ class WinnowClientTest {
 
   @TempDir Path directory;
   private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> requestPaths = new CopyOnWriteArrayList<>();
   private final List<String> requestBodies = new CopyOnWriteArrayList<>();
 
   /** Like a paused node, it completes connections and never reads from them. */
@@ -175,8 +177,8 @@ class WinnowClientTest {
     Path input = Files.writeString(directory.resolve("input.csv"), "1,2");
     for (Path requested :
         List.of(Files.writeString(directory.resolve("other.csv"), "3,4"), input)) {
-      URI coordinator =
-          startUploadCoordinator(new UploadChunk(requested.toString(), 0, 3, pausedUrl + "/"));
+      UploadChunk chunk = new UploadChunk(requested.toString(), 0, 3, pausedUrl + "/");
+      URI coordinator = startUploadCoordinator(chunk, chunk);
       Consumer<JobStatus> modifyInput =
           _ -> assertThat(requested.toFile().setLastModified(0)).isTrue();
       assertThatThrownBy(
@@ -186,6 +188,23 @@ class WinnowClientTest {
           .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_CHANGED)
           .hasMessageContaining(requested.toString());
     }
+  }
+
+  @Test
+  void uploadsNoChunkOfAnotherVersionAndCancelsNoAcceptedJob() throws Exception {
+    String location = Files.writeString(directory.resolve("input.csv"), "1,2").toString();
+    URI worker = startServer(exchange -> sendResponse(exchange, 200, ""));
+    URI coordinator =
+        startUploadCoordinator(
+            new UploadChunk(location, 0, 3, worker + "/", new InputFile(location, 3, "old")));
+
+    JobStatus job =
+        createClient(Duration.ofMinutes(1), coordinator)
+            .submitJob("night", createSpec(), true, _ -> {});
+
+    assertThat(job.state().isTerminal()).isTrue();
+    assertThat(requestBodies).doesNotContain("1,2");
+    assertThat(requestPaths).contains("/v1/jobs/7/uploads").doesNotContain("/v1/jobs/7/cancel");
   }
 
   /** Lists one chunk at a time, then reports success. */
@@ -222,6 +241,7 @@ class WinnowClientTest {
 
   private void sendResponse(HttpExchange exchange, int statusCode, String body) throws IOException {
     try (exchange) {
+      requestPaths.add(exchange.getRequestURI().getPath());
       requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
       exchange.sendResponseHeaders(statusCode, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));

@@ -116,6 +116,17 @@ public final class ClusterCommand {
   }
 
   @Command(
+      name = "confirm-workers",
+      description =
+          "Allow worker:// inputs after a restore or recovery, once every worker is listed.")
+  void confirmWorkers(@Mixin ConnectionOptions connection)
+      throws IOException, InterruptedException {
+    connection.createClient().confirmWorkers();
+    System.out.println(
+        "worker:// inputs are read from the workers that 'winnow cluster status' lists");
+  }
+
+  @Command(
       name = "drain",
       description = "Move work and blocks off workers, and wait until they can be stopped.")
   int drainWorkers(

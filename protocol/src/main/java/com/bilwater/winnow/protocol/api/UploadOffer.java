@@ -1,17 +1,30 @@
 package com.bilwater.winnow.protocol.api;
 
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that the client sees. The driver asks for them unless the workers see the same names,
  * sizes and versions.
  *
  * @param forced whether to upload even then
+ * @param failure why the client cannot provide its files; it refuses a job that is new, waits for
+ *     its input, or is LOADING these files
  */
-public record UploadOffer(List<InputFile> files, List<InputFile> sideFiles, boolean forced) {
+public record UploadOffer(
+    List<InputFile> files, List<InputFile> sideFiles, boolean forced, @Nullable Reason failure) {
   public static final UploadOffer EMPTY = new UploadOffer(List.of(), List.of(), false);
+
+  public UploadOffer(List<InputFile> files, List<InputFile> sideFiles, boolean forced) {
+    this(files, sideFiles, forced, null);
+  }
+
+  public UploadOffer withFailure(Reason newFailure) {
+    return new UploadOffer(files, sideFiles, forced, newFailure);
+  }
 
   public long getListingBytes() {
     return InputPattern.getListingBytes(files) + InputPattern.getListingBytes(sideFiles);

@@ -9,9 +9,13 @@ import java.util.Set;
  * @param unprovenWorkerIds the skipped workers that may hold further parts
  * @param skippedWorkerIds all workers whose parts were not listed, or whose copies were not
  *     compared
+ * @param removalsReported whether the catalog names the removed workers; false before release 3.0.0
  */
 public record ListingDigest(
-    String sha256, Set<String> unprovenWorkerIds, Set<String> skippedWorkerIds) {
+    String sha256,
+    Set<String> unprovenWorkerIds,
+    Set<String> skippedWorkerIds,
+    boolean removalsReported) {
   private static final int MAX_NAMED_WORKERS = 8;
 
   /** Returns the message of the job event that records the skipped workers. */

@@ -91,6 +91,24 @@ class CatalogRecoveryTest {
   }
 
   @Test
+  void refusesWorkerPartsAfterARestoreUntilTheWorkersAreConfirmed() throws Exception {
+    Path backup = directory.resolve("backup");
+    String body = "{\"job\": {\"type\": \"test\", \"input\": \"worker:///parts\"}}";
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      cluster.downloadBackup(backup);
+      cluster.stopNodes();
+      FileUtils.deleteFully(cluster.getDataDirectory(0));
+      cluster.startNode(0, SETTINGS, backup);
+
+      assertThat(cluster.callApi("POST", "/v1/jobs", body, JobStatus.class).reason().message())
+          .contains("confirm-workers");
+      cluster.callApi("POST", "/v1/cluster/confirm-workers", "", 204);
+      assertThat(cluster.callApi("POST", "/v1/jobs", body, JobStatus.class).state())
+          .isEqualTo(JobState.LOADING);
+    }
+  }
+
+  @Test
   void refusesABackupThatIsDamagedForeignOrWouldReplaceALog() throws Exception {
     Path backup = directory.resolve("backup");
     Path foreignBackup = directory.resolve("foreign-backup");

@@ -90,6 +90,7 @@ public final class CoordinatorApi {
     addLeaderRoute("POST", "/v1/cluster/settings", cluster::updateSettings);
 
     RecoveryRoutes recovery = new RecoveryRoutes(service, log, credentials.getClusterId());
+    addLeaderRoute("POST", "/v1/cluster/confirm-workers", recovery::confirmWorkers);
     addLeaderRoute("GET", "/v1/cluster/backup", guardAgainstLoss(recovery::sendBackup));
     endpoint.addRoute(
         "POST",

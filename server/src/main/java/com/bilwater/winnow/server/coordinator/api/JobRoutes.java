@@ -2,9 +2,11 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.BatchList;
 import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.JobEventList;
@@ -34,6 +36,7 @@ import java.util.stream.IntStream;
 
 /** The requests that create, inspect and end jobs. Every answer is linearizable. */
 final class JobRoutes {
+  private static final int MAX_SUBMISSION_ATTEMPTS = 3;
   private static final long MAX_WAIT_MILLIS = 60_000;
   private static final Duration DRIVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -62,19 +65,28 @@ final class JobRoutes {
 
   void submitJob(HttpCall call) throws IOException {
     SubmitRequest request = JsonBodies.readBody(call, Submission.class).toRequest(entryParser);
-    service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
-    JsonBodies.sendValue(
-        call,
-        service.callLeader(
-            leader -> {
-              JobEntry job = leader.getCatalog().findJobByRequestId(request.requestId());
-              if (job == null) {
-                throw new WinnowException(
-                    ErrorCode.JOB_NOT_FOUND,
-                    "The job of request id '%s' was just deleted".formatted(request.requestId()));
-              }
-              return leader.getJobStatus(job);
-            }));
+    // Logged options have passed through the codec, which replaces unpaired surrogates.
+    JobSpec spec =
+        RecordCodec.decode(JobSpec.class, RecordCodec.encode(JobSpec.class, request.job()));
+    for (int attempt = 0; attempt < MAX_SUBMISSION_ATTEMPTS; attempt++) {
+      service.commitChange((leader, onApplied) -> leader.submitJob(request, onApplied));
+      // Later log entries may have deleted the job, and given its request id to another.
+      Optional<JobStatus> status =
+          service.callLeader(
+              leader ->
+                  leader
+                      .getCatalog()
+                      .findSubmittedJob(request.requestId(), spec)
+                      .map(leader::getJobStatus));
+      if (status.isPresent()) {
+        JsonBodies.sendValue(call, status.get());
+        return;
+      }
+    }
+    throw new WinnowException(
+        ErrorCode.CLUSTER_UNAVAILABLE,
+        "The job of request id '%s' was deleted during its submission; retry"
+            .formatted(request.requestId()));
   }
 
   void listJobs(HttpCall call) throws IOException {

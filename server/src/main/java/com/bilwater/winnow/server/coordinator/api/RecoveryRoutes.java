@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.api;
 
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
@@ -36,6 +37,11 @@ final class RecoveryRoutes {
       JsonBodies.sendValue(call, new RecoveryOutcome(true));
     }
     return accepted;
+  }
+
+  void confirmWorkers(HttpCall call) throws IOException {
+    service.commitRecord(new CatalogRecord.ConfirmWorkers());
+    call.sendText(204, "");
   }
 
   void acceptLostJobs(HttpCall call) throws IOException {

@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.coordinator.api;
 
 import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
@@ -26,6 +28,8 @@ record Submission(
     @Nullable JsonElement manifestEntry,
     @Nullable String baseDirectory,
     @Nullable UploadOffer upload) {
+  private static final int MAX_FAILURE_LENGTH = 1000;
+
   /** Validates the members and gives the absent ones their defaults. */
   SubmitRequest toRequest(ManifestEntryParser entryParser) {
     return new SubmitRequest(
@@ -34,7 +38,10 @@ record Submission(
         upload == null
             ? null
             : new UploadOffer(
-                completeFiles(upload.files()), completeFiles(upload.sideFiles()), upload.forced()));
+                completeFiles(upload.files()),
+                completeFiles(upload.sideFiles()),
+                upload.forced(),
+                checkFailure(upload.failure())));
   }
 
   private JobSpec resolveJob(ManifestEntryParser entryParser) {
@@ -50,6 +57,22 @@ record Submission(
         directory,
         "an absolute path");
     return entryParser.parseEntry(manifestEntry, Path.of(directory));
+  }
+
+  private static @Nullable Reason checkFailure(@Nullable Reason failure) {
+    if (failure == null) {
+      return null;
+    }
+    requireValid(
+        (String.valueOf(failure.code()).startsWith("INPUT_")
+                || failure.code() == ErrorCode.INVALID_PARAMETER)
+            && failure.message() != null,
+        "upload.failure.code",
+        String.valueOf(failure.code()),
+        "INVALID_PARAMETER or a code that starts with INPUT_, with a message");
+    String message = failure.message();
+    return new Reason(
+        failure.code(), message.substring(0, Math.min(message.length(), MAX_FAILURE_LENGTH)));
   }
 
   private static List<InputFile> completeFiles(@Nullable List<InputFile> files) {

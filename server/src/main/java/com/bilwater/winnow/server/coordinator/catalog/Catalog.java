@@ -3,11 +3,13 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.BlockSlice;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -45,7 +48,8 @@ public final class Catalog {
       int jobCount,
       @Nullable ReplicatedSettings settings,
       @Nullable CatalogLineage lineage,
-      @Nullable CatalogHistory history) {}
+      @Nullable CatalogHistory history,
+      boolean workersUnconfirmed) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -58,6 +62,12 @@ public final class Catalog {
   private @Nullable ReplicatedSettings settings;
   private @Nullable CatalogLineage lineage;
   private CatalogHistory history = CatalogHistory.LEGACY;
+
+  /**
+   * Whether a recovery may have forgotten workers, so that no listing of their parts is complete.
+   */
+  private boolean workersUnconfirmed;
+
   private long lastJobId;
   private long clusterMillis;
 
@@ -83,6 +93,7 @@ public final class Catalog {
         LOG.info("The cluster's settings are now {}", settings.formatOptions());
       }
       case CatalogRecord.ResumeCatalog resumption -> resumeCatalog(resumption, time);
+      case CatalogRecord.ConfirmWorkers _ -> workersUnconfirmed = false;
       case CatalogRecord.AdvanceClock _ -> {}
       case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations);
       case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
@@ -106,7 +117,15 @@ public final class Catalog {
         if (!jobs.containsKey(jobId)) {
           throw new WinnowException(ErrorCode.STALE_EPOCH, "Job " + jobId + " was deleted");
         }
-        updateJob(jobId, job -> JobTransitions.applyDriverRequest(job, request, time));
+        updateJob(
+            jobId,
+            job ->
+                InputTransitions.retainSideOffer(
+                    job, JobTransitions.applyDriverRequest(job, request, time)));
+        if (request instanceof CatalogMessage.RecordListing listing) {
+          updateJob(
+              jobId, job -> InputTransitions.reportRemovedWorkers(job, listing, workers, time));
+        }
       }
       case CatalogRecord.MarkJobRunning(long jobId) ->
           updateJob(jobId, JobTransitions::markRunning);
@@ -139,6 +158,8 @@ public final class Catalog {
   private void resumeCatalog(CatalogRecord.ResumeCatalog resumption, LogTime time) {
     long originMillis = lineage == null ? time.wallMillis() - lastJobId : lineage.originMillis();
     CatalogHistory.Update update = resumption.history();
+    workersUnconfirmed |=
+        update != null && resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY;
     if (update != null && lineage == null && lastJobId > 0) {
       originMillis = CatalogLineage.UNKNOWN_ORIGIN_MILLIS;
     }
@@ -198,6 +219,10 @@ public final class Catalog {
       JobEntry job = JobTransitions.createJob(++lastJobId, submit, maxInputFraction, time);
       putJob(job);
       job.events().forEach(event -> logEvent(job, event));
+      Reason refusal = InputTransitions.findRefusal(submit.request(), workersUnconfirmed);
+      if (refusal != null) {
+        updateJob(job.id(), created -> JobTransitions.endJob(created, refusal, time));
+      }
     } else if (!existing.submission().spec().equals(submit.request().job())) {
       throw new WinnowException(
           ErrorCode.REQUEST_ID_CONFLICT,
@@ -205,7 +230,11 @@ public final class Catalog {
               .formatted(submit.request().requestId(), existing.id()));
     } else {
       updateJob(
-          existing.id(), job -> JobTransitions.applyOffer(job, submit.request().upload(), time));
+          existing.id(),
+          job ->
+              submit.offerChecked()
+                  ? InputTransitions.applyOffer(job, submit.request().upload(), time)
+                  : JobTransitions.applyOffer(job, submit.request().upload(), time));
     }
   }
 
@@ -360,6 +389,12 @@ public final class Catalog {
     return jobId == null ? null : jobs.get(jobId);
   }
 
+  /** Returns the job of {@code requestId} if it has the options {@code spec}. */
+  public Optional<JobEntry> findSubmittedJob(String requestId, JobSpec spec) {
+    return Optional.ofNullable(findJobByRequestId(requestId))
+        .filter(job -> job.submission().spec().equals(spec));
+  }
+
   /** Returns a view of the jobs in submission order. */
   public Collection<JobEntry> getJobs() {
     return Collections.unmodifiableCollection(jobs.values());
@@ -414,7 +449,8 @@ public final class Catalog {
         jobs.size(),
         settings,
         lineage,
-        history);
+        history,
+        workersUnconfirmed);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -422,6 +458,7 @@ public final class Catalog {
     maxInputFraction = header.maxInputFraction();
     settings = header.settings();
     lineage = header.lineage();
+    workersUnconfirmed = header.workersUnconfirmed();
     setHistory(Objects.requireNonNullElse(header.history(), CatalogHistory.LEGACY));
     lastJobId = header.lastJobId();
     clusterMillis = header.clusterMillis();

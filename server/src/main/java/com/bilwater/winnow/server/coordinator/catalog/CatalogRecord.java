@@ -66,13 +66,26 @@ public sealed interface CatalogRecord {
    *
    * @param refusal set if the job is refused before loading
    * @param driverHost the host of the first driver, if one is available; this saves a log entry
+   * @param offerChecked whether the offer can refuse a LOADING job; false before release 3.0.0
    */
   record SubmitJob(
       SubmitRequest request,
       int algorithmVersion,
       @Nullable Reason refusal,
-      @Nullable WorkerProcess driverHost)
-      implements CatalogRecord {}
+      @Nullable WorkerProcess driverHost,
+      boolean offerChecked)
+      implements CatalogRecord {
+    public SubmitJob(
+        SubmitRequest request,
+        int algorithmVersion,
+        @Nullable Reason refusal,
+        @Nullable WorkerProcess driverHost) {
+      this(request, algorithmVersion, refusal, driverHost, true);
+    }
+  }
+
+  /** Records an operator's statement that every worker has registered since the last recovery. */
+  record ConfirmWorkers() implements CatalogRecord {}
 
   /** Ends a job's wait for its input, whose marker {@code observer} has found. */
   record ReleaseJob(long jobId, String observer) implements CatalogRecord {}

@@ -108,7 +108,7 @@ final class InputMonitor {
 
   private static boolean isUploadForced(JobEntry job) {
     UploadOffer offer = job.execution().upload();
-    return offer != null && offer.forced();
+    return offer != null && offer.forced() && !job.submission().spec().input().contains("://");
   }
 
   private void checkInput(JobEntry job) {

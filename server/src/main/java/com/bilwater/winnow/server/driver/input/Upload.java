@@ -40,13 +40,13 @@ public final class Upload {
   private static final int MAX_FAILED_LISTINGS = 2;
 
   private static final class Chunk {
-    final String location;
+    final InputFile file;
     final long offset;
     final long length;
     @Nullable Block block;
 
-    Chunk(String location, long offset, long length) {
-      this.location = location;
+    Chunk(InputFile file, long offset, long length) {
+      this.file = file;
       this.offset = offset;
       this.length = length;
     }
@@ -104,8 +104,7 @@ public final class Upload {
     for (InputFile file : files) {
       List<Chunk> fileChunks = new ArrayList<>();
       for (long offset = 0; offset < file.sizeBytes(); offset += chunkBytes) {
-        fileChunks.add(
-            new Chunk(file.location(), offset, Math.min(chunkBytes, file.sizeBytes() - offset)));
+        fileChunks.add(new Chunk(file, offset, Math.min(chunkBytes, file.sizeBytes() - offset)));
       }
       chunks.addAll(fileChunks);
       chunksByLocation.put(file.location(), fileChunks);
@@ -191,7 +190,8 @@ public final class Upload {
         if (fromClient && missing.isEmpty()) {
           listedWorkers.add(chunk.block.getFirstWorker());
         }
-        missing.add(new UploadChunk(chunk.location, chunk.offset, chunk.length, url));
+        missing.add(
+            new UploadChunk(chunk.file.location(), chunk.offset, chunk.length, url, chunk.file));
       }
     }
     unplaceable =

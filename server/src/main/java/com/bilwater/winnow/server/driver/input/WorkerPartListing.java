@@ -223,11 +223,12 @@ final class WorkerPartListing {
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  /** Loading waits for the entry only if it carries the event that names skipped workers. */
+  /** Loading waits for the entry, whose events name the skipped and the removed workers. */
   private void logDigest() {
-    ListingDigest digest = new ListingDigest(table.getSha256(), unprovenWorkerIds, getSkippedIds());
+    ListingDigest digest =
+        new ListingDigest(table.getSha256(), unprovenWorkerIds, getSkippedIds(), true);
     if (purpose != ListingPurpose.RELOAD && !digest.equals(loggedDigest)) {
-      logPending = !skippedWorkers.isEmpty();
+      logPending = true;
       context.commitEntry(
           new CatalogMessage.RecordListing(context.lease, location, digest),
           () -> logPending = false);

@@ -1,0 +1,69 @@
+package com.bilwater.winnow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.JobSpecBuilder;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OfferListerTest {
+  @TempDir Path directory;
+
+  @Test
+  void offersEachLocalInputBesideARemoteOne() throws IOException {
+    String path = Files.writeString(directory.resolve("a.csv"), "1,2\n").toString();
+
+    assertThat(findOffer(JobSpec.builder("kmeans", path).sideInput("s3://bucket/a"), true).files())
+        .hasSize(1);
+    assertThat(
+            findOffer(JobSpec.builder("kmeans", "worker:///a").sideInput(path), false).sideFiles())
+        .hasSize(1);
+  }
+
+  @Test
+  void offersTheSideInputBeforeTheMarkerExists() throws IOException {
+    String path = Files.writeString(directory.resolve("a.csv"), "1,2\n").toString();
+
+    UploadOffer offer =
+        findOffer(
+            JobSpec.builder("kmeans", path).sideInput(path).waitForInput(Duration.ofHours(1)),
+            false);
+
+    assertThat(offer.files()).isEmpty();
+    assertThat(offer.sideFiles()).hasSize(1);
+  }
+
+  @Test
+  void offersNoFilesBesideAStaleMarker() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "1,2\n");
+    Path marker = Files.createFile(directory.resolve("_SUCCESS"));
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory.toString()).waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, false).files()).hasSize(1);
+
+    Files.setLastModifiedTime(marker, FileTime.fromMillis(0));
+    assertThat(findOffer(job, false)).isNull();
+  }
+
+  @Test
+  void leavesOnlyAnAbsentInputToTheWorkers() throws IOException {
+    JobSpecBuilder job = JobSpec.builder("msf", directory.toString());
+    assertThat(findOffer(job, false)).isNull();
+    assertThat(findOffer(job, true).failure().code()).isEqualTo(ErrorCode.INPUT_NOT_FOUND);
+
+    Files.createDirectory(directory.resolve("_temporary"));
+    assertThat(findOffer(job, false).failure().code()).isEqualTo(ErrorCode.INPUT_INCOMPLETE);
+  }
+
+  private static UploadOffer findOffer(JobSpecBuilder job, boolean forced) {
+    return new OfferLister(job.build(), forced).findOffer();
+  }
+}

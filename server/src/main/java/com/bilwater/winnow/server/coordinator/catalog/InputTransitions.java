@@ -1,0 +1,110 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ListingDigest;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The transitions that keep a LOADING job on one listing of its input. */
+final class InputTransitions {
+  private InputTransitions() {}
+
+  /** Returns why a new job cannot get a complete listing, or null. */
+  static @Nullable Reason findRefusal(SubmitRequest request, boolean workersUnconfirmed) {
+    if (workersUnconfirmed
+        && Stream.of(request.job().input(), request.job().sideInput())
+            .anyMatch(location -> location != null && location.startsWith(WorkerPartMode.SCHEME))) {
+      return new Reason(
+          ErrorCode.INPUT_INCOMPLETE,
+          "The catalog was restored or recovered, so it may lack workers that hold parts of this"
+              + " input. When 'winnow cluster status' lists every worker, run 'winnow cluster"
+              + " confirm-workers' and submit the job again");
+    }
+    return request.upload() == null ? null : request.upload().failure();
+  }
+
+  /**
+   * Applies a client's offer, which may differ from the stored one. An accepted job is unaffected.
+   */
+  static JobEntry applyOffer(JobEntry job, @Nullable UploadOffer offer, LogTime time) {
+    if (offer == null || job.getState() != JobState.LOADING) {
+      return job;
+    }
+    UploadOffer stored = job.execution().upload();
+    boolean changed =
+        stored != null
+            && (hasChanged(stored.files(), offer.files())
+                || hasChanged(stored.sideFiles(), offer.sideFiles()));
+    if (offer.failure() != null) {
+      // Once a job has its listing, only a client with that listing can report its failure.
+      boolean sameListing = stored != null && offer.getListingBytes() > 0 && !changed;
+      return job.isWaitingForInput() || sameListing
+          ? JobTransitions.endJob(job, offer.failure(), time)
+          : job;
+    }
+    if (job.isWaitingForInput()) {
+      return offer.files().isEmpty()
+          ? job.withInput(null, offer)
+          : JobTransitions.applyOffer(job, offer, time);
+    }
+    if (changed) {
+      return JobTransitions.endJob(
+          job,
+          new Reason(
+              ErrorCode.INPUT_CHANGED,
+              "The input changed during loading: a repeated submission has files of other names,"
+                  + " sizes or versions. Submit the job with a new request id, or use 'batch"
+                  + " --retry-failed'"),
+          time);
+    }
+    return job;
+  }
+
+  private static boolean hasChanged(List<InputFile> stored, List<InputFile> offered) {
+    return !stored.isEmpty()
+        && !offered.isEmpty()
+        && !Set.copyOf(stored).equals(Set.copyOf(offered));
+  }
+
+  /** Keeps the offer of a side input when a driver returns the job to its wait for input. */
+  static JobEntry retainSideOffer(JobEntry previous, JobEntry job) {
+    UploadOffer offer = previous.execution().upload();
+    return job.isWaitingForInput()
+            && offer != null
+            && offer.files().isEmpty()
+            && !offer.sideFiles().isEmpty()
+        ? job.withInput(null, offer)
+        : job;
+  }
+
+  /** Names the removed workers, whose parts a listing lacks although its driver never knew them. */
+  static JobEntry reportRemovedWorkers(
+      JobEntry job, CatalogMessage.RecordListing listing, WorkerTable workers, LogTime time) {
+    Set<String> workerIds =
+        workers.getEntries().stream()
+            .filter(worker -> worker.mode() == WorkerEntry.Mode.REMOVED)
+            .map(WorkerEntry::getId)
+            .filter(workerId -> !listing.digest().skippedWorkerIds().contains(workerId))
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (workerIds.isEmpty() || !listing.digest().removalsReported()) {
+      return job;
+    }
+    String message =
+        new ListingDigest(listing.digest().sha256(), Set.of(), workerIds, true)
+            .describeSkippedWorkers(listing.location());
+    return job.events().stream().anyMatch(event -> event.message().equals(message))
+        ? job
+        : job.withEvent(time, "WORKERS_SKIPPED", message);
+  }
+}
