@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -70,16 +71,26 @@ public final class LocalInputStore implements InputStore {
 
   /** Neither the outcome nor the refusal depends on which paths exist outside the roots. */
   private Path resolveAllowedPath(Path path) {
-    List<Path> realRoots =
-        roots.stream().map(root -> resolveLinks(root, _ -> true).orElse(root)).toList();
     // Whether DIRECTORY/.. can be opened shows whether DIRECTORY exists.
     Predicate<Path> known =
         directory ->
-            realRoots.stream()
-                .anyMatch(root -> directory.startsWith(root) || root.startsWith(directory));
+            matchesRoot(path, root -> directory.startsWith(root) || root.startsWith(directory));
     return resolveLinks(path, known)
-        .filter(realPath -> realRoots.stream().anyMatch(realPath::startsWith))
+        .filter(
+            realPath ->
+                roots.stream().anyMatch(realPath::startsWith)
+                    || matchesRoot(path, realPath::startsWith))
         .orElseThrow(() -> InputErrors.createNotAllowed(path.toString(), roots));
+  }
+
+  /**
+   * Tests the resolved roots. It starts with those that {@code path} names and resolves no more
+   * than necessary, because another root may be a hung mount.
+   */
+  private boolean matchesRoot(Path path, Predicate<Path> predicate) {
+    return roots.stream()
+        .sorted(Comparator.comparing(root -> !path.startsWith(root)))
+        .anyMatch(root -> predicate.test(resolveLinks(root, _ -> true).orElse(root)));
   }
 
   /**

@@ -5,18 +5,21 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Answers the leader's repeated checks. A hung mount occupies one thread per job. */
+/** Answers the leader's repeated checks. Each job has one check at a time. */
 final class MarkerChecker {
   /** Keeps a check short. The driver's listing compares the marker with every part. */
   private static final int MAX_CHECKED_ENTRIES = 1000;
 
   private final InputStore inputs;
+  private final InputCallExecutor calls;
   private final Set<Long> pendingJobIds = ConcurrentHashMap.newKeySet();
 
-  MarkerChecker(InputStore inputs) {
+  MarkerChecker(InputStore inputs, InputCallExecutor calls) {
+    this.calls = calls;
     this.inputs = inputs;
   }
 
@@ -25,8 +28,12 @@ final class MarkerChecker {
       return new Message.Unreachable(true);
     }
     try {
-      requireCurrentMarker(request.location());
-      return new Message.Ack();
+      return calls.runCall(
+          request.location(),
+          () -> {
+            requireCurrentMarker(request.location());
+            return new Message.Ack();
+          });
     } finally {
       pendingJobIds.remove(request.jobId());
     }

@@ -6,10 +6,11 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import java.util.List;
 
 /** Lists a few input parts on this worker's disk, without a task. */
-record PartLister(InputStore inputs) {
+record PartLister(InputStore inputs, InputCallExecutor calls) {
   /** Bounds the heap of the lists that a driver receives at once. */
   private static final int MAX_FILE_COUNT = 64;
 
@@ -17,8 +18,11 @@ record PartLister(InputStore inputs) {
 
     try {
       List<InputFile> files =
-          inputs.listFiles(
-              request.path(), InputPattern.SMALL_LISTING_BYTES, request.markerRequired());
+          calls.runCall(
+              request.path(),
+              () ->
+                  inputs.listFiles(
+                      request.path(), InputPattern.SMALL_LISTING_BYTES, request.markerRequired()));
       if (files.size() > MAX_FILE_COUNT) {
         throw new WinnowException(
             ErrorCode.INPUT_LIMIT_EXCEEDED,

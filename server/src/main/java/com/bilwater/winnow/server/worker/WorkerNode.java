@@ -38,6 +38,7 @@ import com.bilwater.winnow.server.worker.membership.CatalogIdFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
+import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import com.bilwater.winnow.server.worker.task.RemotePartSource;
 import com.bilwater.winnow.server.worker.task.TaskService;
 import com.bilwater.winnow.server.worker.task.WorkExecutor;
@@ -139,13 +140,15 @@ public final class WorkerNode implements AutoCloseable {
     InputStore inputs =
         new InputStores(
             configuration.inputRoots(), credentials.listFiles(), configuration.environment());
-    partLister = new PartLister(inputs);
-    markerChecker = new MarkerChecker(inputs);
+    InputCallExecutor inputCalls = resources.add(new InputCallExecutor(coreCount));
+    partLister = new PartLister(inputs, inputCalls);
+    markerChecker = new MarkerChecker(inputs, inputCalls);
     WorkExecutor executor =
         new WorkExecutor(
             algorithms,
             storage,
             inputs,
+            inputCalls,
             new S3OutputStore(configuration.outputRoots(), configuration.environment()),
             client,
             budget);
@@ -329,7 +332,8 @@ public final class WorkerNode implements AutoCloseable {
         case TaskMessage.GetActivity(JobLease lease) -> Reply.of(storage.describeActivity(lease));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
-        case TaskMessage.ReadPart read -> RemotePartSource.readPart(partLister.inputs(), read);
+        case TaskMessage.ReadPart read ->
+            RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);
         case DispatchMessage _, DriverMessage.Request _ ->
             Reply.of(dispatch.handleRequest(request, inner -> startRequest(inner, body)));
         case Message.Forward forward -> health.forwardRequest(forward, body);

@@ -50,6 +50,9 @@ final class SimulatedInput {
   /** The workers that see no file, as with a missing mount. */
   final Set<String> blindAddresses = new HashSet<>();
 
+  /** The workers whose input calls time out. */
+  final Set<String> hungAddresses = new HashSet<>();
+
   private final int rowBytes;
   private final Map<String, Part> parts = new LinkedHashMap<>();
 
@@ -134,6 +137,9 @@ final class SimulatedInput {
   }
 
   private boolean isVisible(Part part, String address) {
+    if (hungAddresses.contains(address)) {
+      throw new WinnowException(ErrorCode.INPUT_UNRESPONSIVE, "The mount does not respond");
+    }
     return !(accepted && afterAcceptance == AfterAcceptance.DELETE)
         && !blindAddresses.contains(address)
         && (location == Location.SHARED

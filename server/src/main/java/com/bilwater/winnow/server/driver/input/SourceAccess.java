@@ -33,6 +33,7 @@ final class SourceAccess {
     return code == ErrorCode.INPUT_NOT_FOUND
         || code == ErrorCode.INPUT_NOT_READY
         || code == ErrorCode.INPUT_NOT_ALLOWED
+        || code == ErrorCode.INPUT_UNRESPONSIVE
         || code == ErrorCode.INPUT_UNREADABLE;
   }
 

@@ -15,6 +15,7 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -205,6 +206,9 @@ public final class SourceLocator {
         sha256 = workerListing.getSha256();
       }
       return parts;
+    }
+    if (!clientFiles.isEmpty() && stage.tasks.stream().anyMatch(Task::isInputUnresponsive)) {
+      return startUpload();
     }
     if (!stage.checkFinished()) {
       return null;

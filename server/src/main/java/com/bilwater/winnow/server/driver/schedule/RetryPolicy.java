@@ -15,8 +15,9 @@ final class RetryPolicy {
   /** Delays the next attempt of {@code task}, or sets its failure once the budget is used up. */
   static void recordFailure(
       Task task, WorkerState worker, Reason reason, long now, long waitTimeoutMillis) {
-    if (reason.code() == ErrorCode.INPUT_THROTTLED
-        || reason.code() == ErrorCode.OUTPUT_UNWRITABLE) {
+    int weight = getFailureWeight(reason.code());
+    task.inputTimeout = reason.code() == ErrorCode.INPUT_UNRESPONSIVE ? reason : null;
+    if (weight == 0) {
       task.firstThrottledMillis = Math.min(task.firstThrottledMillis, now);
       task.failureWeight +=
           now - task.firstThrottledMillis >= waitTimeoutMillis ? FAILURE_BUDGET : 0;
@@ -25,7 +26,6 @@ final class RetryPolicy {
     if (task.tryOtherWorker(worker, reason.code())) {
       return;
     }
-    int weight = getFailureWeight(reason.code());
     task.failureWeight += weight;
     task.nextLaunchMillis = now + getBackoffMillis(task.getFailedWorkers().size());
     if (task.failureWeight >= FAILURE_BUDGET) {
@@ -55,7 +55,7 @@ final class RetryPolicy {
           DRIVER_FAILED ->
           1;
       // Retried until the wait timeout.
-      case INPUT_THROTTLED, OUTPUT_UNWRITABLE -> 0;
+      case INPUT_THROTTLED, INPUT_UNRESPONSIVE, OUTPUT_UNWRITABLE -> 0;
       case TASK_FAILED, INCOMPATIBLE_VERSION -> FAILURE_BUDGET / 10;
       case INTERNAL_ERROR, INPUT_UNREADABLE -> FAILURE_BUDGET / 4;
       default -> FAILURE_BUDGET;

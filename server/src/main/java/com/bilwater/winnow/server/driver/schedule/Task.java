@@ -51,6 +51,10 @@ public abstract class Task {
 
   @Nullable TaskOutput output;
   @Nullable Reason failure;
+
+  /** The last failure, if the input did not respond and no attempt has made progress since. */
+  @Nullable Reason inputTimeout;
+
   long firstThrottledMillis = Long.MAX_VALUE;
   int localityGroup;
 
@@ -148,6 +152,11 @@ public abstract class Task {
 
   public final boolean isFinished() {
     return output != null;
+  }
+
+  /** Returns whether the task is retried because its input does not respond. */
+  public final boolean isInputUnresponsive() {
+    return inputTimeout != null;
   }
 
   public final @Nullable Reason getFailure() {

@@ -212,6 +212,16 @@ public final class TaskScheduler {
       return;
     }
     TaskAttempt current = attempts.findResponsiveAttempt(task);
+    if (task.inputTimeout != null
+        && (current == null
+            ? now < task.nextLaunchMillis
+            : current.state == AttemptStatus.State.RUNNING)) {
+      context.reportWait(
+          ErrorCode.INPUT_UNRESPONSIVE,
+          "its input on %s: %s"
+              .formatted(
+                  task.getFailedWorkers().getLast().getInfo().id(), task.inputTimeout.message()));
+    }
     if (now < task.nextLaunchMillis) {
       return;
     }
@@ -317,6 +327,9 @@ public final class TaskScheduler {
     long now = context.getTimeMillis();
     if (attempt.state != AttemptStatus.State.RUNNING || status.progress() != attempt.progress) {
       attempt.progressMillis = now;
+      if (attempt.state == AttemptStatus.State.RUNNING && !attempt.cancelled) {
+        attempt.task.inputTimeout = null;
+      }
     }
     // A late reply to a start does not show that the attempt has been queued for long.
     attempt.statusMillis =
@@ -356,6 +369,7 @@ public final class TaskScheduler {
         attempt.worker,
         runMillis,
         context.getTimeMillis() - attempt.launchMillis - runMillis);
+    task.inputTimeout = null;
     task.output = task.acceptOutput(output);
     for (List<Block> stream : task.getStreams().values()) {
       stream.forEach(block -> block.limitReplicas(1));

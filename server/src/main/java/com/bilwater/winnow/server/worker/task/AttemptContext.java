@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** One attempt while it is queued or running: its request, its progress and its cancellation. */
 public final class AttemptContext {
@@ -16,11 +17,14 @@ public final class AttemptContext {
   private final JobLease lease;
   private final String driverAddress;
   private final Attempt attempt;
+  private final BooleanSupplier otherJobQueued;
   private final AtomicLong progress = new AtomicLong();
   private volatile boolean cancelled;
   private volatile List<ReplicaFailure> replicaFailures = List.of();
 
-  AttemptContext(JobLease lease, String driverAddress, Attempt attempt) {
+  AttemptContext(
+      JobLease lease, String driverAddress, Attempt attempt, BooleanSupplier otherJobQueued) {
+    this.otherJobQueued = otherJobQueued;
     this.lease = lease;
     this.driverAddress = driverAddress;
     this.attempt = attempt;
@@ -53,6 +57,11 @@ public final class AttemptContext {
 
   boolean isCancelled() {
     return cancelled;
+  }
+
+  /** Returns whether an attempt of another job waits for a core or for memory. */
+  boolean isOtherJobQueued() {
+    return otherJobQueued.getAsBoolean();
   }
 
   long getProgress() {

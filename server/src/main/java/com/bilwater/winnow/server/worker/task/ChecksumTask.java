@@ -5,8 +5,8 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.ByteSourceOpener;
 import com.bilwater.winnow.formats.source.InputErrors;
-import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.SourceInputStream;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.zip.CRC32C;
 
 /** Checksums byte ranges of this worker's copies of input parts. */
-record ChecksumTask(AttemptContext context, InputStore store, MemoryReservation memory) {
+record ChecksumTask(AttemptContext context, ByteSourceOpener opener, MemoryReservation memory) {
   /** Small enough that the checksum reads what the system call left in the L2 cache. */
   static final int BUFFER_BYTES = 256 << 10;
 
@@ -28,7 +28,7 @@ record ChecksumTask(AttemptContext context, InputStore store, MemoryReservation 
   private long checksumSplit(TaskWork.SourceSplit split, MemorySegment buffer) {
     InputFile file = split.source().file();
     CRC32C checksum = new CRC32C();
-    try (ByteSource source = store.openFile(file)) {
+    try (ByteSource source = opener.openFile(file)) {
       SourceInputStream input = new SourceInputStream(file, source, split.start(), split.end());
       try {
         while (input.getRemainingBytes() > 0) {

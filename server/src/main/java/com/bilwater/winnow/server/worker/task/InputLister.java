@@ -8,7 +8,9 @@ import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs one worker's listing tasks, and bounds the heap that they take together. The drivers of all
@@ -19,27 +21,32 @@ final class InputLister {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final InputStore store;
+  private final InputCallExecutor calls;
   private final Duration stallTimeout;
   private final Semaphore permits;
 
-  InputLister(InputStore store, long heapBytes) {
-    this(store, heapBytes, STALL_TIMEOUT);
+  InputLister(InputStore store, InputCallExecutor calls, long heapBytes) {
+    this(store, calls, heapBytes, STALL_TIMEOUT);
   }
 
   /** Creates a lister for which a listing hangs once it uses no CPU for {@code stallTimeout}. */
-  InputLister(InputStore store, long heapBytes, Duration stallTimeout) {
+  InputLister(InputStore store, InputCallExecutor calls, long heapBytes, Duration stallTimeout) {
+    this.calls = calls;
     this.stallTimeout = stallTimeout;
     this.store = store;
     permits = new Semaphore(InputPattern.getMaxConcurrentListings(heapBytes), true);
   }
 
-  /** Returns an encoded {@link FileListing}. An interrupt ends the wait for a permit. */
-  byte[] listInput(TaskWork.ListInput work) {
+  /**
+   * Returns an encoded {@link FileListing}. An interrupt ends the wait for a permit. See {@link
+   * InputCallExecutor} for {@code urgent}.
+   */
+  byte[] listInput(TaskWork.ListInput work, BooleanSupplier urgent) {
 
     long smallBytes = Math.min(work.maxListingBytes(), InputPattern.SMALL_LISTING_BYTES);
     try {
       // Without a permit, so that a store that hangs does not block the listings of other stores.
-      return encodeListing(work, smallBytes);
+      return calls.runCall(work.location(), urgent, () -> encodeListing(work, smallBytes), null);
     } catch (WinnowException failure) {
       if (failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED
           || smallBytes == work.maxListingBytes()) {
@@ -52,8 +59,18 @@ final class InputLister {
       Thread.currentThread().interrupt();
       throw new WinnowException(AttemptContext.CANCELLATION);
     }
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    var _ = release.thenRun(permits::release);
+    try {
+      return calls.runCall(work.location(), urgent, () -> encodeLargeListing(work, release), null);
+    } finally {
+      release.complete(true);
+    }
+  }
+
+  private byte[] encodeLargeListing(TaskWork.ListInput work, CompletableFuture<Boolean> release) {
     ThreadStateProbe probe = new ThreadStateProbe();
-    Thread watchdog = Thread.startVirtualThread(() -> releasePermitOnStall(probe));
+    Thread watchdog = Thread.startVirtualThread(() -> releasePermitOnStall(probe, release));
     try {
       return encodeListing(work, work.maxListingBytes());
     } finally {
@@ -62,7 +79,7 @@ final class InputLister {
   }
 
   /** Releases a permit when the probed thread has stalled, or when this one is interrupted. */
-  private void releasePermitOnStall(ThreadStateProbe probe) {
+  private void releasePermitOnStall(ThreadStateProbe probe, CompletableFuture<Boolean> release) {
     try (probe) {
       long ticks;
       do {
@@ -72,7 +89,7 @@ final class InputLister {
     } catch (InterruptedException _) {
       // The listing has ended.
     } finally {
-      permits.release();
+      release.complete(true);
     }
   }
 

@@ -12,7 +12,7 @@ import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.InputSampler;
 import com.bilwater.winnow.formats.source.ByteSource;
-import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.ByteSourceOpener;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InputTask {
   private final AttemptContext context;
-  private final InputStore store;
+  private final ByteSourceOpener opener;
   private final RpcClient<Message> client;
   private final ReadSession session;
   private final MemoryReservation memory;
@@ -47,13 +47,13 @@ final class InputTask {
 
   InputTask(
       AttemptContext context,
-      InputStore store,
+      ByteSourceOpener opener,
       RpcClient<Message> client,
       ReadSession session,
       MemoryReservation memory) {
     this.client = client;
     this.context = context;
-    this.store = store;
+    this.opener = opener;
     this.session = session;
     this.memory = memory;
     reader = new InputReader(this::openFile, memory);
@@ -180,7 +180,7 @@ final class InputTask {
     }
     List<TaskWork.StoredChunk> chunks = source.chunks();
     if (chunks == null) {
-      return store.openFile(file);
+      return opener.openFile(file);
     }
     if (uploadBuffer == null) {
       uploadBuffer = memory.allocateBytes("upload buffer", UploadedFileSource.BUFFER_BYTES);

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,11 +63,15 @@ public final class RemotePartSource implements ByteSource {
    * Answers on a holder. Bytes are sent only after the file is found to have its listed version. A
    * failure after the first buffer ends the connection, and the repeated request names its cause.
    */
-  public static Reply<Message> readPart(InputStore store, TaskMessage.ReadPart request) {
+  public static Reply<Message> readPart(
+      InputStore store, InputCallExecutor calls, TaskMessage.ReadPart request) {
     InputFile file = request.file();
     byte[] bytes = new byte[BUFFER_BYTES];
     long endByte = request.position() + request.byteCount();
-    ByteBuffer firstBytes = readRange(store, file, request.position(), endByte, bytes);
+    LongFunction<ByteBuffer> readBuffer =
+        start ->
+            calls.runCall(file.location(), () -> readRange(store, file, start, endByte, bytes));
+    ByteBuffer firstBytes = readBuffer.apply(request.position());
     return new Reply<>(
         new Message.Ack(),
         new Body() {
@@ -82,7 +87,7 @@ public final class RemotePartSource implements ByteSource {
               for (long start = request.position() + BUFFER_BYTES;
                   start < endByte;
                   start += BUFFER_BYTES) {
-                writer.write(readRange(store, file, start, endByte, bytes));
+                writer.write(readBuffer.apply(start));
               }
             } catch (WinnowException e) {
               throw new IOException(e);

@@ -100,7 +100,12 @@ public final class TaskService implements AutoCloseable {
       }
       for (Attempt attempt : request.started()) {
         TrackedAttempt tracked = attempts.computeIfAbsent(attempt.attemptId(), TrackedAttempt::new);
-        tracked.enqueueOnce(new AttemptContext(request.lease(), request.driverAddress(), attempt));
+        tracked.enqueueOnce(
+            new AttemptContext(
+                request.lease(),
+                request.driverAddress(),
+                attempt,
+                () -> isOtherJobQueued(request.lease().jobId())));
         named.put(attempt.attemptId(), tracked);
       }
       for (long attemptId : request.queriedIds()) {
@@ -148,6 +153,13 @@ public final class TaskService implements AutoCloseable {
     attemptsByLease.values().removeIf(Map::isEmpty);
   }
 
+  private synchronized boolean isOtherJobQueued(long jobId) {
+    return attemptsByLease.entrySet().stream()
+        .filter(entry -> entry.getKey().jobId() != jobId)
+        .flatMap(entry -> entry.getValue().values().stream())
+        .anyMatch(scheduler::isQueued);
+  }
+
   private synchronized void discardAttempts(Predicate<JobLease> selector) {
     attemptsByLease.forEach(
         (lease, attempts) -> {
@@ -177,7 +189,7 @@ public final class TaskService implements AutoCloseable {
     private @Nullable AttemptContext context;
 
     private @Nullable AttemptStatus finalStatus;
-    private @Nullable Thread thread;
+    private @Nullable AsyncInterrupter interrupter;
 
     TrackedAttempt(long attemptId) {
       this.attemptId = attemptId;
@@ -210,8 +222,8 @@ public final class TaskService implements AutoCloseable {
     synchronized void cancelAttempt() {
       if (context != null && !context.isCancelled()) {
         context.cancelAttempt();
-        if (thread != null) {
-          thread.interrupt();
+        if (interrupter != null) {
+          interrupter.requestInterrupt();
         }
       }
       dequeueAttempt();
@@ -249,9 +261,10 @@ public final class TaskService implements AutoCloseable {
 
     @Override
     public void runTask(MemoryReservation memory) {
-      AttemptContext running = markRunning();
+      AsyncInterrupter threadInterrupter = new AsyncInterrupter();
+      AttemptContext running = markRunning(threadInterrupter);
       LOG.debug("{} Started, with {} input bytes", running, running.getAttempt().workBytes());
-      try {
+      try (threadInterrupter) {
         running.checkCancellation();
         TaskOutput output = executor.executeAttempt(running, memory);
         running.checkCancellation();
@@ -282,9 +295,9 @@ public final class TaskService implements AutoCloseable {
       }
     }
 
-    private synchronized AttemptContext markRunning() {
+    private synchronized AttemptContext markRunning(AsyncInterrupter threadInterrupter) {
       state = AttemptStatus.State.RUNNING;
-      thread = Thread.currentThread();
+      interrupter = threadInterrupter;
       startNanos = System.nanoTime();
       return requireNonNull(context);
     }
@@ -293,7 +306,7 @@ public final class TaskService implements AutoCloseable {
       var finalState = failure == null ? AttemptStatus.State.SUCCEEDED : AttemptStatus.State.FAILED;
       finalStatus = createStatus(finalState, output, failure);
       state = finalState;
-      thread = null;
+      interrupter = null;
       outcomeCounts.merge(failure == null ? state.name() : failure.code().name(), 1L, Long::sum);
     }
 

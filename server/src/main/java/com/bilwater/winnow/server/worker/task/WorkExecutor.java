@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.core.round.Run;
+import com.bilwater.winnow.formats.source.ByteSourceOpener;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.Attempt;
@@ -30,6 +31,7 @@ public final class WorkExecutor implements AttemptExecutor {
   private final AlgorithmRegistry algorithms;
   private final StorageService storage;
   private final InputStore inputStore;
+  private final InputCallExecutor inputCalls;
   private final S3OutputStore outputStore;
   private final InputLister lister;
   private final RpcClient<Message> client;
@@ -41,6 +43,7 @@ public final class WorkExecutor implements AttemptExecutor {
       AlgorithmRegistry algorithms,
       StorageService storage,
       InputStore inputStore,
+      InputCallExecutor inputCalls,
       S3OutputStore outputStore,
       RpcClient<Message> client,
       MemoryBudget budget) {
@@ -49,8 +52,9 @@ public final class WorkExecutor implements AttemptExecutor {
     this.algorithms = algorithms;
     this.storage = storage;
     this.inputStore = inputStore;
+    this.inputCalls = inputCalls;
     this.outputStore = outputStore;
-    this.lister = new InputLister(inputStore, budget.heapBytes());
+    this.lister = new InputLister(inputStore, inputCalls, budget.heapBytes());
     this.loops = new ParallelLoops(budget.coreCount());
   }
 
@@ -109,6 +113,8 @@ public final class WorkExecutor implements AttemptExecutor {
       MemoryReservation memory,
       ReadSession session,
       TaskOutputWriter output) {
+    ByteSourceOpener opener =
+        file -> IsolatedSource.openFile(inputCalls, inputStore, file, context::isOtherJobQueued);
     return switch (context.getAttempt().work()) {
       case TaskWork.Compute work ->
           findAlgorithm(work)
@@ -131,17 +137,17 @@ public final class WorkExecutor implements AttemptExecutor {
                   memory,
                   context.getAttempt().bufferedRecords())
               .executeOperation(work.operation());
-      case TaskWork.ListInput work -> lister.listInput(work);
+      case TaskWork.ListInput work -> lister.listInput(work, context::isOtherJobQueued);
       case TaskWork.ChecksumSplits work ->
-          new ChecksumTask(context, inputStore, memory).checksumSplits(work);
+          new ChecksumTask(context, opener, memory).checksumSplits(work);
       case TaskWork.InspectInput work ->
-          new InputTask(context, inputStore, client, session, memory).inspectInput(work);
+          new InputTask(context, opener, client, session, memory).inspectInput(work);
       case TaskWork.CountRecords work ->
-          new InputTask(context, inputStore, client, session, memory).countRecords(work);
+          new InputTask(context, opener, client, session, memory).countRecords(work);
       case TaskWork.SampleFile work ->
-          new InputTask(context, inputStore, client, session, memory).sampleFile(work);
+          new InputTask(context, opener, client, session, memory).sampleFile(work);
       case TaskWork.LoadInput work ->
-          new InputTask(context, inputStore, client, session, memory).loadInput(work, output);
+          new InputTask(context, opener, client, session, memory).loadInput(work, output);
       case TaskWork.DigestTable work ->
           RecordCodec.encode(
               TaskWork.TableDigest.class,

@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -31,8 +32,9 @@ class InputListerTest {
 
   private final BlockingQueue<String> startedLocations = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
+  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
   private InputLister lister =
-      new InputLister(new BlockingStore(), HEAP_BYTES, Duration.ofHours(1));
+      new InputLister(new BlockingStore(), calls, HEAP_BYTES, Duration.ofHours(1));
 
   private record RunningListing(Thread thread, Future<String> location) {}
 
@@ -70,7 +72,7 @@ class InputListerTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void startsTheNextLargeListingWhileOneHangs() throws Exception {
-    lister = new InputLister(new BlockingStore(), HEAP_BYTES, Duration.ofMillis(20));
+    lister = new InputLister(new BlockingStore(), calls, HEAP_BYTES, Duration.ofMillis(20));
     RunningListing hung = startListing("large-hung");
     RunningListing next = startListing("large-next");
 
@@ -91,14 +93,15 @@ class InputListerTest {
   private RunningListing startListing(String location) throws InterruptedException {
     FutureTask<String> result = new FutureTask<>(() -> listLocation(location, MAX_LISTING_BYTES));
     Thread thread = Thread.ofPlatform().daemon().start(result);
-    while (thread.getState() != Thread.State.WAITING) {
+    while (thread.getState() != Thread.State.WAITING && !startedLocations.contains(location)) {
       Thread.sleep(1);
     }
     return new RunningListing(thread, result);
   }
 
   private String listLocation(String location, long maxListingBytes) {
-    byte[] summary = lister.listInput(new TaskWork.ListInput(location, maxListingBytes, false));
+    byte[] summary =
+        lister.listInput(new TaskWork.ListInput(location, maxListingBytes, false), () -> false);
     return RecordCodec.decode(FileListing.class, summary).decompressFiles().getFirst().location();
   }
 

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +45,7 @@ class RemotePartSourceTest {
   /** The first offset at which a read finds the file changed, by the version of the copy. */
   private final Map<String, Long> changeOffsetsByVersion = new ConcurrentHashMap<>();
 
+  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
   private RpcClient<Message> client;
   private String address;
 
@@ -59,7 +61,8 @@ class RemotePartSourceTest {
         (request, _) -> {
           requests.add((TaskMessage.ReadPart) request);
           try {
-            return RemotePartSource.readPart(new MemoryStore(), (TaskMessage.ReadPart) request);
+            return RemotePartSource.readPart(
+                new MemoryStore(), calls, (TaskMessage.ReadPart) request);
           } catch (WinnowException e) {
             return Reply.of(new Message.Failure(e.getReason()));
           }

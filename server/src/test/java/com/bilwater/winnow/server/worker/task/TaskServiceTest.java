@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.memory.MemoryReservation;
@@ -20,11 +21,16 @@ import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.spi.AbstractInterruptibleChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,10 +40,12 @@ import org.junit.jupiter.api.Timeout;
 class TaskServiceTest {
   private static final JobLease LEASE = new JobLease(1, 1);
   private static final long MEMORY_BYTES = 1 << 20;
+  private static final long CHANNEL_ATTEMPT_ID = 100;
 
   private final BlockingQueue<Long> startedIds = new LinkedBlockingQueue<>();
   private final BlockingQueue<AttemptStatus> notifications = new LinkedBlockingQueue<>();
   private final Semaphore finishPermits = new Semaphore(0);
+  private final HungChannel channel = new HungChannel();
   private volatile Message notificationReply = new Message.Failure(AttemptContext.CANCELLATION);
   private RpcServer<Message> driver;
   private RpcClient<Message> client;
@@ -118,6 +126,20 @@ class TaskServiceTest {
   }
 
   @Test
+  void cancelsAnAttemptWhoseChannelBlocksTheInterrupt() throws InterruptedException {
+    startAttempt(CHANNEL_ATTEMPT_ID, 64);
+    startedIds.take();
+
+    assertThat(cancelAttempt(CHANNEL_ATTEMPT_ID).state()).isEqualTo(State.RUNNING);
+    channel.closeStarted.await();
+
+    assertThat(queryAttempt(CHANNEL_ATTEMPT_ID).state()).isEqualTo(State.RUNNING);
+    assertThat(channel.readEnd).isNotDone();
+    finishPermits.release();
+    assertThat(notifications.take().failure().code()).isEqualTo(ErrorCode.CANCELLED);
+  }
+
+  @Test
   void dequeuesOnlyAnAttemptThatHasNotStarted() throws InterruptedException {
     startAttempt(1, MEMORY_BYTES);
     startedIds.take();
@@ -189,6 +211,26 @@ class TaskServiceTest {
         .getFirst();
   }
 
+  /** Like a file channel, it closes on an interrupt, which waits until its read returns. */
+  private final class HungChannel extends AbstractInterruptibleChannel {
+    final CountDownLatch closeStarted = new CountDownLatch(1);
+    final CompletableFuture<Boolean> readEnd = new CompletableFuture<>();
+
+    void blockInRead() {
+      begin();
+      startedIds.add(CHANNEL_ATTEMPT_ID);
+      finishPermits.acquireUninterruptibly();
+      readEnd.complete(true);
+      assertThatThrownBy(() -> end(true)).isInstanceOf(ClosedByInterruptException.class);
+    }
+
+    @Override
+    protected void implCloseChannel() {
+      closeStarted.countDown();
+      readEnd.completeOnTimeout(false, 30, TimeUnit.SECONDS).join();
+    }
+  }
+
   private final class BlockingExecutor implements AttemptExecutor {
     @Override
     public long getMemoryBytes(Attempt attempt) {
@@ -197,8 +239,12 @@ class TaskServiceTest {
 
     @Override
     public TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory) {
-      startedIds.add(context.getAttempt().attemptId());
-      finishPermits.acquireUninterruptibly();
+      if (context.getAttempt().attemptId() == CHANNEL_ATTEMPT_ID) {
+        channel.blockInRead();
+      } else {
+        startedIds.add(context.getAttempt().attemptId());
+        finishPermits.acquireUninterruptibly();
+      }
       return new TaskOutput(List.of(), new byte[0], context.getAttempt().attemptId());
     }
   }

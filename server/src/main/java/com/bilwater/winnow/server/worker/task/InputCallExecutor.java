@@ -1,0 +1,163 @@
+package com.bilwater.winnow.server.worker.task;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.formats.source.S3Location;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the calls to input file systems on platform threads of its own. Nothing ends a call to a
+ * hung mount, so its caller abandons it and fails with {@code INPUT_UNRESPONSIVE}. A call must
+ * therefore not use task memory. S3 calls have timeouts, and run on their caller's thread.
+ */
+public final class InputCallExecutor implements AutoCloseable {
+  /** The calls of requests that may run beside those of the tasks. */
+  private static final int REQUEST_CALL_COUNT = 8;
+
+  private static final int MAX_TASKS_PER_CORE = 5;
+  private static final int POLLS_PER_SHORT_TIMEOUT = 5;
+  private static final int LONG_TIMEOUT_FACTOR = 6;
+  private static final ScopedValue<ThreadStateProbe> THREAD_PROBE = ScopedValue.newInstance();
+
+  private final Duration shortTimeout;
+  private final Semaphore permits;
+  private final ExecutorService threads;
+  private final BlockedInputCalls blockedCalls = new BlockedInputCalls();
+
+  public InputCallExecutor(int coreCount) {
+    this(coreCount, Duration.ofSeconds(5));
+  }
+
+  InputCallExecutor(int coreCount, Duration shortTimeout) {
+    this.shortTimeout = shortTimeout;
+    permits = new Semaphore(MAX_TASKS_PER_CORE * coreCount + REQUEST_CALL_COUNT, true);
+    ThreadFactory factory = Thread.ofPlatform().daemon().name("input-", 0).factory();
+    threads =
+        Executors.newCachedThreadPool(
+            action ->
+                factory.newThread(
+                    () -> {
+                      try (ThreadStateProbe probe = new ThreadStateProbe()) {
+                        ScopedValue.where(THREAD_PROBE, probe).run(action);
+                      }
+                    }));
+  }
+
+  static boolean isLocal(String location) {
+    return !location.startsWith(S3Location.SCHEME);
+  }
+
+  /** Runs a call for the request of another node, with the short timeout. */
+  public <T> T runCall(String location, Supplier<T> call) {
+    return runCall(location, () -> true, call, null);
+  }
+
+  /**
+   * Returns the result of {@code call}, unless it stalls or {@code location} is known to hang.
+   *
+   * @param urgent whether the short timeout applies, as it does after an interrupt
+   * @param cleanup runs on an input thread if the call is rejected, or returns after its timeout
+   */
+  <T> T runCall(
+      String location, BooleanSupplier urgent, Supplier<T> call, @Nullable Runnable cleanup) {
+    if (!isLocal(location)) {
+      return call.get();
+    }
+    String path = location.replace(WorkerPartMode.SCHEME, "");
+    AtomicReference<@Nullable ThreadStateProbe> probe = new AtomicReference<>();
+    CompletableFuture<T> result;
+    permits.acquireUninterruptibly();
+    try {
+      if (blockedCalls.isRejected(path, System.nanoTime())) {
+        throw abandonCall(location, CompletableFuture.completedFuture(location), cleanup);
+      }
+      result =
+          CompletableFuture.supplyAsync(
+              () -> {
+                probe.set(THREAD_PROBE.get());
+                return call.get();
+              },
+              threads);
+      if (!awaitCall(result, probe, urgent)) {
+        BlockedInputCalls.Call blocked = blockedCalls.addCall(path, System.nanoTime());
+        throw abandonCall(
+            location, result.whenComplete((_, _) -> blockedCalls.removeCall(blocked)), cleanup);
+      }
+    } finally {
+      permits.release();
+    }
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private WinnowException abandonCall(
+      String location, CompletableFuture<?> result, @Nullable Runnable cleanup) {
+    if (cleanup != null) {
+      var _ = result.whenCompleteAsync((_, _) -> cleanup.run(), threads);
+    }
+    return new WinnowException(
+        ErrorCode.INPUT_UNRESPONSIVE,
+        "The file system of %s does not respond; check its mount".formatted(location));
+  }
+
+  /** Returns false if the call's thread has used no CPU time for the timeout. */
+  private boolean awaitCall(
+      CompletableFuture<?> result,
+      AtomicReference<@Nullable ThreadStateProbe> probe,
+      BooleanSupplier urgent) {
+    boolean interrupted = false;
+    long lastTicks = -1;
+    int stalledPollCount = 0;
+    try {
+      while (true) {
+        try {
+          result.get(shortTimeout.toNanos() / POLLS_PER_SHORT_TIMEOUT, TimeUnit.NANOSECONDS);
+          return true;
+        } catch (ExecutionException _) {
+          return true;
+        } catch (InterruptedException _) {
+          interrupted = true;
+        } catch (TimeoutException _) {
+          ThreadStateProbe thread = probe.get();
+          long ticks = thread == null ? -1 : thread.readCpuTicks();
+          boolean stalled =
+              thread != null && ticks == lastTicks && (ticks < 0 || !thread.isRunnable());
+          stalledPollCount = stalled ? stalledPollCount + 1 : 0;
+          lastTicks = ticks;
+          if (stalledPollCount >= POLLS_PER_SHORT_TIMEOUT * LONG_TIMEOUT_FACTOR
+              || (stalledPollCount >= POLLS_PER_SHORT_TIMEOUT
+                  && (interrupted || urgent.getAsBoolean()))) {
+            return result.isDone();
+          }
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Interrupts no thread, because interrupting a blocked read blocks too. */
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+}

@@ -1,0 +1,42 @@
+package com.bilwater.winnow.server.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BlockedInputCallsTest {
+  private static final long DELAY_NANOS = BlockedInputCalls.MIN_RETRY_DELAY.toNanos();
+
+  private final BlockedInputCalls calls = new BlockedInputCalls();
+
+  @Test
+  void rejectsAPathUntilItsCallReturns() {
+    BlockedInputCalls.Call call = calls.addCall("/mount/a", 0);
+
+    assertThat(calls.isRejected("/mount/a", 1)).isTrue();
+    assertThat(calls.isRejected("/mount/b", 1)).isFalse();
+    calls.removeCall(call);
+    assertThat(calls.isRejected("/mount/a", 1)).isFalse();
+  }
+
+  @Test
+  void rejectsOnlyTheDirectoryWithManyBlockedEntries() {
+    for (int index = 0; index < BlockedInputCalls.MAX_BLOCKED_ENTRY_COUNT; index++) {
+      assertThat(calls.isRejected("/data/mount/other", 1)).isFalse();
+      calls.addCall("/data/mount/export-" + index + "/part", 0);
+    }
+
+    assertThat(calls.isRejected("/data/mount/other", 1)).isTrue();
+    assertThat(calls.isRejected("/data/disk/other", 1)).isFalse();
+  }
+
+  @Test
+  void retriesAPathAfterGrowingDelays() {
+    calls.addCall("/a", 0);
+    assertThat(calls.isRejected("/a", DELAY_NANOS)).isFalse();
+
+    calls.addCall("/a", 2 * DELAY_NANOS);
+    assertThat(calls.isRejected("/a", 3 * DELAY_NANOS)).isTrue();
+    assertThat(calls.isRejected("/a", 4 * DELAY_NANOS)).isFalse();
+  }
+}
