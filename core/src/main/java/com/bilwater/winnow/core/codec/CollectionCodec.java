@@ -25,11 +25,13 @@ final class CollectionCodec extends ValueCodec {
       writer.writeNull();
       return;
     }
-    var elements = ((Collection<?>) value).toArray();
+    Collection<?> elements = (Collection<?>) value;
     if (isSet) {
-      Arrays.sort(elements, new KeyOrder(elementCodec));
+      Object[] sorted = elements.toArray();
+      Arrays.sort(sorted, new KeyOrder(elementCodec));
+      elements = Arrays.asList(sorted);
     }
-    writer.writeLength(elements.length);
+    writer.writeLength(elements.size());
     for (Object element : elements) {
       elementCodec.write(writer, element);
     }

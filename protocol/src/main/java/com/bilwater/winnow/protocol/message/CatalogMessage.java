@@ -69,6 +69,9 @@ public sealed interface CatalogMessage extends Message {
   /** Ends the lease with a reason: REFUSED if the job is LOADING, otherwise FAILED. */
   record FailJob(JobLease lease, Reason reason, JobCounters counters) implements DriverRequest {}
 
+  /** Acknowledges a request, and asks its driver to store all further manifests in blocks. */
+  record InlineManifestsFull() implements CatalogMessage {}
+
   /** Asks for a published result, in order to serve a download. */
   record GetResult(long jobId) implements CatalogMessage {}
 

@@ -103,10 +103,14 @@ public final class CoordinatorFixtures {
   }
 
   public static CatalogMessage.AcceptJob createAcceptance(JobLease lease) {
+    return createAcceptance(lease, List.of("x"));
+  }
+
+  public static CatalogMessage.AcceptJob createAcceptance(JobLease lease, List<String> columns) {
     return new CatalogMessage.AcceptJob(
         lease,
         MANIFEST,
-        new InputReport(List.of("x"), 1, 100, 10, "euclidean"),
+        new InputReport(columns, 1, 100, 10, "euclidean"),
         new JobPlan(Collections.nCopies(2, new RoundBound("round", 1, 1, 1, 1)), 1, 1),
         1,
         JobCounters.ZERO);

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 final class SimulatedLeader extends SimulatedProcess implements LeaderEnvironment {
   static final String ADDRESS = "coordinator";
   static final LeaderSettings SETTINGS =
-      new LeaderSettings("1.0", new ReplicatedSettings(1, Long.MAX_VALUE, 1000, 10_000));
+      new LeaderSettings("1.0", new ReplicatedSettings(1, Long.MAX_VALUE, 1000, 10_000), 40 << 20);
 
   private record Entry(CatalogRecord record, LogTime time, Consumer<Reason> onApplied) {}
 
@@ -28,8 +28,14 @@ final class SimulatedLeader extends SimulatedProcess implements LeaderEnvironmen
   private final Deque<Entry> uncommittedRecords = new ArrayDeque<>();
 
   SimulatedLeader(SimulatedCluster cluster) {
+    this(cluster, SETTINGS.maxCatalogBytes());
+  }
+
+  SimulatedLeader(SimulatedCluster cluster, long maxCatalogBytes) {
     super(cluster, ADDRESS);
-    leader = new Leader(cluster.catalog, SETTINGS, SyntheticAlgorithm.REGISTRY, this);
+    var settings =
+        new LeaderSettings(SETTINGS.version(), SETTINGS.initialSettings(), maxCatalogBytes);
+    leader = new Leader(cluster.catalog, settings, SyntheticAlgorithm.REGISTRY, this);
     cluster.network.bindProcess(this);
     runChecks();
   }

@@ -79,7 +79,7 @@ public final class CatalogFormat {
       catalog.getWorkers().putEntry(readValue(data, WorkerEntry.class));
     }
     for (int index = 0; index < header.jobCount(); index++) {
-      catalog.putJob(readValue(data, JobEntry.class));
+      catalog.putJob(readValue(data, JobEntry.class).withInternedEvents());
     }
   }
 

@@ -49,6 +49,10 @@ public record JobEntry(
       double maxInputFraction,
       LogTime time,
       @Nullable LogTime inputTime) {
+    public Submission {
+      spec = CatalogHeap.packSpec(spec);
+    }
+
     /** Returns when the job could start: its submission, or the end of its wait for input. */
     public LogTime getStartTime() {
       return inputTime == null ? time : inputTime;
@@ -70,7 +74,11 @@ public record JobEntry(
 
   /** What is fixed at acceptance. */
   public record Acceptance(
-      InputReport input, int plannedRounds, long taskMemoryBytes, LogTime time) {}
+      InputReport input, int plannedRounds, long taskMemoryBytes, LogTime time) {
+    public Acceptance {
+      input = CatalogHeap.packReport(input);
+    }
+  }
 
   /**
    * What the drivers have committed. The offer, listings and manifests are dropped once unneeded.
@@ -82,7 +90,11 @@ public record JobEntry(
       List<ManifestPointer> manifests,
       List<RoundReport> rounds,
       JobCounters counters,
-      Map<String, ListingDigest> listingsByLocation) {}
+      Map<String, ListingDigest> listingsByLocation) {
+    public Execution {
+      upload = upload == null ? null : CatalogHeap.packOffer(upload);
+    }
+  }
 
   /**
    * The job's latest lease.
@@ -254,6 +266,12 @@ public record JobEntry(
 
   JobEntry withOutcome(Outcome newOutcome) {
     return new JobEntry(id, submission, execution, driver, newOutcome, events, null);
+  }
+
+  /** Returns an equal job that shares the strings of its events, as it did before a snapshot. */
+  JobEntry withInternedEvents() {
+    List<JobEvent> internedEvents = events.stream().map(CatalogHeap::internEvent).toList();
+    return new JobEntry(id, submission, execution, driver, outcome, internedEvents, export);
   }
 
   /** Appends an event that is named after the job's state. */

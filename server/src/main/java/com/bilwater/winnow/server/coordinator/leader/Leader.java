@@ -31,6 +31,7 @@ public final class Leader {
   private final AlgorithmRegistry algorithms;
   private final LeaderEnvironment environment;
   private final RecordAppender appender;
+  private final CatalogBudget budget;
   private final FailureDetector detector;
   private final DriverPlacement placement;
   private final DriverSupervisor supervisor;
@@ -51,6 +52,7 @@ public final class Leader {
     this.algorithms = algorithms;
     this.environment = environment;
     appender = new RecordAppender(catalog, environment);
+    budget = new CatalogBudget(catalog, appender, settings.maxCatalogBytes());
     detector =
         new FailureDetector(
             catalog.getWorkers(),
@@ -69,6 +71,7 @@ public final class Leader {
             catalog,
             settings,
             appender,
+            budget,
             detector,
             supervisor,
             repairs,
@@ -122,13 +125,14 @@ public final class Leader {
           ErrorCode.CLUSTER_UNAVAILABLE, "The cluster is initializing; retry");
     }
     SubmissionChecks.requireStorable(request, catalog);
+    budget.requireRoom(request);
     int algorithmVersion;
     try {
       Algorithm algorithm = algorithms.getAlgorithm(request.job().type());
       SubmissionChecks.validateSpec(request.job(), algorithm, catalog.getMaxInputFraction());
       algorithmVersion = algorithm.getVersion();
     } catch (WinnowException refusal) {
-      appender.appendRecord(
+      budget.appendSubmission(
           new CatalogRecord.SubmitJob(request, 0, refusal.getReason(), null), onApplied);
       return;
     }
@@ -141,7 +145,7 @@ public final class Leader {
         othersQueued || request.job().waitForInputSeconds() != null
             ? null
             : placement.reserveSlot(null, DriverPlacement.measureOffer(request.upload()), false);
-    appender.appendRecord(
+    budget.appendSubmission(
         new CatalogRecord.SubmitJob(
             request, algorithmVersion, null, slot == null ? null : slot.host()),
         rejection -> {

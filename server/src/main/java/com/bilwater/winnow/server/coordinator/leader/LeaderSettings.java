@@ -7,5 +7,12 @@ import com.bilwater.winnow.protocol.api.ReplicatedSettings;
  *
  * @param version the release; a worker must have the same major version
  * @param initialSettings stored if the catalog has no settings yet, and otherwise unused
+ * @param maxCatalogBytes the heap that the jobs of the catalog may take
  */
-public record LeaderSettings(String version, ReplicatedSettings initialSettings) {}
+public record LeaderSettings(
+    String version, ReplicatedSettings initialSettings, long maxCatalogBytes) {
+  /** Leaves the rest of the heap to the young generation, the log, the workers and requests. */
+  public static long getMaxCatalogBytes(long heapBytes) {
+    return heapBytes / 7 * 3;
+  }
+}

@@ -5,6 +5,7 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.round.Algorithm;
@@ -18,23 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What can be decided about a submission before any input is read. */
 final class SubmissionChecks {
-  /** How far the job count may exceed the retained job count. This bounds the heap. */
+  /** How far the job count may exceed the retained job count. */
   static final int MAX_QUEUED_JOBS = 4_000;
 
   private static final int MAX_NAME_LENGTH = 512;
   private static final int MAX_SPEC_BYTES = 64 * 1024;
   private static final int MAX_OFFERED_FILES = 50_000;
 
-  /**
-   * The job count bounds the total of options up to this size. Larger ones have a limit in bytes.
-   */
-  private static final int SMALL_SPEC_BYTES = 2 * 1024;
-
-  private static final int MAX_TOTAL_SPEC_BYTES = 2 << 20;
-
   private SubmissionChecks() {}
 
-  /** Throws unless the catalog can store {@code request} as a job. */
+  /** Throws if {@code request} exceeds a limit that is independent of the {@link CatalogBudget}. */
   static void requireStorable(SubmitRequest request, Catalog catalog) {
     int idLength = request.requestId().codePointCount(0, request.requestId().length());
     requireValid(
@@ -67,27 +61,13 @@ final class SubmissionChecks {
     if (request.upload() != null) {
       requireListingFitsWorkers(request.upload(), catalog);
     }
-    if (specBytes > SMALL_SPEC_BYTES
-        && catalog.getJobs().stream()
-                .mapToLong(job -> getEncodedBytes(job.submission().spec()))
-                .sum()
-            > MAX_TOTAL_SPEC_BYTES) {
-      throw new WinnowException(
-          ErrorCode.CLUSTER_UNAVAILABLE,
-          "The options of the queued and retained jobs exceed %d bytes; delete finished jobs, or shorten this job's %d bytes of options to %d"
-              .formatted(MAX_TOTAL_SPEC_BYTES, specBytes, SMALL_SPEC_BYTES));
-    }
-    int loadingFileCount =
-        catalog.getJobs().stream().mapToInt(job -> countFiles(job.execution().upload())).sum();
     long unsuccessfulCount =
         Math.min(JobExpiry.MAX_UNSUCCESSFUL_JOBS, JobExpiry.countUnsuccessfulJobs(catalog));
     if (catalog.getJobs().size() - unsuccessfulCount - MAX_QUEUED_JOBS
-            >= catalog.getSettings().maxRetainedJobs()
-        || loadingFileCount + fileCount > 2 * MAX_OFFERED_FILES) {
+        >= catalog.getSettings().maxRetainedJobs()) {
       throw new WinnowException(
           ErrorCode.CLUSTER_UNAVAILABLE,
-          "The job queue is full, with %d jobs and %d files to load; retry later"
-              .formatted(catalog.getJobs().size(), loadingFileCount));
+          "The job queue is full, with %d jobs; retry later".formatted(catalog.getJobs().size()));
     }
   }
 
@@ -98,7 +78,7 @@ final class SubmissionChecks {
             .filter(worker -> !worker.down())
             .mapToLong(DriverPlacement::getMaxListingBytes)
             .min()
-            .orElse(Long.MAX_VALUE);
+            .orElse(InputPattern.getMaxListingBytes(Long.MAX_VALUE));
     long listingBytes = offer.getListingBytes();
     if (listingBytes > maxBytes) {
       throw new WinnowException(

@@ -24,6 +24,7 @@ final class WorkerRequestHandler {
   private final Catalog catalog;
   private final LeaderSettings settings;
   private final RecordAppender appender;
+  private final CatalogBudget budget;
   private final FailureDetector detector;
   private final DriverSupervisor supervisor;
   private final IdentityGuard identities;
@@ -35,6 +36,7 @@ final class WorkerRequestHandler {
       Catalog catalog,
       LeaderSettings settings,
       RecordAppender appender,
+      CatalogBudget budget,
       FailureDetector detector,
       DriverSupervisor supervisor,
       RepairSupervisor repairs,
@@ -44,6 +46,7 @@ final class WorkerRequestHandler {
     this.catalog = catalog;
     this.settings = settings;
     this.appender = appender;
+    this.budget = budget;
     this.detector = detector;
     this.supervisor = supervisor;
     this.repairs = repairs;
@@ -75,9 +78,13 @@ final class WorkerRequestHandler {
       }
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);
       case CatalogMessage.DriverRequest driverRequest ->
-          appender.appendRecord(
-              new CatalogRecord.ApplyDriverRequest(driverRequest),
-              rejection -> onReply.accept(createReply(rejection)));
+          budget.appendDriverRequest(
+              driverRequest,
+              rejection ->
+                  onReply.accept(
+                      rejection != null || budget.hasRoomForManifests()
+                          ? createReply(rejection)
+                          : new CatalogMessage.InlineManifestsFull()));
       case CatalogMessage.GetResult(long jobId) -> onReply.accept(createPublishedResult(jobId));
       default ->
           throw new WinnowException(

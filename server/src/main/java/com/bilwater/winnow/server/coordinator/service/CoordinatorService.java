@@ -106,7 +106,9 @@ public final class CoordinatorService implements AutoCloseable {
     this.failureHandler = failureHandler;
     settings =
         new LeaderSettings(
-            ProcessInfo.getVersion(), configuredSettings.applyTo(ReplicatedSettings.DEFAULT));
+            ProcessInfo.getVersion(),
+            configuredSettings.applyTo(ReplicatedSettings.DEFAULT),
+            LeaderSettings.getMaxCatalogBytes(Runtime.getRuntime().maxMemory()));
     continuity = new ContinuityGuard(catalog, log);
     this.algorithms = algorithms;
     this.workerClient = workerClient;

@@ -55,6 +55,7 @@ public final class DriverContext {
   private long lastSequence;
   private boolean advanceScheduled;
   private boolean ending;
+  private boolean inlineManifestsAllowed = true;
   private int algorithmVersion;
   private boolean replanRequested;
   private @Nullable Reason waitReason;
@@ -234,7 +235,14 @@ public final class DriverContext {
     return algorithmVersion;
   }
 
-  /** Appends {@code entry} to the log, retrying until its outcome is known. */
+  public boolean areInlineManifestsAllowed() {
+    return inlineManifestsAllowed;
+  }
+
+  /**
+   * Appends {@code entry} to the log, retrying until its outcome is known. The job ends if the
+   * entry is too large for the log or the catalog.
+   */
   public void commitEntry(CatalogMessage entry, Runnable onCommit) {
     sendEntry(entry, onCommit, getTimeMillis() + COORDINATOR_TIMEOUT_MILLIS);
   }
@@ -245,6 +253,13 @@ public final class DriverContext {
         reply -> {
           if (reply instanceof Message.Ack) {
             onCommit.run();
+          } else if (reply instanceof CatalogMessage.InlineManifestsFull) {
+            inlineManifestsAllowed = false;
+            onCommit.run();
+          } else if (reply instanceof Message.Failure(Reason reason)
+              && reason.code() == ErrorCode.INPUT_LIMIT_EXCEEDED
+              && !(entry instanceof CatalogMessage.FailJob)) {
+            failJob(reason);
           } else if (hasCode(reply, ErrorCode.STALE_EPOCH)
               || hasCode(reply, ErrorCode.JOB_NOT_FOUND)
               || getTimeMillis() > deadlineMillis) {

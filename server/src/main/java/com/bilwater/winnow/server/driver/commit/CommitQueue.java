@@ -153,7 +153,7 @@ public final class CommitQueue {
       }
       manifestBytes = Manifest.encodeManifest(manifest);
     }
-    if (manifestBytes.length <= MAX_INLINE_BYTES) {
+    if (manifestBytes.length <= MAX_INLINE_BYTES && context.areInlineManifestsAllowed()) {
       return new ManifestPointer.Inline(manifestBytes);
     }
     for (int offset = 0; offset < manifestBytes.length; offset += MAX_PART_BYTES) {

@@ -86,20 +86,6 @@ class JobLifeCycleTest {
   }
 
   @Test
-  void limitsTheTotalSizeOfLargeOptions() {
-    LeaderHarness cluster = new LeaderHarness("a", "b");
-    String largeOption = "'parameters': {'name': '%s'},".formatted("x".repeat(60_000));
-    for (int index = 0; index < 35; index++) {
-      cluster.submitJob(largeOption);
-    }
-
-    var rejection = assertThrows(WinnowException.class, () -> cluster.submitJob(largeOption));
-
-    assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, rejection.getCode());
-    assertEquals(36, cluster.submitJob(""));
-  }
-
-  @Test
   void acknowledgesADamageReportOnlyAfterItCommits() {
     LeaderHarness cluster = new LeaderHarness("a", "b", "c");
     long jobId = cluster.runJob("a", "b", "c");

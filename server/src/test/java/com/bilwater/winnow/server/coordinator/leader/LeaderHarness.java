@@ -49,7 +49,10 @@ import java.util.function.Consumer;
  */
 final class LeaderHarness implements LeaderEnvironment {
   static final LeaderSettings SETTINGS =
-      new LeaderSettings(ProcessInfo.getVersion(), new ReplicatedSettings(0.5, 600_000, 3, 10_000));
+      new LeaderSettings(
+          ProcessInfo.getVersion(),
+          new ReplicatedSettings(0.5, 600_000, 3, 10_000),
+          LeaderSettings.getMaxCatalogBytes(94 << 20));
 
   enum ProcessState {
     RUNNING,
