@@ -75,6 +75,7 @@ public final class NodeCommandLine {
     for (String name : CRYPTOGRAPHY_PACKAGES) {
       options.add("-XX:CompileCommand=MaxNodeLimit," + name + ".*::*,80000");
     }
+    options.add("-XX:CompileCommand=MemLimit,*.*,10m~stop");
     options.addAll(CipherCompilerOptions.listOptions());
     return options;
   }
@@ -95,7 +96,7 @@ public final class NodeCommandLine {
         "-XX:ActiveProcessorCount=2",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
-        "-XX:ReservedCodeCacheSize=32m",
+        "-XX:ReservedCodeCacheSize=" + Math.min(32, 24 + surplusMebibytes / 8) + "m",
         "-XX:TrimNativeHeapInterval=1000",
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",

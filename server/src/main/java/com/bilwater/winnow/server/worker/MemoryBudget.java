@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * @param heapBytes the Java heap: drivers, messages, connections and the batches of tasks
  * @param taskMemoryBytes the off-heap memory that tasks share, and so the largest reservation
  * @param shortLaneBytes off-heap memory that only short tasks may use
- * @param reserveScarce whether the reserve lacks the 8 MiB that huge pages and faster C1 code take,
- *     as it does with TLS under 512 MiB; see journal/first-night.md
+ * @param reserveScarce whether the budget is under 512 MiB, whose reserve has no room for huge
+ *     pages, faster C1 code, a parallel collector or large compilations; see
+ *     journal/bug-46-resident-memory.md
  */
 public record MemoryBudget(
     int coreCount,
@@ -57,7 +58,7 @@ public record MemoryBudget(
         heap * MEBIBYTE,
         taskMemory * MEBIBYTE,
         shortLane * MEBIBYTE,
-        tlsEnabled && surplus < BASE_MEBIBYTES);
+        surplus < BASE_MEBIBYTES);
   }
 
   /** Returns how many of {@code availableCoreCount} cores {@code memoryBytes} can keep busy. */
@@ -69,11 +70,25 @@ public record MemoryBudget(
   public List<String> getJvmOptions() {
     return Stream.of(
             listBudgetOptions(),
+            listCompilerLimits(),
             listStackOptions(),
             CompilerOptions.listTierOptions(reserveScarce),
             CipherCompilerOptions.listOptions())
         .flatMap(List::stream)
         .toList();
+  }
+
+  /**
+   * Bounds the resident code, which the JVM unloads according to the cache's size, and the native
+   * memory of concurrent compilations. A method that exceeds {@code MemLimit} keeps its C1 code,
+   * and its callees are compiled separately.
+   */
+  private List<String> listCompilerLimits() {
+    long heap = heapBytes / MEBIBYTE;
+    return List.of(
+        "-XX:ReservedCodeCacheSize=" + (reserveScarce ? 16 : Math.min(48, heap * 4 / 9)) + "m",
+        "-XX:CICompilerCount=" + Math.clamp(taskMemoryBytes >> 29, 2, Math.max(2, coreCount / 2)),
+        "-XX:CompileCommand=MemLimit,*.*," + (reserveScarce ? 7 : 2 + heap / 6) + "m~stop");
   }
 
   /** The JVM touches each thread's shadow pages. Only x86-64 accepts fewer than the default 20. */
@@ -91,12 +106,11 @@ public record MemoryBudget(
         "-Xss512k",
         // The JDK's class archive is resident as a whole, and a worker uses only part of it.
         "-Xshare:off",
-        coreCount > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+        // The parallel collector has 3 MiB of queues per core.
+        coreCount > 2 && !reserveScarce ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
         "-XX:ActiveProcessorCount=" + coreCount,
         "-XX:+UseCompactObjectHeaders",
         "-XX:" + (reserveScarce ? "-" : "+") + "UseTransparentHugePages",
-        // The JVM unloads cold code according to this size, so it bounds the resident code.
-        "-XX:ReservedCodeCacheSize=" + Math.min(48, heapBytes / MEBIBYTE * 5 / 9) + "m",
         // By default, code that did not run for 3 s is unloaded, such as that of another job type.
         "-XX:NmethodSweepActivity=1",
         // C2 often fails to vectorize a loop after inlining it, and compiles it once per caller.
@@ -115,9 +129,6 @@ public record MemoryBudget(
         "-XX:CompileCommand=dontinline,java.lang.invoke.LambdaForm$Name::*",
         // Otherwise the JDK generates a class for each field that RecordCodec reads often.
         "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1",
-        // Bounds the compiler's native memory. A method that exceeds it keeps its C1 code, and its
-        // callees are compiled separately.
-        "-XX:CompileCommand=MemLimit,*.*," + Math.max(12, 2 + heapBytes / MEBIBYTE / 4) + "m~stop",
         "-XX:MaxRecursiveInlineLevel=0",
         "-XX:TrimNativeHeapInterval=1000",
         // A ticket takes heap for each open connection, and few connections are opened twice.

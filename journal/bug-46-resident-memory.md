@@ -1,0 +1,37 @@
+# Bug 46: Workers of 256 MiB exceed their budget
+
+Found by the model tester of the stress area.
+
+## Symptom
+
+Under mixed jobs from 16 clients and 60 slow downloads, `VmHWM` passed 262,144 KiB. With 4 cores and native memory tracking, it reached 264,472 KiB after 6 minutes.
+
+## Cause
+
+Native memory tracking and `smaps` showed no leak. The steady size was 242,000 to 254,000 KiB, and these parts came on top of each other:
+
+| Part | Measured |
+|---|---|
+| Compilations | 14.6 MB for one, under a limit of 12 MiB. With 4 cores two ran at once, for 25 MB |
+| Compiled code | 23 MB without TLS, of which 30% is outside the code cache. The cache could still grow to 20 to 28 MiB |
+| The parallel collector, from 3 cores | 12 MB of queues, which become resident as they are used |
+| Huge pages, without TLS | The code cache was resident in steps of 2 MiB |
+
+The earlier correction enlarged the reserve, and a later change spent that on huge pages and faster C1 code (first-night.md).
+
+## Fix
+
+Every worker under 512 MiB now has the serial collector, no huge pages for the JVM, compact C1 code, a code cache of 16 MiB, and one C2 thread with a limit of 7 MiB per compilation.
+Larger workers have one compiler thread per 512 MiB of task memory, at least 2, and a lower limit per compilation than before. A coordinator of 256 MiB has a code cache of 24 instead of
+32 MiB, and 10 MiB per compilation.
+
+Task memory and the heap are unchanged, so every plan of 2.0.0 still fits its workers.
+
+## Tests
+
+`MemoryBudgetTest.boundsTheJvmOfASmallWorkerWithoutTakingTaskMemory` only pins the options, because the excess takes minutes of load.
+With the script's load and tracking on, the highest `VmHWM` of a worker after 16 minutes was 246,736 KiB, over 1 and 4 cores with and without TLS.
+
+## Cost
+
+About 15 methods that C2 compiled within 12 MiB keep their C1 code.
