@@ -14,15 +14,19 @@ import com.bilwater.winnow.formats.result.RowSource;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +182,37 @@ class ResultFormatTest {
     assertThat(
             Arrays.mismatch(DuckDb.runQuery("FROM '%s'".formatted(path)).toArray(), rows.toArray()))
         .isEqualTo(-1);
+  }
+
+  @Test
+  void streamsTheParquetFooterOfAWideTable() throws Exception {
+    List<Column> columns =
+        IntStream.range(0, 4096).mapToObj(i -> new Column("x" + i, ColumnType.FLOAT64)).toList();
+    RecordBatch batch = new RecordBatch(Column.getTypes(columns), 100);
+    batch.setRowCount(100);
+    for (int column = 0; column < columns.size(); column++) {
+      Arrays.fill(batch.getDoubles(column), column);
+    }
+    IntSummaryStatistics writeSizes = new IntSummaryStatistics();
+    ByteArrayOutputStream output =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            writeSizes.accept(length);
+            super.write(bytes, offset, length);
+          }
+        };
+
+    ResultWriter writer = ResultFormat.PARQUET.openWriter(columns, output);
+    writer.writeBatch(batch);
+    writer.finish();
+
+    ByteBuffer file = ByteBuffer.wrap(output.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
+    assertThat(file.getInt(file.limit() - 8)).as("footer bytes").isGreaterThan(500_000);
+    assertThat(writeSizes.getMax()).isLessThan(16_384);
+    Path path = Files.write(directory.resolve("wide.parquet"), file.array());
+    assertThat(DuckDb.runQuery("SELECT sum(x1), sum(x4095) FROM '%s'".formatted(path)))
+        .containsExactly(List.of(100.0, 409_500.0));
   }
 
   @Test

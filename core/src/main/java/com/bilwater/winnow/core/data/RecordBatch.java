@@ -14,6 +14,7 @@ public final class RecordBatch {
 
   private static final int MAX_ROW_COUNT = 4096;
   private static final int MAX_VALUE_COUNT = 16 * 1024;
+  private static final int SMALL_STRING_ROW_COUNT = 32;
 
   private final List<ColumnType> types;
   private final Object[] columns;
@@ -37,6 +38,17 @@ public final class RecordBatch {
             case STRING -> new StringColumn(capacity);
           };
     }
+  }
+
+  /**
+   * Creates a batch for a reader that keeps it for long. Its numbers take at most 32 KiB or one
+   * row, and so does each column of string ids.
+   */
+  public static RecordBatch createSmallBatch(List<ColumnType> types) {
+    int capacity = Math.ceilDiv(getMaxCapacity(types.size()), 4);
+    return new RecordBatch(
+        types,
+        types.contains(ColumnType.STRING) ? Math.min(capacity, SMALL_STRING_ROW_COUNT) : capacity);
   }
 
   /** Returns the row count of the largest stored page with {@code columnCount} columns. */

@@ -1,14 +1,15 @@
 package com.bilwater.winnow.formats.result;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -30,71 +31,109 @@ import org.apache.parquet.format.Util;
 record ParquetLayout(List<Group> groups, boolean hasBinaryValues) {
   static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
-  /** A row group; {@code chunkSizes} has the bytes of each column. */
+  /** A row group, which takes about one byte for each numeric column. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Group(int rowCount, long[] chunkSizes) {}
-
-  /** Appends the footer of a file that consists of {@code parts} to the empty {@code output}. */
-  static void writeFooter(
-      List<Column> columns, List<ParquetLayout> parts, ByteArrayOutputStream output)
-      throws IOException {
-    List<RowGroup> rowGroups = new ArrayList<>();
-    long offset = MAGIC.length;
-    long rowCount = 0;
-    for (ParquetLayout part : parts) {
-      for (Group group : part.groups()) {
-        rowGroups.add(createRowGroup(columns, group, offset));
-        offset += rowGroups.getLast().getTotal_byte_size();
-        rowCount += group.rowCount();
-      }
+  record Group(int rowCount, byte[] encodedSizeDeltas) {
+    /** Creates a group whose columns have {@code chunkSizes} bytes. */
+    static Group create(int rowCount, long[] chunkSizes) {
+      long[] deltas = new long[chunkSizes.length];
+      Arrays.setAll(deltas, index -> chunkSizes[index] - (index == 0 ? 0 : chunkSizes[index - 1]));
+      return new Group(rowCount, RecordCodec.encode(SizeDeltas.class, new SizeDeltas(deltas)));
     }
-    List<SchemaElement> schema =
-        createSchema(columns, parts.stream().anyMatch(ParquetLayout::hasBinaryValues));
-    Util.writeFileMetaData(
-        new FileMetaData(1, schema, rowCount, rowGroups).setCreated_by("winnow"), output);
-    output.write(
-        ByteBuffer.allocate(Integer.BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .putInt(output.size())
-            .array());
-    output.write(MAGIC);
+
+    /** Returns the offset of each column's chunk in the group, and then the group's size. */
+    long[] computeChunkOffsets() {
+      long[] deltas = RecordCodec.decode(SizeDeltas.class, encodedSizeDeltas).values();
+      long[] offsets = new long[deltas.length + 1];
+      long chunkBytes = 0;
+      for (int index = 0; index < deltas.length; index++) {
+        chunkBytes += deltas[index];
+        offsets[index + 1] = offsets[index] + chunkBytes;
+      }
+      return offsets;
+    }
+  }
+
+  /** The size of each chunk minus that of the preceding one. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record SizeDeltas(long[] values) {}
+
+  /**
+   * Writes the {@code FileMetaData} of a file that consists of {@code parts}. It has an entry for
+   * each column of each row group, so entries are created only as Thrift serializes them.
+   */
+  static void writeMetadata(List<Column> columns, List<ParquetLayout> parts, OutputStream output)
+      throws IOException {
+    List<Group> groups = parts.stream().flatMap(part -> part.groups().stream()).toList();
+    long[] groupOffsets = new long[groups.size() + 1];
+    groupOffsets[0] = MAGIC.length;
+    for (int index = 0; index < groups.size(); index++) {
+      groupOffsets[index + 1] =
+          groupOffsets[index] + groups.get(index).computeChunkOffsets()[columns.size()];
+    }
+    FileMetaData metadata =
+        new FileMetaData(
+            1,
+            createSchema(columns, parts.stream().anyMatch(ParquetLayout::hasBinaryValues)),
+            groups.stream().mapToLong(Group::rowCount).sum(),
+            createLazyList(
+                groups.size(),
+                index -> createRowGroup(columns, groups.get(index), groupOffsets[index])));
+    Util.writeFileMetaData(metadata.setCreated_by("winnow"), output);
   }
 
   private static RowGroup createRowGroup(List<Column> columns, Group group, long startOffset) {
-    List<ColumnChunk> chunks = new ArrayList<>(columns.size());
-    long offset = startOffset;
-    for (Column column : columns) {
-      long chunkBytes = group.chunkSizes()[chunks.size()];
-      ColumnMetaData metadata =
-          new ColumnMetaData(
-              getPhysicalType(column),
-              List.of(Encoding.PLAIN),
-              List.of(column.name()),
-              CompressionCodec.UNCOMPRESSED,
-              group.rowCount(),
-              chunkBytes,
-              chunkBytes,
-              offset);
-      chunks.add(new ColumnChunk(0).setMeta_data(metadata));
-      offset += chunkBytes;
-    }
-    return new RowGroup(chunks, offset - startOffset, group.rowCount());
+    long[] offsets = group.computeChunkOffsets();
+    IntFunction<ColumnChunk> chunkFactory =
+        index -> {
+          long chunkBytes = offsets[index + 1] - offsets[index];
+          return new ColumnChunk(0)
+              .setMeta_data(
+                  new ColumnMetaData(
+                      getPhysicalType(columns.get(index)),
+                      List.of(Encoding.PLAIN),
+                      List.of(columns.get(index).name()),
+                      CompressionCodec.UNCOMPRESSED,
+                      group.rowCount(),
+                      chunkBytes,
+                      chunkBytes,
+                      startOffset + offsets[index]));
+        };
+    return new RowGroup(
+        createLazyList(columns.size(), chunkFactory), offsets[columns.size()], group.rowCount());
   }
 
   private static List<SchemaElement> createSchema(List<Column> columns, boolean hasBinaryValues) {
-    List<SchemaElement> schema = new ArrayList<>();
-    schema.add(new SchemaElement("schema").setNum_children(columns.size()));
-    for (Column column : columns) {
-      SchemaElement element =
-          new SchemaElement(column.name())
-              .setType(getPhysicalType(column))
-              .setRepetition_type(FieldRepetitionType.REQUIRED);
-      schema.add(
-          column.type() == ColumnType.STRING && !hasBinaryValues
-              ? element.setConverted_type(ConvertedType.UTF8)
-              : element);
-    }
-    return schema;
+    return createLazyList(
+        columns.size() + 1,
+        index ->
+            index == 0
+                ? new SchemaElement("schema").setNum_children(columns.size())
+                : createElement(columns.get(index - 1), hasBinaryValues));
+  }
+
+  private static SchemaElement createElement(Column column, boolean hasBinaryValues) {
+    SchemaElement element =
+        new SchemaElement(column.name())
+            .setType(getPhysicalType(column))
+            .setRepetition_type(FieldRepetitionType.REQUIRED);
+    return column.type() == ColumnType.STRING && !hasBinaryValues
+        ? element.setConverted_type(ConvertedType.UTF8)
+        : element;
+  }
+
+  private static <T> List<T> createLazyList(int elementCount, IntFunction<T> elementFactory) {
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        return elementFactory.apply(index);
+      }
+
+      @Override
+      public int size() {
+        return elementCount;
+      }
+    };
   }
 
   private static Type getPhysicalType(Column column) {

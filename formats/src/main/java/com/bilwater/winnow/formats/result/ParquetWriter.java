@@ -5,7 +5,8 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.data.StringColumn;
 import com.bilwater.winnow.core.result.ResultWriter;
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -28,13 +29,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes Parquet with required columns in checksummed, uncompressed PLAIN pages.
  *
- * <p>The heap holds one row group of at most about 1 MiB, and a few bytes for each column of each
- * earlier row group, or about 200 while it writes the footer. A row group with more than {@code
- * maxBufferedRowCount} rows is only measured for its page headers, and then read again for each
- * column.
+ * <p>The heap holds one row group of at most about 1 MiB, and about one byte for each column of
+ * each earlier row group. A row group with more than {@code maxBufferedRowCount} rows is only
+ * measured for its page headers, and then read again for each column.
  */
 final class ParquetWriter implements ResultWriter {
   private static final int ROW_GROUP_BYTES = 1024 * 1024;
+  private static final int STRUCTURE_BYTES = 1024;
 
   private final List<Column> columns;
   private final OutputStream output;
@@ -44,6 +45,7 @@ final class ParquetWriter implements ResultWriter {
   private final CRC32[] pageChecksums;
   private final int[] pageSizes;
   private final List<ParquetLayout.Group> rowGroups = new ArrayList<>();
+  private @Nullable RecordBatch sourceBatch;
   private long fileOffset;
   private long writtenRowCount;
   private int groupRowCount;
@@ -104,7 +106,10 @@ final class ParquetWriter implements ResultWriter {
   }
 
   private void copyValuesFromSource(int column) {
-    RecordBatch batch = new RecordBatch(Column.getTypes(columns));
+    if (sourceBatch == null) {
+      sourceBatch = RecordBatch.createSmallBatch(Column.getTypes(columns));
+    }
+    RecordBatch batch = sourceBatch;
     try (RecordReader reader =
         Objects.requireNonNull(source).openRows(writtenRowCount, groupRowCount)) {
       while (reader.readBatch(batch)) {
@@ -174,7 +179,7 @@ final class ParquetWriter implements ResultWriter {
       pageChecksums[column].reset();
       chunkSizes[column] = fileOffset - pageOffset;
     }
-    rowGroups.add(new ParquetLayout.Group(groupRowCount, chunkSizes));
+    rowGroups.add(ParquetLayout.Group.create(groupRowCount, chunkSizes));
     writtenRowCount += groupRowCount;
     groupRowCount = 0;
     groupBytes = 0;
@@ -192,7 +197,14 @@ final class ParquetWriter implements ResultWriter {
   void finishFile(List<ParquetLayout> precedingParts) {
     List<ParquetLayout> parts =
         Stream.concat(precedingParts.stream(), Stream.of(finishRowGroups())).toList();
-    writeStructure(buffer -> ParquetLayout.writeFooter(columns, parts, buffer));
+    long footerOffset = fileOffset;
+    writeStructure(buffer -> ParquetLayout.writeMetadata(columns, parts, buffer));
+    byte[] suffix = new byte[Integer.BYTES + ParquetLayout.MAGIC.length];
+    ByteBuffer.wrap(suffix)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(Math.toIntExact(fileOffset - footerOffset))
+        .put(ParquetLayout.MAGIC);
+    writeBytes(suffix, suffix.length);
     applyOperation(OutputStream::flush, output);
   }
 
@@ -205,14 +217,26 @@ final class ParquetWriter implements ResultWriter {
     return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private interface StreamOperation<S extends OutputStream> {
-    void applyTo(S stream) throws IOException;
+  private interface StreamOperation {
+    void applyTo(OutputStream stream) throws IOException;
   }
 
-  private void writeStructure(StreamOperation<ByteArrayOutputStream> serializer) {
-    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-    applyOperation(serializer, buffer);
-    writeBytes(buffer.toByteArray(), buffer.size());
+  /** Passes on what {@code serializer} writes, in pieces of about {@link #STRUCTURE_BYTES}. */
+  private void writeStructure(StreamOperation serializer) {
+    OutputStream counter =
+        new FilterOutputStream(OutputStream.nullOutputStream()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            output.write(bytes, offset, length);
+            fileOffset += length;
+          }
+        };
+    applyOperation(
+        stream -> {
+          serializer.applyTo(stream);
+          stream.flush();
+        },
+        new BufferedOutputStream(counter, STRUCTURE_BYTES));
   }
 
   private void writeBytes(byte[] bytes, int length) {
@@ -220,8 +244,7 @@ final class ParquetWriter implements ResultWriter {
     fileOffset += length;
   }
 
-  private static <S extends OutputStream> void applyOperation(
-      StreamOperation<S> operation, S stream) {
+  private static void applyOperation(StreamOperation operation, OutputStream stream) {
     try {
       operation.applyTo(stream);
     } catch (IOException e) {
