@@ -38,6 +38,11 @@ final class FileSink extends OutputStream {
     buffer = allocateBuffer();
   }
 
+  /** Returns about the most memory that the buffers for {@code expectedBytes} take. */
+  static long estimateMemoryBytes(long expectedBytes) {
+    return Math.min(2 * expectedBytes, (long) MAX_PENDING_BUFFERS * MAX_BUFFER_BYTES);
+  }
+
   private ByteBuffer allocateBuffer() {
     return ByteBuffer.allocateDirect(bufferBytes + AtomicFile.ALIGNMENT_BYTES - 1)
         .alignedSlice(AtomicFile.ALIGNMENT_BYTES);

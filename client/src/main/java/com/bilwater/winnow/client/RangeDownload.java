@@ -21,7 +21,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Downloads the row ranges of a table from several workers at once, and passes them on in order.
@@ -55,12 +54,6 @@ final class RangeDownload implements PartFetch.Source {
   private static final long MIN_SLOW_REQUEST_NANOS = Duration.ofMillis(150).toNanos();
   private static final long INITIAL_SLOW_REQUEST_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The text that all downloads of this process may hold, in KiB. */
-  private static final int TEXT_BUDGET_KIB =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 1024, 1, Integer.MAX_VALUE);
-
-  private static final Semaphore TEXT_PERMITS = new Semaphore(TEXT_BUDGET_KIB, true);
-
   /**
    * Four threads format faster than SHA-256 runs. Until the formatter is compiled, more would only
    * contend for its profile counters and delay the compiler.
@@ -73,7 +66,6 @@ final class RangeDownload implements PartFetch.Source {
   private final WorkerRanking ranking;
   private final String jobPath;
   private final String tableQuery;
-  private final long tableBytes;
   private final List<Long> segmentByteCounts;
   private final boolean usesPageStreams;
   private final Queue<PartBuffer> textBuffers = new ConcurrentLinkedQueue<>();
@@ -82,7 +74,8 @@ final class RangeDownload implements PartFetch.Source {
   /** Guarded by this object. */
   private final Deque<Long> recentRequestNanos = new ArrayDeque<>();
 
-  private volatile int partBytes;
+  private final List<Part> parts;
+  private final int partBytes;
 
   RangeDownload(
       CoordinatorConnection coordinators,
@@ -90,54 +83,64 @@ final class RangeDownload implements PartFetch.Source {
       WorkerRanking ranking,
       String jobId,
       JobStatus.Table table,
-      boolean usesPageStreams) {
+      boolean usesPageStreams)
+      throws InterruptedException {
     this.coordinators = coordinators;
     this.transport = transport;
     this.ranking = ranking;
     jobPath = ApiPaths.getJobPath(jobId);
     tableQuery = "?table=" + ApiPaths.encodeComponent(table.name());
-    tableBytes = table.byteCount();
     segmentByteCounts = table.segmentByteCounts();
     this.usesPageStreams = usesPageStreams;
+    parts = listParts();
+    // Rows differ in length, so a buffer has a margin.
+    partBytes = Math.toIntExact(table.byteCount() / parts.size() * 9 / 8);
+  }
+
+  /**
+   * Returns the size of a part's buffers. One for pages grows to at most about that of the text.
+   */
+  long estimatePartMemoryBytes() {
+    return (usesPageStreams ? 2L : 1L) * partBytes;
   }
 
   /** Passes each range to {@code consumer}, and returns the digest of the table as CSV. */
-  String readTable(RowsConsumer consumer) throws IOException, InterruptedException {
-    Deque<Part> pendingParts = new ArrayDeque<>(listParts());
-    // Rows differ in length, so a buffer has a margin.
-    partBytes = Math.toIntExact(tableBytes / pendingParts.size() * 9 / 8);
-    int partKib = Math.min(partBytes / 1024, TEXT_BUDGET_KIB);
+  String readTable(DownloadMemory memory, RowsConsumer consumer)
+      throws IOException, InterruptedException {
+    Deque<Part> pendingParts = new ArrayDeque<>(parts);
     TableDigestSink digest = new TableDigestSink(segmentByteCounts);
     Deque<PartFetch> fetches = new ArrayDeque<>();
-    Deque<CompletableFuture<Void>> consumptions =
-        new ArrayDeque<>(List.of(CompletableFuture.completedFuture(null)));
+    Deque<CompletableFuture<Void>> consumptions = new ArrayDeque<>();
+    CompletableFuture<Void> lastConsumption = CompletableFuture.completedFuture(null);
     try {
       while (!pendingParts.isEmpty() || !fetches.isEmpty()) {
-        // Only a download that holds no permit may wait for one.
+        while (!consumptions.isEmpty()
+            && (consumptions.getFirst().isDone() || consumptions.size() > MAX_UNCONSUMED_PARTS)) {
+          FileSink.awaitResult(consumptions.removeFirst());
+        }
         while (!pendingParts.isEmpty()
             && canStartFetch(fetches)
-            && TEXT_PERMITS.tryAcquire(
-                partKib, fetches.isEmpty() ? Long.MAX_VALUE : 0, TimeUnit.NANOSECONDS)) {
+            && memory.tryAddPart(fetches.size() + consumptions.size())) {
           fetches.addLast(new PartFetch(pendingParts.removeFirst(), this, ranking));
+        }
+        if (fetches.isEmpty()) {
+          FileSink.awaitResult(consumptions.removeFirst());
+          continue;
         }
         fetches.stream().limit(MAX_FORMATTED_PARTS).forEach(PartFetch::allowFormatting);
         PartFetch.Rows rows = fetches.getFirst().awaitRows();
         fetches.getFirst().close();
         // SHA-256 limits the rate, so this thread does nothing else with the bytes.
         rows.text().writeTo(digest);
-        consumptions.addLast(startConsumer(consumer, rows, consumptions.getLast()));
-        if (consumptions.size() > MAX_UNCONSUMED_PARTS) {
-          FileSink.awaitResult(consumptions.removeFirst());
-        }
+        lastConsumption = startConsumer(consumer, rows, lastConsumption);
+        consumptions.addLast(lastConsumption);
         fetches.removeFirst();
-        TEXT_PERMITS.release(partKib);
       }
-      FileSink.awaitResult(consumptions.getLast());
+      FileSink.awaitResult(lastConsumption);
       return digest.finishDigest();
     } finally {
       fetches.forEach(PartFetch::close);
-      consumptions.getLast().handle((_, _) -> true).join();
-      TEXT_PERMITS.release(fetches.size() * partKib);
+      lastConsumption.handle((_, _) -> true).join();
     }
   }
 

@@ -21,6 +21,8 @@ final class TableDownloader {
   /** A smaller table arrives as CSV before this process could load and compile the page decoder. */
   private static final long MIN_PAGE_STREAM_CSV_BYTES = 2 << 20;
 
+  private static final long PARQUET_WRITER_BYTES = 3 << 20;
+
   private final CoordinatorConnection coordinators;
   private final HttpTransport transport;
   private final boolean pageStreamsEnabled;
@@ -57,22 +59,29 @@ final class TableDownloader {
         parquet || (pageStreamsEnabled && table.byteCount() >= MIN_PAGE_STREAM_CSV_BYTES);
     RangeDownload download =
         new RangeDownload(coordinators, transport, ranking, jobId, table, usesPageStreams);
-    try (FileSink sink = new FileSink(file, table.byteCount())) {
+    long fixedBytes =
+        FileSink.estimateMemoryBytes(table.byteCount())
+            + (parquet ? Math.min(8 * table.byteCount(), PARQUET_WRITER_BYTES) : 0);
+    try (DownloadMemory memory =
+            new DownloadMemory(fixedBytes, download.estimatePartMemoryBytes());
+        FileSink sink = new FileSink(file, table.byteCount())) {
       String digest =
           parquet
-              ? writeParquet(download, sink)
-              : download.readTable(rows -> rows.text().writeTo(sink));
+              ? writeParquet(download, memory, sink)
+              : download.readTable(memory, rows -> rows.text().writeTo(sink));
       sink.finishWrites();
       return digest;
     }
   }
 
-  private static String writeParquet(RangeDownload download, OutputStream output)
+  private static String writeParquet(
+      RangeDownload download, DownloadMemory memory, OutputStream output)
       throws IOException, InterruptedException {
     // The columns arrive with the first range, which also has them in its hashed text.
     AtomicReference<@Nullable ResultWriter> writer = new AtomicReference<>();
     String digest =
         download.readTable(
+            memory,
             rows -> {
               PartBuffer pages = rows.pages();
               if (pages == null) {
