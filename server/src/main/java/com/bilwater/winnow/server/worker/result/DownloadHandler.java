@@ -32,7 +32,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
 
   private static final Duration TIME_SLICE = Duration.ofMillis(100);
 
-  /** About twice what a download without a slot keeps on the heap, its connection included. */
+  /** About twice what a download without a slot keeps for its connection and one batch. */
   private static final long HEAP_BYTES_PER_DOWNLOAD = 600 << 10;
 
   /** Further Parquet downloads read each row group again for each column. */
@@ -51,6 +51,8 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   private final ManifestCache manifests = new ManifestCache(this::requestResult, System::nanoTime);
   private final Semaphore downloadPermits =
       new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DOWNLOAD));
+  private final DownloadHeap heap =
+      new DownloadHeap(Runtime.getRuntime().maxMemory() / 6, DownloadSession.QUEUE_TIMEOUT);
   private final Semaphore rangePermits = new Semaphore(MAX_BUFFERED_RANGES);
   private final Semaphore rowGroupPermits = new Semaphore(MAX_BUFFERED_ROW_GROUPS);
 
@@ -71,7 +73,10 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
       throw DownloadSession.createBusyFailure();
     }
     try {
-      sendTable(call);
+      reserveAndSendTable(call);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, "The worker is stopping", e);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } finally {
@@ -79,14 +84,28 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
     }
   }
 
-  private void sendTable(HttpCall call) throws IOException {
+  private void reserveAndSendTable(HttpCall call) throws IOException, InterruptedException {
     long jobId = call.getLongPathParameter("job");
     ResultFormat format = parseFormat(call.getQueryParameter("format"));
     // The client of a later range has already asked the leader, for the list of parts.
-    CatalogMessage.PublishedResult result =
-        call.getLongQueryParameter("first_row", 0) > 0
-            ? manifests.getResult(jobId)
-            : requestResult(jobId);
+    boolean cached = call.getLongQueryParameter("first_row", 0) > 0;
+    String tableName = call.getQueryParameter("table");
+    try (DownloadHeap.Reservation reservation =
+        heap.reserveDownload(
+            () -> cached ? manifests.getResult(jobId) : requestResult(jobId),
+            result ->
+                DownloadHeap.estimateBytes(
+                    result.manifest(), result.manifest().getTable(tableName), format))) {
+      if (reservation == null) {
+        throw DownloadSession.createBusyFailure();
+      }
+      sendTable(call, jobId, reservation.result, format);
+    }
+  }
+
+  private void sendTable(
+      HttpCall call, long jobId, CatalogMessage.PublishedResult result, ResultFormat format)
+      throws IOException {
     ResultManifest.Table table = result.manifest().getTable(call.getQueryParameter("table"));
     long firstRow = getRowParameter(call, "first_row", 0, table.recordCount());
     long remainingRowCount = table.recordCount() - firstRow;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * to its client, and then resumes each reader at its next row.
  */
 final class DownloadSession implements DownloadSlots.Holder, AutoCloseable {
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
 
   private final long jobId;
   private final TableRows rows;
@@ -41,6 +41,7 @@ final class DownloadSession implements DownloadSlots.Holder, AutoCloseable {
     final MemorySegment buffer;
     final ReadSession reads;
     final Map<RecordReader, RecordReader> storageReaders = new HashMap<>();
+    @Nullable RecordBatch batch;
     @Nullable ResultWriter formatter;
 
     Lease(MemorySegment buffer, ReadSession reads) {
@@ -116,6 +117,18 @@ final class DownloadSession implements DownloadSlots.Holder, AutoCloseable {
         }
       }
     };
+  }
+
+  /**
+   * Returns a batch from {@code factory}, which a preempted download does not keep. It is valid
+   * until the next write to the client.
+   */
+  RecordBatch acquireBatch(Supplier<RecordBatch> factory) {
+    Lease current = acquireLease();
+    if (current.batch == null) {
+      current.batch = factory.get();
+    }
+    return current.batch;
   }
 
   /**

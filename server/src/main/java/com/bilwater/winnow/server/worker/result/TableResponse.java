@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.result;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordReader;
 import com.bilwater.winnow.core.result.CsvWriter;
@@ -14,15 +15,17 @@ import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /** Formats rows of a published table as the response to one download. */
 final class TableResponse {
-  /** A preempted download keeps one batch and its text, which takes 4 times the bytes of pages. */
+  /** A preempted download keeps one formatted batch, and text takes 4 times the bytes of pages. */
   private static final int TEXT_BATCH_DIVISOR = 4;
 
   /**
@@ -34,7 +37,8 @@ final class TableResponse {
   private final HttpCall call;
   private final ResultManifest.Table table;
   private final DownloadSession session;
-  private final RecordBatch batch;
+  private final List<ColumnType> types;
+  private final int batchCapacity;
   private final ByteArrayOutputStream formattedBatch = new ByteArrayOutputStream();
 
   TableResponse(
@@ -43,10 +47,8 @@ final class TableResponse {
     this.table = table;
     this.session = session;
     int capacity = RecordBatch.getMaxCapacity(table.columns().size());
-    batch =
-        new RecordBatch(
-            Column.getTypes(table.columns()),
-            sendsPages ? capacity : Math.ceilDiv(capacity, TEXT_BATCH_DIVISOR));
+    types = Column.getTypes(table.columns());
+    batchCapacity = sendsPages ? capacity : Math.ceilDiv(capacity, TEXT_BATCH_DIVISOR);
   }
 
   /**
@@ -80,9 +82,8 @@ final class TableResponse {
         && estimateCsvBytes(rowCount) <= MAX_MEASURED_BYTES) {
       byteCount = measureCsv(firstRow, rowCount);
     }
-    RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
-    BufferedBody body = openBody(reader, ResultFormat.CSV.getContentType(), byteCount, buffer);
-    writeCsv(reader, firstRow, body);
+    BufferedBody body = openBody(ResultFormat.CSV.getContentType(), byteCount, buffer);
+    writeCsv(firstRow, rowCount, body);
     body.finishBody();
   }
 
@@ -95,27 +96,22 @@ final class TableResponse {
             byteCount.add(length);
           }
         };
-    try (RecordReader reader = session.openRows(firstRow, rowCount, 0, 1)) {
-      reader.readBatch(batch);
-      writeCsv(reader, firstRow, counter);
-    }
+    writeCsv(firstRow, rowCount, counter);
     return byteCount.sum();
   }
 
-  private void writeCsv(RecordReader reader, long firstRow, OutputStream output)
-      throws IOException {
+  private void writeCsv(long firstRow, long rowCount, OutputStream output) throws IOException {
     if (firstRow == 0) {
-      output.write(CsvWriter.encodeHeader(table.columns()));
+      formattedBatch.write(CsvWriter.encodeHeader(table.columns()));
     }
-    sendBatches(reader, output, text -> new CsvWriter(table.columns(), text));
+    sendBatches(firstRow, rowCount, output, text -> new CsvWriter(table.columns(), text));
   }
 
   /** Sends a row range as a {@link PageStream}, with its length if it fits {@code buffer}. */
   void sendPages(long firstRow, long rowCount, byte[] buffer) throws IOException {
-    RecordReader reader = session.openRows(firstRow, rowCount, 0, 1);
-    BufferedBody body = openBody(reader, PageStream.CONTENT_TYPE, -1, buffer);
-    body.write(PageStream.encodeHeader(table.columns()));
-    sendBatches(reader, body, PageStream::createPageWriter);
+    BufferedBody body = openBody(PageStream.CONTENT_TYPE, -1, buffer);
+    formattedBatch.write(PageStream.encodeHeader(table.columns()));
+    sendBatches(firstRow, rowCount, body, PageStream::createPageWriter);
     body.write(new byte[PageStream.MIN_PADDING_BYTES]);
     body.finishBody();
   }
@@ -128,7 +124,10 @@ final class TableResponse {
    */
   void sendParquet(long maxBufferedRowCount, boolean hasTrailer) throws IOException {
     RecordReader reader = session.openRows(0, table.recordCount(), 0, 2);
-    BufferedBody body = openBody(reader, ResultFormat.PARQUET.getContentType(), -1, new byte[0]);
+    RecordBatch batch = RecordBatch.createSmallBatch(types);
+    // Reading before the first write gives an unavailable result an error status.
+    reader.readBatch(batch);
+    BufferedBody body = openBody(ResultFormat.PARQUET.getContentType(), -1, new byte[0]);
     DigestSink fileDigest = new DigestSink();
     TableDigestSink csvDigest = new TableDigestSink(table.segmentByteCounts());
     csvDigest.write(CsvWriter.encodeHeader(table.columns()));
@@ -138,7 +137,7 @@ final class TableResponse {
             hasTrailer ? fileDigest.observeStream(body) : body,
             maxBufferedRowCount,
             (firstRow, rowCount) -> session.openRows(firstRow, rowCount, 1, 2));
-    for (; hasRowsToSend(); reader.readBatch(batch)) {
+    for (; batch.getRowCount() > 0 && !call.isHeadRequest(); reader.readBatch(batch)) {
       session.formatBatch(batch, () -> new CsvWriter(table.columns(), csvDigest));
       writer.writeBatch(batch);
     }
@@ -155,12 +154,7 @@ final class TableResponse {
     }
   }
 
-  /**
-   * Reads the first batch before the headers, so that an unavailable result gets an error status.
-   */
-  private BufferedBody openBody(
-      RecordReader reader, String contentType, long byteCount, byte[] buffer) {
-    reader.readBatch(batch);
+  private BufferedBody openBody(String contentType, long byteCount, byte[] buffer) {
     return new BufferedBody(
         buffer,
         bufferedBytes ->
@@ -168,17 +162,33 @@ final class TableResponse {
                 call.startResponse(200, contentType, Math.max(byteCount, bufferedBytes))));
   }
 
-  private boolean hasRowsToSend() {
-    return batch.getRowCount() > 0 && !call.isHeadRequest();
+  /** The first write follows the first read, so that an unavailable result gets an error status. */
+  private void sendBatches(
+      long firstRow,
+      long rowCount,
+      OutputStream body,
+      Function<OutputStream, ResultWriter> writerFactory)
+      throws IOException {
+    try (RecordReader reader = session.openRows(firstRow, rowCount, 0, 1)) {
+      long remainingRowCount = rowCount;
+      do {
+        if (remainingRowCount > 0) {
+          remainingRowCount -= formatNextBatch(reader, writerFactory);
+        }
+        formattedBatch.writeTo(body);
+        formattedBatch.reset();
+      } while (remainingRowCount > 0 && !call.isHeadRequest());
+    }
   }
 
-  private void sendBatches(
-      RecordReader reader, OutputStream body, Function<OutputStream, ResultWriter> writerFactory)
-      throws IOException {
-    for (; hasRowsToSend(); reader.readBatch(batch)) {
-      session.formatBatch(batch, () -> writerFactory.apply(formattedBatch));
-      formattedBatch.writeTo(body);
-      formattedBatch.reset();
+  /** Appends the next rows to {@link #formattedBatch}, and returns their count. */
+  private int formatNextBatch(
+      RecordReader reader, Function<OutputStream, ResultWriter> writerFactory) throws IOException {
+    RecordBatch batch = session.acquireBatch(() -> new RecordBatch(types, batchCapacity));
+    if (!reader.readBatch(batch)) {
+      throw new EOFException("Table '%s' has fewer rows than its manifest".formatted(table.name()));
     }
+    session.formatBatch(batch, () -> writerFactory.apply(formattedBatch));
+    return batch.getRowCount();
   }
 }
