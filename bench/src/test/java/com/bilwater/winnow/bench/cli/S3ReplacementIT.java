@@ -12,7 +12,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -233,5 +238,82 @@ class S3ReplacementIT {
 
     assertThat(readObject("forest.parquet")).isNotEmpty();
     assertThat(readObject(PRIMARY)).isEmpty();
+  }
+
+  @Test
+  void failedExportKeepsAnEqualExtraTableOfTheJobThatOvertookIt() throws Exception {
+    for (int weight = 1; weight <= 3; weight++) {
+      Files.writeString(
+          directory.resolve("weight" + weight), "source,target,weight\n1,2," + weight + "\n");
+    }
+    runJob(0, "weight1 --list-components");
+    CompletableFuture<String> delayedUploadId = new CompletableFuture<>();
+    server.setFaultSelector(
+        exchange -> {
+          if (!isUploadRequest(exchange, "POST", COMPONENTS)) {
+            return Fault.NONE;
+          }
+          String uploadId = MockS3Server.getParameter(exchange, "uploadId");
+          delayedUploadId.complete(uploadId);
+          return uploadId.equals(delayedUploadId.join()) ? Fault.SLOW_DOWN : Fault.NONE;
+        });
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<String> delayedJob = executor.submit(() -> runJob(1, "weight2 --list-components"));
+      delayedUploadId.get(2, TimeUnit.MINUTES);
+      runJob(0, "weight3 --list-components");
+      resetFaults();
+      assertThat(delayedJob.get()).contains("OUTPUT_CHANGED");
+    }
+
+    assertThat(readObject(PRIMARY)).contains("1,2,3");
+    assertThat(readObject(COMPONENTS)).contains("2,1");
+  }
+
+  @Test
+  void failedExportKeepsItsOwnInitialCenters() throws Exception {
+    Files.writeString(directory.resolve("points.csv"), "x,y\n0,0\n1,1\n8,8\n9,9\n");
+    String centers = "x,y\n0,0\n9,9\n";
+    writeObject("caches.csv", centers);
+    server.setFaultSelector(
+        exchange ->
+            isUploadRequest(exchange, "POST", "caches.assignments.csv")
+                ? Fault.ACCESS_DENIED
+                : Fault.NONE);
+    String command =
+        "run kmeans --k 2 --input points.csv --list-assignments --initial-centers %s --output %1$s"
+            .formatted(prefixUrl + "caches.csv");
+
+    assertThat(runWinnow(1, command, Map.of())).contains("OUTPUT_NOT_ALLOWED");
+    assertThat(readObject("caches.csv")).isEqualTo(centers);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delayedManifestDoesNotDescribeReplacedObjects(boolean replacedByBatch) throws Exception {
+    CompletableFuture<Boolean> manifestDelayed = new CompletableFuture<>();
+    server.setFaultSelector(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")
+              && MockS3Server.getAccessKey(exchange).equals("delayed")) {
+            manifestDelayed.complete(true);
+            return Fault.SLOW_DOWN;
+          }
+          return Fault.NONE;
+        });
+    Map<String, String> variables =
+        Map.of("AWS_ACCESS_KEY_ID", "delayed", "AWS_MAX_ATTEMPTS", "100");
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<String> delayedBatch = executor.submit(() -> runBatch(1, "first", "csv", variables));
+      manifestDelayed.get(2, TimeUnit.MINUTES);
+      if (replacedByBatch) {
+        runBatch(0, "second", "csv", Map.of());
+      } else {
+        runJob(0, "second");
+      }
+      resetFaults();
+      assertThat(delayedBatch.get()).contains("OUTPUT_CHANGED");
+    }
+
+    assertThat(readObject(MANIFEST)).contains(replacedByBatch ? prefix + "second" : "ERROR");
   }
 }

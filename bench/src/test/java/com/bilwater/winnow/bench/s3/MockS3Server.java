@@ -220,7 +220,12 @@ public final class MockS3Server implements AutoCloseable {
             "<InitiateMultipartUploadResult><UploadId>%s</UploadId></InitiateMultipartUploadResult>"
                 .formatted(uploadId));
       }
-      case "PUT" -> putObject(key, body);
+      case "PUT" -> {
+        if (objects.containsKey(key) && exchange.getRequestHeaders().containsKey("If-None-Match")) {
+          return Response.createError(412, "PreconditionFailed");
+        }
+        putObject(key, body);
+      }
       case "DELETE" -> {
         S3Object object = objects.get(key);
         String requiredTag = exchange.getRequestHeaders().getFirst("If-Match");

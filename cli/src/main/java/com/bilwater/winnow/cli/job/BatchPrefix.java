@@ -16,6 +16,8 @@ import java.util.Optional;
  * with its own credentials, and the batch also runs without any.
  */
 final class BatchPrefix implements BatchOutput {
+  private static final String CONTENT_TYPE = "application/json";
+
   private final String prefix;
   private final ResultFormat format;
   private final List<JobSpec> jobs;
@@ -104,14 +106,41 @@ final class BatchPrefix implements BatchOutput {
       return jobOutcomes;
     }
     List<JobOutcome> outcomes =
-        objects.verifyOutcomes(
-            jobOutcomes.stream().map(this::deleteOtherFormat).toList(),
-            _ -> true,
-            (outcome, code) -> code == ErrorCode.OUTPUT_NOT_ALLOWED && !outcome.endedEarlier());
-    manifestWriter.putObject(
-        "application/json",
-        OutputManifest.formatManifest(requestId, outcomes, this::formatRelativeLocation, Map.of()));
-    return outcomes;
+        verifyOutcomes(jobOutcomes.stream().map(this::deleteOtherFormat).toList());
+    String text = formatManifest(requestId, outcomes);
+    boolean written =
+        manifestWriter.createObject(CONTENT_TYPE, text)
+            || findManifestText().filter(text::equals).isPresent();
+    // An object can change while a request for the manifest is under way. Errors only accumulate.
+    while (true) {
+      List<JobOutcome> currentOutcomes = verifyOutcomes(outcomes);
+      if (written ? currentOutcomes.equals(outcomes) : isOvertaken(currentOutcomes)) {
+        return currentOutcomes;
+      }
+      outcomes = currentOutcomes;
+      manifestWriter.putObject(CONTENT_TYPE, formatManifest(requestId, outcomes));
+      written = true;
+    }
+  }
+
+  /** Returns whether another batch has replaced a result, and has written its own manifest. */
+  private boolean isOvertaken(List<JobOutcome> outcomes) {
+    return outcomes.stream()
+            .map(JobOutcome::getReason)
+            .anyMatch(reason -> reason != null && reason.code() == ErrorCode.OUTPUT_CHANGED)
+        && findManifestText().isPresent();
+  }
+
+  private List<JobOutcome> verifyOutcomes(List<JobOutcome> outcomes) {
+    return objects.verifyOutcomes(
+        outcomes,
+        _ -> true,
+        (outcome, code) -> code == ErrorCode.OUTPUT_NOT_ALLOWED && !outcome.endedEarlier());
+  }
+
+  private String formatManifest(String requestId, List<JobOutcome> outcomes) {
+    return OutputManifest.formatManifest(
+        requestId, outcomes, this::formatRelativeLocation, Map.of());
   }
 
   /** Deletes the objects that the earlier batch wrote for a succeeded job in another format. */

@@ -35,7 +35,7 @@ public final class S3ObjectWriter {
   public static final long MIN_PART_BYTES = 5 << 20;
 
   private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
-  private static final String PRIMARY_DIGEST_HEADER = "x-amz-meta-winnow-primary-digest";
+  private static final String RESULT_DIGESTS_HEADER = "x-amz-meta-winnow-result-digests";
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
   private static final int NOT_FOUND = HttpURLConnection.HTTP_NOT_FOUND;
   private static final int NOT_IMPLEMENTED = HttpURLConnection.HTTP_NOT_IMPLEMENTED;
@@ -43,10 +43,11 @@ public final class S3ObjectWriter {
       Set.of(NOT_FOUND, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED);
 
   /**
-   * An existing object. The digests of its table and of its result's primary table are empty unless
-   * a job wrote it.
+   * An existing object. The digests are empty unless a job wrote it.
+   *
+   * @param resultDigests those of all tables of its result, the primary table first
    */
-  public record StoredObject(String entityTag, String digest, String primaryDigest) {}
+  public record StoredObject(String entityTag, String digest, String resultDigests) {}
 
   /** A part that S3 has received in full. */
   public record StoredPart(int partNumber, long byteCount, String entityTag) {}
@@ -85,19 +86,19 @@ public final class S3ObjectWriter {
             new StoredObject(
                 response.headers().apply("ETag").orElseThrow(),
                 response.headers().apply(DIGEST_HEADER).orElse(""),
-                response.headers().apply(PRIMARY_DIGEST_HEADER).orElse("")));
+                response.headers().apply(RESULT_DIGESTS_HEADER).orElse("")));
   }
 
-  /** Returns the id of a new upload, whose object will have both digests in its metadata. */
-  public String createUpload(String contentType, String digest, String primaryDigest) {
+  /** Returns the id of a new upload, whose object will have the digests in its metadata. */
+  public String createUpload(String contentType, String digest, String resultDigests) {
     Map<String, String> headers =
         Map.of(
             "content-type",
             contentType,
             DIGEST_HEADER,
             digest,
-            PRIMARY_DIGEST_HEADER,
-            primaryDigest);
+            RESULT_DIGESTS_HEADER,
+            resultDigests);
     return runWithRetries(
         client ->
             sendRequest(client, "POST", Map.of("uploads", ""), headers, createPayload(""), Set.of())
@@ -238,6 +239,23 @@ public final class S3ObjectWriter {
                 Map.of("content-type", contentType),
                 createPayload(text),
                 Set.of()));
+  }
+
+  /**
+   * Creates a small object, and returns false if one exists or the server refuses that condition.
+   */
+  public boolean createObject(String contentType, String text) {
+    Set<Integer> expectedStatuses =
+        Set.of(
+            HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED, NOT_IMPLEMENTED);
+    Map<String, String> headers = Map.of("content-type", contentType, "if-none-match", "*");
+    int status =
+        runWithRetries(
+                client ->
+                    sendRequest(
+                        client, "PUT", Map.of(), headers, createPayload(text), expectedStatuses))
+            .status();
+    return !expectedStatuses.contains(status);
   }
 
   /** Deletes the object if it exists. */

@@ -14,7 +14,7 @@ public sealed interface ObjectOperation {
    * Resumes {@code loggedUpload} if possible, and otherwise creates an upload. The summary is an
    * {@link UploadState}.
    */
-  record OpenUpload(String digest, String primaryDigest, @Nullable ObjectUpload loggedUpload)
+  record OpenUpload(String digest, String resultDigests, @Nullable ObjectUpload loggedUpload)
       implements ObjectOperation {}
 
   /** The upload and the parts that it has. It is null if the object has already been written. */
@@ -44,14 +44,18 @@ public sealed interface ObjectOperation {
 
   /**
    * Precedes each completion, at the primary table's location. It fails if another writer has
-   * replaced a table, and deletes the objects that would describe the earlier result.
+   * replaced a table, and deletes the objects that would describe the earlier result, except the
+   * job's input.
    */
   record PrepareCompletion(
-      String primaryDigest, String previousEntityTag, List<ExtraTable> extraTables)
+      String primaryDigest,
+      String previousEntityTag,
+      boolean primaryIsInput,
+      List<ExtraTable> extraTables)
       implements ObjectOperation {}
 
   /** Deletes a failed export's extra tables beside another primary table, and never fails. */
-  record DeleteExtraTables(String primaryDigest, List<ExtraTable> extraTables)
+  record DeleteExtraTables(String primaryDigest, String resultDigests, List<ExtraTable> extraTables)
       implements ObjectOperation {}
 
   /** Makes the object appear. */

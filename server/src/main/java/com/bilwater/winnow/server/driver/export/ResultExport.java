@@ -52,9 +52,13 @@ public final class ResultExport {
         extraTableNames.stream()
             .filter(name -> tables.stream().noneMatch(table -> table.name().equals(name)))
             .map(name -> ResultTable.formatLocation(output, name))
-            .filter(location -> !InputSelection.canSelect(spec.input(), location))
-            .filter(location -> !location.equals(spec.sideInput()))
+            .filter(location -> !isInput(spec, location))
             .toList();
+  }
+
+  private static boolean isInput(JobSpec spec, String location) {
+    return InputSelection.canSelect(spec.input(), location)
+        || (spec.sideInput() != null && InputSelection.canSelect(spec.sideInput(), location));
   }
 
   /** Returns whether all objects are complete. A failure is thrown after the cleanup. */
@@ -95,6 +99,7 @@ public final class ResultExport {
               new ObjectOperation.PrepareCompletion(
                   tables.getFirst().digest(),
                   exports.getFirst().getPreviousEntityTag(),
+                  isInput(context.assignment.spec(), output),
                   listExtraTables()));
     }
     try {
@@ -119,7 +124,10 @@ public final class ResultExport {
     if (cleanup == null) {
       cleanup =
           startOperation(
-              new ObjectOperation.DeleteExtraTables(tables.getFirst().digest(), listExtraTables()));
+              new ObjectOperation.DeleteExtraTables(
+                  tables.getFirst().digest(),
+                  TableExport.formatDigests(tables),
+                  listExtraTables()));
     }
     if (cleanup.checkFinished()) {
       throw cause;

@@ -22,6 +22,7 @@ import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,11 @@ public final class TableExport {
       rows.add(new BlockRange(block, slice.firstRecord(), slice.recordCount()));
     }
     return new TableExport(context, scheduler, table, rows);
+  }
+
+  /** Returns the metadata that lists the tables of a result. */
+  static String formatDigests(List<ResultManifest.Table> tables) {
+    return tables.stream().map(ResultManifest.Table::digest).collect(Collectors.joining(","));
   }
 
   public Stage getCurrentStage() {
@@ -174,8 +180,7 @@ public final class TableExport {
     ResultManifest result = requireNonNull(context.assignment.export()).result().manifest();
     startOperation(
         Step.OPEN,
-        new ObjectOperation.OpenUpload(
-            table.digest(), result.tables().getFirst().digest(), upload));
+        new ObjectOperation.OpenUpload(table.digest(), formatDigests(result.tables()), upload));
   }
 
   private void resumeUpload(UploadState state) {

@@ -88,9 +88,9 @@ public final class ObjectExporter {
     }
   }
 
-  private String createUpload(String digest, String primaryDigest) {
+  private String createUpload(String digest, String resultDigests) {
     return writer.createUpload(
-        ResultFormat.fromLocation(location).getContentType(), digest, primaryDigest);
+        ResultFormat.fromLocation(location).getContentType(), digest, resultDigests);
   }
 
   private UploadState openUpload(ObjectOperation.OpenUpload open) {
@@ -114,7 +114,7 @@ public final class ObjectExporter {
       }
     }
     return new UploadState(
-        new ObjectUpload(createUpload(open.digest(), open.primaryDigest()), object.entityTag()),
+        new ObjectUpload(createUpload(open.digest(), open.resultDigests()), object.entityTag()),
         List.of());
   }
 

@@ -36,9 +36,9 @@ public final class ObjectReplacement {
     Map<String, StoredObject> obsoleteObjectsByLocation = new HashMap<>();
     for (ObjectOperation.ExtraTable table : work.extraTables()) {
       if (table.digest() == null) {
-        // An object with its own digest as the primary digest is another job's primary table.
+        // An object whose own digest comes first is another job's primary table.
         findPermittedObject(table.location())
-            .filter(object -> !object.digest().equals(object.primaryDigest()))
+            .filter(object -> !object.resultDigests().startsWith(object.digest()))
             .ifPresent(object -> obsoleteObjectsByLocation.put(table.location(), object));
       } else {
         S3ObjectWriter writer = objectOpener.apply(table.location());
@@ -55,6 +55,7 @@ public final class ObjectReplacement {
     deleteManifest(oldObjects);
     obsoleteObjectsByLocation.forEach(this::deleteObsoleteObject);
     if (oldPrimary.isPresent()
+        && !work.primaryIsInput()
         && work.extraTables().stream()
             .anyMatch(table -> table.digest() != null && !table.completed())
         && supportsConditionalDeletion()) {
@@ -64,17 +65,16 @@ public final class ObjectReplacement {
 
   /** Deletes a failed export's extra tables if they are beside another result's primary table. */
   void deleteExtraTables(ObjectOperation.DeleteExtraTables work) {
-    if (objectOpener
-        .apply(primaryLocation)
-        .findObject()
-        .filter(object -> !object.digest().equals(work.primaryDigest()))
-        .isEmpty()) {
+    Optional<StoredObject> primary = objectOpener.apply(primaryLocation).findObject();
+    if (primary.isEmpty() || primary.get().digest().equals(work.primaryDigest())) {
       return;
     }
     for (ObjectOperation.ExtraTable table : work.extraTables()) {
       findPermittedObject(table.location())
           .filter(object -> object.digest().equals(table.digest()))
-          .filter(object -> object.primaryDigest().equals(work.primaryDigest()))
+          .filter(object -> object.resultDigests().equals(work.resultDigests()))
+          // The other result may have an equal table.
+          .filter(object -> !primary.get().resultDigests().contains(object.digest()))
           .ifPresent(object -> deleteObsoleteObject(table.location(), object));
     }
   }
