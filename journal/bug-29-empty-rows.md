@@ -13,9 +13,9 @@ A line without values that has the field count of a record is an invalid row if 
 delimiter, `"",""`, and the blank line that stands for a null in a table of one column. `RecordScanner` counts a run of such lines and decides
 at the next record. It reads beyond its split for that, so the outcome does not depend on the split size.
 
-Empty rows at the end of a file, and around the title of a file without a header, are still skipped: there a spreadsheet's padding and a row of
-nulls are the same bytes. So the tester's file has 597 invalid rows, not 600. Rows at the end shift no record of their file.
-Counting them only under `--max-invalid-fraction` was rejected, because that option would then refuse files that are read without it.
+At the end of a file, a spreadsheet's padding and a row of nulls are the same bytes. Without `--max-invalid-fraction` only the padding is a valid reading, so such
+rows are skipped. With it they are counted. The first fix skipped them there too, but then an export that sorts nulls last passed any limit, and
+the row numbers of later parts were shifted. Blank lines at the end, and empty rows around the title of a file without a header, are always skipped.
 
 ## Earlier releases
 
@@ -27,5 +27,6 @@ layouts of 1,906 combinations of a file, a job shape and options, and the new re
 
 `EmptyRowTest` fails without the fix in 8 of 9 cases; the ninth is the spreadsheet that must still be read. The script `null_rows_dropped` exits with 0.
 `PointTextTest.readsOneDimension` had a blank line between two values, which is now refused; that line moved to the end of its file.
+Six cases of `EmptyRowTest` failed while trailing rows were not counted. Their expected counts rose, as did one in `InvalidRowTest`.
 
-A file with an empty row between records now needs `--max-invalid-fraction`. The stored layout has an appended component.
+A padded spreadsheet may exceed a small `--max-invalid-fraction`. A file with an empty row between records now needs `--max-invalid-fraction`. The stored layout has an appended component.

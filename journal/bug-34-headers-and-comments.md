@@ -29,5 +29,8 @@ The readers skipped a line on its first plausible reading, without trying the ot
 `HeaderAmbiguityTest` fails without the fix in 33 of 38 cases; the others are files that must still be read. The five scripts exit with 0.
 `TextFuzzTest.readsIrregularRowsBetweenRegularOnes` writes comments that are valid records, and now passes `--format text`.
 
-Some files that were read correctly need an option now, such as one with a commented-out edge between string ids. In a table of one column, or with
-different words in two numeric columns, an invalid first row still counts as the header: nothing distinguishes `error,timeout` from `width,height`.
+Some files that were read correctly need an option now, such as one with a commented-out edge between string ids.
+
+A later change also refuses a first row in which every word above a number names a failure, as in `timeout` or `error,timeout`, or is an invalid value of a sampled record.
+Its three cases failed before. A first row of other words that never recur is still the header: nothing distinguishes it from `width,height`, and refusing
+both would refuse ordinary files.

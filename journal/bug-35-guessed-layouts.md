@@ -26,5 +26,8 @@ about once in 400 files, and each of those would be refused.
 All 22 cases of `LayoutAmbiguityTest` fail without the fix; `HeaderAmbiguityTest` has the three inputs with headers. The three scripts exit with 0.
 
 Counting reads the first part once more, up to the suspected edge count, in the rare file whose first row fits. Real weights near 10^9, and a sorted integer
-coordinate, need `--columns` unless their names show the role. The checks of values apply to text only, because the inspection of Parquet reads no rows.
+coordinate, need `--columns` unless their names show the role.
+
+The inspection of Parquet reads no rows, so `RoleChecks` takes its evidence from the bounds of the first row group: Unix times, or a range with one integer for each row.
+Four further cases failed without that. Identifiers with gaps, and files without statistics, give no such evidence.
 An identifier with an unknown name and unordered values is still a coordinate, since the file then holds no evidence against that.

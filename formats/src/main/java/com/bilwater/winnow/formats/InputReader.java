@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats;
 
+import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
@@ -11,6 +12,7 @@ import com.bilwater.winnow.core.round.TaskMemory;
 import com.bilwater.winnow.formats.compression.ZstdInputStream;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
+import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.SourceField;
@@ -111,11 +113,11 @@ public final class InputReader {
 
   /**
    * Detects the layout of points, such as a k-means result, with the coordinates of {@code
-   * mainSchema}. Its schema has those columns in the same order, and no weight.
+   * mainLayout}. Its schema has those columns in the same order, and no weight.
    */
-  public InputLayout inspectSideInput(List<InputFile> files, InputSchema mainSchema) {
+  public InputLayout inspectSideInput(List<InputFile> files, InputLayout mainLayout) {
     return inspectFiles(
-        files, new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, mainSchema));
+        files, new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, mainLayout.selection()));
   }
 
   /** Writes all records of {@code files}, in order. */
@@ -250,15 +252,18 @@ public final class InputReader {
 
   /** Returns the default columns, for an input that has neither a header nor a record. */
   private static InputLayout createEmptyLayout(InputRequest request) {
-    InputSchema mainSchema = request.mainSchema();
-    int fieldCount = request.isGraph() ? 3 : 1;
-    if (mainSchema != null) {
-      fieldCount = mainSchema.getCoordinateCount();
+    ColumnSelection mainSelection = request.mainSelection();
+    List<String> names = Collections.nCopies(request.isGraph() ? 3 : 1, "");
+    if (mainSelection != null) {
+      InputSchema schema = mainSelection.schema();
+      names =
+          schema.columns().stream().limit(schema.getCoordinateCount()).map(Column::name).toList();
     }
     List<SourceField> fields =
-        Collections.nCopies(
-            fieldCount, new SourceField("", SourceField.Kind.NUMBER, false, () -> ""));
-    InputRequest defaults = new InputRequest(request.shape(), InputOptions.DEFAULTS, mainSchema);
+        names.stream()
+            .map(name -> new SourceField(name, SourceField.Kind.NUMBER, false, () -> ""))
+            .toList();
+    InputRequest defaults = new InputRequest(request.shape(), InputOptions.DEFAULTS, mainSelection);
     TextDialect dialect = new TextDialect(InputFormat.TEXT, ',');
     return new InputLayout(
         new ColumnResolver("", defaults, fields).resolveColumns(),

@@ -5,7 +5,6 @@ import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputShape;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,22 +12,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Matches the names and types of columns between parts, side inputs and roles. */
 class ColumnMatchingTest {
   private static final String UUID = "61616161-6161-6161-6161-616161616161";
 
   @TempDir Path directory;
-
-  @Test
-  @ExpectedToFail(withExceptions = WinnowException.class)
-  void readsResultWithNumericNamesAsInitialCenters() {
-    MemoryInput centers = createPoints("center,0,1,point_count\n0,5,6,9\n");
-    InputLayout layout =
-        centers.inspectSideInput(createPoints("0,1\n5,6\n").setOption("header", "true"));
-    assertThat(centers.readRows(layout, 1000)).containsExactly(List.of(5.0, 6.0));
-  }
 
   @Test
   void distinguishesNamesThatDifferOnlyInCase() {

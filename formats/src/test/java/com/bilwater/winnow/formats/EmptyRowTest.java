@@ -26,14 +26,14 @@ class EmptyRowTest {
 
   @ParameterizedTest
   @ValueSource(chars = {',', ';', '\t', '|', '\1'})
-  void refusesOrCountsEmptyRowsBeforeARecord(char delimiter) {
+  void refusesOrCountsEmptyRows(char delimiter) {
     String points =
         "lat,lon\n1,2\n,\n\n# note\n\"\",\"\"\n\ufeff3,4\n,\n\n,".replace(',', delimiter);
     createPoints(points).assertRefused(INPUT_MALFORMED, "line 3:", "--max-invalid-fraction");
-    assertCounts(createPoints(points), 2, 2);
+    assertCounts(createPoints(points), 2, 4);
     String edges = ",,\na,b,1\n,,\nb,c,2\n,,\n".replace(',', delimiter);
     createEdges(edges).assertRefused(INPUT_MALFORMED, "line 1:");
-    assertCounts(createEdges(edges, edges), 4, 4);
+    assertCounts(createEdges(edges, edges), 4, 6);
   }
 
   @ParameterizedTest
@@ -51,6 +51,13 @@ class EmptyRowTest {
 
   @Test
   void ignoresPaddingOfSpreadsheet() {
-    assertCounts(createPoints(",\nSites,\n,\nlat,lon\n1,2\n\n3,4\n" + ",\n".repeat(300)), 2, 0);
+    assertThat(createPoints(",\nSites,\n,\nlat,lon\n1,2\n\n3,4\n" + ",\n".repeat(300)).readRows())
+        .hasSize(2);
+  }
+
+  @Test
+  void countsTrailingNullsIfInvalidRowsAreAllowed() {
+    assertCounts(createPoints(",\nSites,\n,\nlat,lon\n1,2\n\n3,4\n" + ",\n".repeat(300)), 2, 300);
+    assertCounts(createPoints("x\n1\n\n\"\"\n\n"), 1, 2);
   }
 }

@@ -7,6 +7,7 @@ import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -158,5 +159,70 @@ class HeaderAmbiguityTest {
     createPoints(firstPart, secondPart).assertRefused(INPUT_AMBIGUOUS, "part-1, line 1:");
     createPoints(firstPart + secondPart).assertRefused(INPUT_AMBIGUOUS, "line 3:");
     assertThat(createPoints(secondPart + secondPart, secondPart).readRows()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"timeout\n1\n2\n", "error,timeout\n1,2\n3,4\n", "down,busy\n1,2\nbusy,4\n5,6\n"})
+  void refusesFirstRowOfFailedMeasurements(String text) {
+    createPoints(text).assertRefused(INPUT_AMBIGUOUS, "line 1", "--header=true", "--header=false");
+    LongAdder skippedCount = new LongAdder();
+    List<List<Object>> rows =
+        createPoints(text)
+            .setOption("header", "false")
+            .skipInvalidRows(omitted -> skippedCount.add(omitted.skippedCount()))
+            .readRows();
+    assertThat(rows).hasSize(2);
+    assertThat(skippedCount.sum()).isEqualTo(text.lines().count() - 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"price\n1\n", "width,height\n1,2\n", "size,error\n1,2\n"})
+  void readsHeaderOfUnknownNames(String text) {
+    assertThat(createPoints(text).skipInvalidRows(_ -> {}).readRows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# x,y,z", "x,y,z", "# note\neast,north,up"})
+  void prefersHeaderToEarlierProse(String header) {
+    String text = "# converted from id,lat,lon\n" + header + "\n1,2,3\n";
+    assertThat(createPoints(text).readRows()).containsExactly(List.of(1.0, 2.0, 3.0));
+    assertThat(createPoints(text).skipInvalidRows(_ -> {}).readRows())
+        .containsExactly(List.of(1.0, 2.0, 3.0));
+  }
+
+  @Test
+  void ignoresEarlierCommentWithSymbolAsName() {
+    assertThat(createEdges("# source -> target\n# nightly\n1 2 3\n").readRows())
+        .containsExactly(List.of(1L, 2L, 3.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# from id,lat,lon\n# east,north,up", "# name,lat,lon\n# x,y,z"})
+  void refusesTwoCommentedHeaders(String comments) {
+    MemoryInput input = createPoints(comments + "\n1,2,3\n");
+    input.assertRefused(INPUT_AMBIGUOUS, "lat,lon", "--header=false");
+    assertThat(input.setOption("header", "false").readRows())
+        .containsExactly(List.of(1.0, 2.0, 3.0));
+  }
+
+  @Test
+  void refusesRowThatMayReplaceCommentedHeader() {
+    MemoryInput edges =
+        createEdges("# from,to\n# exported today\nleft,right\na,b\n").setOption("header", "true");
+    edges.assertRefused(INPUT_AMBIGUOUS, "--format text", "--header=false");
+    assertThat(edges.setOption("format", "text").readRows()).containsExactly(List.of("a", "b"));
+    createPoints("# from id,lat,lon\neast,north,up\n1,2,3\n")
+        .skipInvalidRows(_ -> {})
+        .assertRefused(INPUT_AMBIGUOUS, "--header=true --format text");
+  }
+
+  @Test
+  void readsCommentedHeaderAboveUnitsOrInvalidRecord() {
+    assertThat(createPoints("# lon,lat\n# east,north\n2,1\n").readRows())
+        .containsExactly(List.of(1.0, 2.0));
+    assertThat(
+            createPoints("# lon,lat\ntimeout,timeout\n2,1\n").skipInvalidRows(_ -> {}).readRows())
+        .containsExactly(List.of(1.0, 2.0));
   }
 }

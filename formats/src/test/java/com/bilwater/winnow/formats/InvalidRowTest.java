@@ -75,7 +75,7 @@ class InvalidRowTest {
                         "source,target,weight\n1,2,3\n,5,1\n6,none,1\n,,1\n,,\n"))
                 .readRows())
         .containsExactly(List.of(1L, 2L, 3.0), List.of(5L, 5L, SKIPPED), List.of(6L, 6L, SKIPPED));
-    assertThat(omittedRows).isEqualTo(new OmittedRows(3, 1, 0));
+    assertThat(omittedRows).isEqualTo(new OmittedRows(4, 2, 0));
     assertThat(
             enableSkipping(MemoryInput.createEdges("source,target\na,b\nNULL,c\nd,\n")).readRows())
         .containsExactly(List.of("a", "b"), List.of("c", "c"), List.of("d", "d"));

@@ -6,11 +6,14 @@ import static com.bilwater.winnow.formats.MemoryInput.createEdges;
 import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.job.InputShape;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,5 +120,33 @@ class LayoutAmbiguityTest {
   @Test
   void refusesBipartiteBannerWithoutWeightType() {
     createEdges("% bip\n1 1\n1 2\n2 2\n").assertRefused(INPUT_AMBIGUOUS, "bipartite");
+  }
+
+  private static MemoryInput exportRows(Path directory, InputShape shape, String columns)
+      throws Exception {
+    return new MemoryInput(
+        shape,
+        DuckDb.exportParquet(directory, "SELECT %s FROM range(20) t(i)".formatted(columns), ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INTEGER", "BIGINT", "DOUBLE"})
+  void refusesUnixTimesAsWeightInParquet(String type, @TempDir Path directory) throws Exception {
+    String columns = "i AS column0, i + 1 AS column1, (%d + i)::" + type + " AS column2";
+    MemoryInput times = exportRows(directory, InputShape.EDGES, columns.formatted(1_700_000_000));
+    times.assertRefused(INPUT_AMBIGUOUS, "Unix time", "--columns column0,column1,column2");
+    assertThat(times.setOption("columns", "1,2,3").readRows()).hasSize(20);
+    assertThat(exportRows(directory, InputShape.EDGES, columns.formatted(1700)).readRows())
+        .hasSize(20);
+  }
+
+  @Test
+  void refusesRowNumbersAsCoordinateInParquet(@TempDir Path directory) throws Exception {
+    exportRows(directory, InputShape.POINTS, "500 + i AS patient, i / 3 AS dose")
+        .assertRefused(INPUT_AMBIGUOUS, "--columns patient,dose or --columns dose");
+    assertThat(exportRows(directory, InputShape.POINTS, "i % 7 AS age, i / 3 AS dose").readRows())
+        .hasSize(20);
+    assertThat(exportRows(directory, InputShape.POINTS, "i AS x, i / 3 AS y").readRows())
+        .hasSize(20);
   }
 }

@@ -105,7 +105,7 @@ final class MemoryInput {
   }
 
   InputLayout inspectSideInput(MemoryInput mainInput) {
-    return reader.inspectSideInput(List.copyOf(parts.keySet()), mainInput.inspectInput().schema());
+    return reader.inspectSideInput(List.copyOf(parts.keySet()), mainInput.inspectInput());
   }
 
   List<List<Object>> readRows() {

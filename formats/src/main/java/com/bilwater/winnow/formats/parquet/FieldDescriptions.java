@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the metadata of a Parquet file says about its columns, beyond their stored types. */
 final class FieldDescriptions {
@@ -25,6 +26,7 @@ final class FieldDescriptions {
   private final boolean[] largeIntegers;
   private final Set<String> indexNames = new HashSet<>();
   private Map<String, String> unitsByName = Map.of();
+  private @Nullable StatisticsSample firstGroupSample;
   private boolean hasRecords;
 
   FieldDescriptions(ParquetFooter footer) {
@@ -46,6 +48,9 @@ final class FieldDescriptions {
                 ? Math.clamp(valueCount / group.rowCount(), 0, Integer.MAX_VALUE)
                 : 0;
       }
+    }
+    if (!hasRecords) {
+      firstGroupSample = new StatisticsSample(columns, group);
     }
     hasRecords = true;
   }
@@ -81,6 +86,11 @@ final class FieldDescriptions {
 
   boolean hasRecords() {
     return hasRecords;
+  }
+
+  /** Returns the statistics of the first row group, or null if the file has no record. */
+  @Nullable StatisticsSample getFirstGroupSample() {
+    return firstGroupSample;
   }
 
   List<SourceField> listFields() {

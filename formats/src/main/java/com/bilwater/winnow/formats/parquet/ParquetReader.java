@@ -63,9 +63,13 @@ public final class ParquetReader {
       }
       FieldDescriptions descriptions = new FieldDescriptions(footer);
       List<SourceField> fields = descriptions.listFields();
-      ColumnSelection selection =
-          new ColumnResolver(file.getLocation(), request, fields).resolveColumns();
+      ColumnResolver resolver = new ColumnResolver(file.getLocation(), request, fields);
+      ColumnSelection selection = resolver.resolveColumns();
       checkColumns(footer, fields, selection);
+      StatisticsSample sample = descriptions.getFirstGroupSample();
+      if (sample != null) {
+        resolver.checkRoles(selection, sample);
+      }
       return Optional.of(
           new Inspection(addWeightBits(footer, selection), descriptions.hasRecords()));
     } catch (ParquetException e) {

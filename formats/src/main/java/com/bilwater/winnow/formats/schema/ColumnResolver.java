@@ -1,7 +1,5 @@
 package com.bilwater.winnow.formats.schema;
 
-import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.core.job.InputSchema;
 import java.util.List;
 
 /**
@@ -30,22 +28,20 @@ public final class ColumnResolver {
 
   /** Resolves the columns of a table. */
   public ColumnSelection resolveColumns() {
-    InputSchema mainSchema = request.mainSchema();
-    if (mainSchema != null) {
-      return new PointResolver(table, request).resolveSidePoints(mainSchema);
+    ColumnSelection mainSelection = request.mainSelection();
+    if (mainSelection != null) {
+      return new SideInputResolver(table, request, mainSelection).resolvePoints();
     }
     return request.isGraph()
         ? resolveEdges(fieldCount, 0)
         : new PointResolver(table, request).resolvePoints();
   }
 
-  /** Creates the refusal of {@code fields}, with the options that keep and omit {@code field}. */
-  public WinnowException createAmbiguity(List<Integer> fields, int field, String readings) {
-    return table.createAmbiguity(
-        "column %s may be %s".formatted(table.describeField(field), readings),
-        List.of(
-            table.formatOption(fields),
-            table.formatOption(FieldTable.excludeFields(fields, List.of(field)))));
+  /**
+   * Refuses a role in {@code selection} that no option or name has set, if the values oppose it.
+   */
+  public void checkRoles(ColumnSelection selection, RoleChecks.ValueSample sample) {
+    RoleChecks.checkRoles(table, request, selection, sample);
   }
 
   /** Resolves edges; only options can select the fields after the first {@code edgeFieldCount}. */

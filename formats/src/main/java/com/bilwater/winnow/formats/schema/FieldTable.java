@@ -94,6 +94,10 @@ final class FieldTable {
     return matches.size() == 1 ? matches.getFirst() : ABSENT;
   }
 
+  long countValues(List<Integer> selectedFields) {
+    return selectedFields.stream().mapToLong(field -> fields.get(field).valueCount()).sum();
+  }
+
   static List<Integer> excludeFields(List<Integer> candidates, List<Integer> excludedFields) {
     Set<Integer> excluded = Set.copyOf(excludedFields);
     return candidates.stream().filter(field -> !excluded.contains(field)).toList();

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.formats.schema;
 
 import com.bilwater.winnow.core.job.InputOptions;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.util.List;
@@ -12,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a job expects of an input.
  *
- * @param mainSchema for a side input, the schema of the main input whose coordinates it must have
+ * @param mainSelection for a side input, the columns of the main input, whose coordinates it must
+ *     have
  */
 public record InputRequest(
-    InputShape shape, InputOptions options, @Nullable InputSchema mainSchema) {
+    InputShape shape, InputOptions options, @Nullable ColumnSelection mainSelection) {
   /** Validates the options that have a fixed set of values. */
   public InputRequest {
     checkChoice("--id-type", options.idType(), List.of("integer", "string"));
@@ -48,7 +48,7 @@ public record InputRequest(
   public InputRequest withTextRowIds() {
     return options.idColumn() == null || options.idType() != null
         ? this
-        : new InputRequest(shape, options.toBuilder().idType("string").build(), mainSchema);
+        : new InputRequest(shape, options.toBuilder().idType("string").build(), mainSelection);
   }
 
   public boolean isGraph() {
@@ -67,5 +67,10 @@ public record InputRequest(
         || (!requested.isEmpty()
             && requested.stream()
                 .allMatch(column -> names.stream().anyMatch(column.strip()::equalsIgnoreCase)));
+  }
+
+  /** Returns whether {@code names} are the header of a side input, even if they are numbers. */
+  public boolean isSideInputHeader(List<String> names) {
+    return mainSelection != null && SideInputResolver.isHeader(names, mainSelection);
   }
 }

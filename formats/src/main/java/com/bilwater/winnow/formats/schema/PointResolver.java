@@ -53,7 +53,7 @@ final class PointResolver {
         fields = inferCoordinates(fields, geographic);
       }
     }
-    checkDimensionCount(countValues(fields), geographic);
+    checkDimensionCount(table.countValues(fields), geographic);
     List<Column> columns = new ArrayList<>();
     for (int field : fields) {
       addColumns(
@@ -91,7 +91,7 @@ final class PointResolver {
    * Returns the latitude and the longitude among {@code candidates}, or no field. If the metric is
    * known to be {@code geographic}, a word of the names is enough to order two candidates.
    */
-  private List<Integer> findPosition(List<Integer> candidates, boolean geographic) {
+  List<Integer> findPosition(List<Integer> candidates, boolean geographic) {
     List<Integer> plain =
         GEOGRAPHIC_ROLES.stream().map(role -> table.findRole(role, candidates)).toList();
     if (!plain.contains(ABSENT)) {
@@ -187,10 +187,6 @@ final class PointResolver {
         .anyMatch(role -> role.resemblesName(name));
   }
 
-  private long countValues(List<Integer> fields) {
-    return fields.stream().mapToLong(field -> table.getField(field).valueCount()).sum();
-  }
-
   private void checkDimensionCount(long dimensionCount, boolean geographic) {
     if (dimensionCount > InputLimits.MAX_DIMENSION_COUNT) {
       throw InputErrors.createLimitExceeded(
@@ -217,56 +213,5 @@ final class PointResolver {
     for (int index = 0; index < valueCount; index++) {
       columns.add(new Column(valueCount == 1 ? name : name + "_" + index, ColumnType.FLOAT64));
     }
-  }
-
-  /** Finds the coordinates of the main input by name, else by position. */
-  ColumnSelection resolveSidePoints(InputSchema mainSchema) {
-    List<Column> coordinates =
-        List.copyOf(mainSchema.columns().subList(0, mainSchema.getCoordinateCount()));
-    List<Integer> candidates = table.listStoredFields();
-    List<Integer> countFields = table.filterNames(candidates, "point_count"::equals);
-    boolean isResult =
-        candidates.size() > coordinates.size()
-            && table.getName(candidates.getFirst()).equalsIgnoreCase("center");
-    if (isResult) {
-      candidates =
-          candidates.subList(
-              1,
-              countFields.isEmpty()
-                  ? candidates.size()
-                  : candidates.indexOf(countFields.getLast()));
-    }
-    List<Integer> fields = findNamedCoordinates(coordinates, candidates);
-    if (mainSchema.geographic() && (fields.size() < 2 || candidates.size() == 2)) {
-      List<Integer> position = findPosition(candidates, true);
-      fields = position.isEmpty() ? fields : position;
-    }
-    if (fields.isEmpty()) {
-      fields = table.filterFields(candidates, SourceField::isData);
-    }
-    if (countValues(fields) != coordinates.size()
-        || (isResult && !countFields.isEmpty() && candidates.size() != fields.size())) {
-      throw InputErrors.createMalformed(
-          table.getLocation(),
-          "the file has %s, but must have the %d coordinates of the main input, %s"
-              .formatted(
-                  table.describeFields(),
-                  coordinates.size(),
-                  InputErrors.quoteText(
-                      coordinates.stream().map(Column::name).collect(Collectors.joining(",")))));
-    }
-    return table.createSelection(
-        new InputSchema(coordinates, false, mainSchema.geographic(), 0), fields);
-  }
-
-  private List<Integer> findNamedCoordinates(List<Column> coordinates, List<Integer> candidates) {
-    List<Integer> fields = new ArrayList<>();
-    for (Column coordinate : coordinates) {
-      table.filterNames(candidates, coordinate.name()::equalsIgnoreCase).stream()
-          .filter(field -> !fields.contains(field))
-          .findFirst()
-          .ifPresent(fields::add);
-    }
-    return fields;
   }
 }

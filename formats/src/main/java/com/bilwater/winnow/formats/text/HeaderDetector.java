@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  */
 final class HeaderDetector {
   private static final Pattern VERTEX_NAME = Pattern.compile("(?i).|.*[12ab]");
+  private static final Pattern SYMBOL = Pattern.compile("[^\\p{L}\\p{N}#]+");
   private static final Pattern COMMENT_MARKER = Pattern.compile("^\\s*[#%]+");
 
   private final TextFile text;
@@ -118,13 +119,18 @@ final class HeaderDetector {
         .toList();
   }
 
-  /** Detects the table; {@code commentNames} is the result of {@link #listCommentNames}. */
-  Table detectTable(List<List<String>> commentNames) {
+  /** Detects the table below the leading {@code comments}. */
+  Table detectTable(List<String> comments) {
     Boolean headerOption = request.options().header();
     boolean headerAllowed = headerOption == null || headerOption;
     if (headerAllowed && hasRowNames()) {
       HeaderStyle style = HeaderStyle.SHORT_ROW;
       return new Table(0, style, getColumnNames(rows.getFirst().fields(), style), getRowsAfter(0));
+    }
+    if (!rows.isEmpty()
+        && rows.getFirst().countNumbers() > 0
+        && request.isSideInputHeader(rows.getFirst().fields())) {
+      return createTableWithHeader(0);
     }
     for (int index = 0;
         headerAllowed && index < rows.size() && !resemblesRecord(rows.get(index));
@@ -144,7 +150,7 @@ final class HeaderDetector {
       first++;
     }
     if (headerAllowed && first == 0) {
-      List<String> names = findCommentedHeader(commentNames);
+      List<String> names = findCommentedHeader(comments);
       if (!names.isEmpty()) {
         return new Table(0, HeaderStyle.COMMENT, names, rows);
       }
@@ -188,14 +194,20 @@ final class HeaderDetector {
   }
 
   /** Returns the names of the last comment that is a header, or no name. */
-  private List<String> findCommentedHeader(List<List<String>> commentNames) {
+  private List<String> findCommentedHeader(List<String> comments) {
     boolean headerRequested = request.options().header() != null;
-    for (List<String> names : commentNames.reversed()) {
-      if (request.isRecognizedHeader(names)
-          && !(names.getFirst().isEmpty() && Character.isWhitespace(dialect.delimiter()))) {
-        return names;
+    for (int index = comments.size() - 1; index >= 0; index--) {
+      List<String> laterComments = comments.subList(index + 1, comments.size());
+      for (List<String> names : listCommentNames(List.of(comments.get(index)))) {
+        if (request.isRecognizedHeader(names)
+            && !(names.getFirst().isEmpty() && Character.isWhitespace(dialect.delimiter()))
+            && outranksFirstRow(names, laterComments.isEmpty())
+            && outranksComments(names, laterComments)) {
+          return names;
+        }
       }
     }
+    List<List<String>> commentNames = listCommentNames(comments);
     if (commentNames.isEmpty() || rows.isEmpty() || createEvidence(0).hasTextAboveNumbers()) {
       return List.of();
     }
@@ -210,14 +222,79 @@ final class HeaderDetector {
                 .formatted(InputErrors.quoteText("#" + String.join(",", names))));
       }
     }
-    if (headerRequested
-        && InputFormat.parseOption(request.options().format()) != InputFormat.TEXT) {
-      throw createAmbiguity(
-          rows.getFirst(),
-          "the header, or a record below the commented header %s; add --format text if the row is the header, or pass --header=false if it is a record"
-              .formatted(InputErrors.quoteText(String.join(",", commentNames.getLast()))));
+    if (headerRequested) {
+      requireDeclaredHeaderRow(commentNames.getLast());
     }
     return List.of();
+  }
+
+  /** Refuses a first row that may be a record below the comment {@code names}, or the header. */
+  private void requireDeclaredHeaderRow(List<String> names) {
+    if (request.options().header() == null
+        || InputFormat.parseOption(request.options().format()) != InputFormat.TEXT) {
+      throw createAmbiguity(
+          rows.getFirst(),
+          "the header, or a record below the commented header %s; pass --header=true --format text if the row is the header, or --header=false if it is a record"
+              .formatted(InputErrors.quoteText(String.join(",", names))));
+    }
+  }
+
+  /** Returns whether the comment {@code names}, and not the first row, is the header. */
+  private boolean outranksFirstRow(List<String> names, boolean isLastComment) {
+    if (rows.isEmpty()) {
+      return true;
+    }
+    HeaderEvidence evidence = createEvidence(0);
+    if (!evidence.hasTextAboveNumbers()) {
+      if (isLastComment
+          || request.options().header() == null
+          || rows.getFirst().countNumbers() > 0) {
+        return true;
+      }
+    } else if (evidence.mayBeInvalidRecord()) {
+      if (isLastComment) {
+        return true;
+      }
+    } else if (!isLastComment || hasOnlyColumnNames(rows.getFirst().fields())) {
+      return false;
+    }
+    requireDeclaredHeaderRow(names);
+    return false;
+  }
+
+  /**
+   * Returns whether the comment {@code names}, and none of {@code laterComments}, is the header. A
+   * sentence may contain two known names, and a row of units has as many fields as a header.
+   */
+  private boolean outranksComments(List<String> names, List<String> laterComments) {
+    if (!laterComments.isEmpty() && names.stream().anyMatch(SYMBOL.asMatchPredicate())) {
+      return false;
+    }
+    boolean hasOnlyNames = hasOnlyColumnNames(names);
+    for (List<String> laterNames : listCommentNames(laterComments).reversed()) {
+      if (hasOnlyNames == hasOnlyColumnNames(laterNames)) {
+        throw InputErrors.createAmbiguous(
+            text.file().getLocation(),
+            "the comments %s and %s may each be the header; remove one, or pass --header=false and select the columns by index with --columns"
+                .formatted(
+                    InputErrors.quoteText(String.join(",", names)),
+                    InputErrors.quoteText(String.join(",", laterNames))));
+      }
+      if (!hasOnlyNames) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether {@code names} only count, as x,y,z do, or are all known words or requested. */
+  private boolean hasOnlyColumnNames(List<String> names) {
+    return ColumnRole.isCountingSequence(names)
+        || names.stream()
+            .allMatch(
+                name ->
+                    (ColumnRole.isKnownName(name) && !name.contains(" "))
+                        || request.getRequestedColumns().contains(name));
   }
 
   /**

@@ -5,6 +5,7 @@ import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,6 +14,13 @@ import java.util.stream.Stream;
  * oslo,bonn,timeout}. Both have text above the numeric columns.
  */
 final class HeaderEvidence {
+  /** What programs write in place of a measurement that failed. */
+  private static final Pattern FAILURE =
+      Pattern.compile(
+          "(?i)time(d["
+              + " _-]?)?out|err(or)?|fail(ed|ure)?|unreachable|unavailable|unknown|undefined|invalid|missing|lost|down|offline|refused|no["
+              + " _-]?(data|reply|response)|nil");
+
   private final InputRequest request;
   private final Row candidate;
   private final List<Row> records;
@@ -42,20 +50,27 @@ final class HeaderEvidence {
   /** Returns whether nothing but text above numbers suggests that the candidate is a header. */
   boolean mayBeInvalidRecord() {
     if (!hasTextAboveNumbers()
-        || candidate.getWidth() == 1
         || candidate.getField(0).isEmpty()
         || candidate.fields().stream().anyMatch(this::isNamedByOption)
         || numberNames.stream().anyMatch(ColumnRole::isKnownName)
-        || ColumnRole.isCountingSequence(candidate.fields())) {
+        || (candidate.getWidth() > 1 && ColumnRole.isCountingSequence(candidate.fields()))) {
       return false;
     }
     return (request.isGraph() && hasFormOfIds())
-        || (Set.copyOf(numberNames).size() == 1
+        || numberNames.stream().allMatch(this::isInvalidValue)
+        || (candidate.getWidth() > 1
+            && Set.copyOf(numberNames).size() == 1
             && candidate.fields().stream()
                 .noneMatch(
                     name ->
                         ColumnRole.isKnownName(name)
                             && !HeaderDetector.resemblesVertexNames(List.of(name))));
+  }
+
+  /** Returns whether {@code value} names a failure, or is in a record that has numbers too. */
+  private boolean isInvalidValue(String value) {
+    return FAILURE.matcher(value).matches()
+        || records.stream().anyMatch(row -> row.countNumbers() > 0 && row.fields().contains(value));
   }
 
   private boolean isNamedByOption(String name) {

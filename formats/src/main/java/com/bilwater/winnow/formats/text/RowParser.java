@@ -27,6 +27,7 @@ final class RowParser {
   private final TextDialect dialect;
   private final FieldTokenizer tokenizer;
   private final @Nullable FieldParser[] fieldParsers;
+  private final boolean skipsInvalidRows;
   private final RecordBatch trialBatch;
   private final @Nullable RepeatedHeaderFinder headerFinder;
 
@@ -42,6 +43,7 @@ final class RowParser {
             new FieldParser(selection, column, dialect);
       }
     }
+    skipsInvalidRows = selection.schema().skipsInvalidRows();
     trialBatch = new RecordBatch(selection.schema().getTypes(), 1);
     headerFinder =
         checks.refusesRepeatedHeaders()
@@ -120,7 +122,14 @@ final class RowParser {
       return RowKind.IGNORABLE;
     }
     tokenizer.splitRecord(lines);
-    return classifyFields();
+    RowKind kind = classifyFields();
+    // Where invalid rows are allowed, a row of nulls is one of them even at the end of its file.
+    boolean invalid =
+        kind == RowKind.EMPTY
+            && skipsInvalidRows
+            && (tokenizer.getFieldCount() > 1
+                || LineKind.classifyLine(lines, dialect.format()) != LineKind.BLANK);
+    return invalid ? RowKind.RECORD : kind;
   }
 
   private boolean skipComment(LineBuffer lines) {

@@ -195,7 +195,7 @@ public final class TextInspector {
       TextSample sample, TextDialect dialect, List<Row> rows) {
     HeaderDetector detector = new HeaderDetector(text, request, dialect, rows);
     List<List<String>> commentNames = detector.listCommentNames(sample.comments());
-    Table table = detector.detectTable(commentNames);
+    Table table = detector.detectTable(sample.comments());
     List<Row> records = table.records();
     TextSample.Line comment = sample.possibleRecord();
     AmbiguityChecks checks =
@@ -227,8 +227,8 @@ public final class TextInspector {
     if (checks != null) {
       checks.checkFirstIds(idFields);
     }
-    ValueChecks valueChecks = new ValueChecks(location, request, resolver, selection, records);
-    valueChecks.checkRoles();
+    ValueChecks valueChecks = new ValueChecks(location, request, selection, records);
+    resolver.checkRoles(selection, valueChecks);
     valueChecks.checkIdType(idFields, sample.complete());
     List<Integer> numberFields =
         listStoredFields(selection, idCount, selection.schema().getValueColumnCount());

@@ -1,94 +1,40 @@
 package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.core.data.ColumnType;
-import com.bilwater.winnow.core.error.WinnowException;
-import com.bilwater.winnow.formats.schema.ColumnResolver;
-import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Refuses a role or an id type that no option or name has set, if the sampled values oppose it. */
-final class ValueChecks {
-  /** Fewer values may ascend by chance. */
-  private static final int MIN_ASCENDING_ROWS = 10;
-
-  /** A Unix time from 1989 to 2039, in seconds, milliseconds, microseconds or nanoseconds. */
-  private static final Pattern UNIX_TIME =
-      Pattern.compile("([6-9]|1[0-9]|2[01])[0-9]{8}([0-9]{3}){0,3}([.,][0-9]+)?");
-
-  /** Names such as x, V1 and dim_0. */
-  private static final Pattern COORDINATE_NAME = Pattern.compile("(?i)[xyz]|.*[0-9]");
-
+/** What the sampled records show about the roles of the columns and the type of the ids. */
+final class ValueChecks implements RoleChecks.ValueSample {
   private final String location;
   private final InputRequest request;
-  private final ColumnResolver resolver;
   private final ColumnSelection selection;
   private final List<Row> records;
 
-  ValueChecks(
-      String location,
-      InputRequest request,
-      ColumnResolver resolver,
-      ColumnSelection selection,
-      List<Row> records) {
-    this.resolver = resolver;
+  ValueChecks(String location, InputRequest request, ColumnSelection selection, List<Row> records) {
     this.location = location;
     this.request = request;
     this.selection = selection;
     this.records = records;
   }
 
-  /** Refuses timestamps as a weight by position, and row numbers as a coordinate. */
-  void checkRoles() {
-    if (!request.getRequestedColumns().isEmpty() || request.mainSchema() != null) {
-      return;
-    }
-    List<Integer> fields = selection.fieldIndexes();
-    if (fields.contains(ColumnSelection.NOT_STORED)) {
-      return;
-    }
-    if (!request.isGraph()) {
-      checkCoordinates(fields.subList(0, selection.schema().getCoordinateCount()));
-    } else if (fields.size() == 3
-        && request.options().weightColumn() == null
-        && !ColumnRole.isKnownName(selection.describeColumn(2))) {
-      List<String> weights = listValues(fields.getLast());
-      if (!weights.isEmpty() && weights.stream().allMatch(UNIX_TIME.asMatchPredicate())) {
-        throw createAmbiguity(fields, fields.getLast(), "a weight or a Unix time");
-      }
-    }
+  @Override
+  public boolean hasOnlyIntegers(int field) {
+    return listValues(field).stream().allMatch(NumberParser::isCount);
   }
 
-  private void checkCoordinates(List<Integer> fields) {
-    if (selection.schema().geographic() || records.size() < MIN_ASCENDING_ROWS) {
-      return;
-    }
-    List<Integer> integerFields =
-        fields.stream()
-            .filter(field -> listValues(field).stream().allMatch(NumberParser::isCount))
-            .toList();
-    for (int field : integerFields) {
-      if (integerFields.size() < fields.size()
-          && !COORDINATE_NAME.matcher(selection.fieldNames().get(field)).matches()
-          && isAscending(listValues(field))) {
-        throw createAmbiguity(
-            fields,
-            field,
-            "a coordinate or, as it has ascending integers, an identifier or a time");
-      }
-    }
-  }
-
-  private static boolean isAscending(List<String> counts) {
-    return counts.size() >= MIN_ASCENDING_ROWS
+  @Override
+  public boolean hasRowNumbers(int field) {
+    List<String> counts = listValues(field);
+    return counts.size() >= RoleChecks.MIN_NUMBERED_ROWS
         && IntStream.range(1, counts.size())
             .allMatch(row -> Long.parseLong(counts.get(row - 1)) < Long.parseLong(counts.get(row)));
   }
@@ -129,14 +75,11 @@ final class ValueChecks {
         .count();
   }
 
-  private List<String> listValues(int field) {
+  @Override
+  public List<String> listValues(int field) {
     return records.stream()
         .map(row -> row.getField(field))
         .filter(value -> !SourceField.isMissing(value))
         .toList();
-  }
-
-  private WinnowException createAmbiguity(List<Integer> fields, int field, String readings) {
-    return resolver.createAmbiguity(fields, field, readings);
   }
 }

@@ -46,13 +46,13 @@ public sealed interface TaskWork {
    * Detects the format and columns from an input's first files. The summary is an {@link
    * Inspection}.
    *
-   * @param mainSchema set for a side input, whose columns must match it
+   * @param mainInspection set for a side input, whose columns must match the main input's
    */
   record InspectInput(
       List<SourceFile> files,
       InputShape shape,
       InputOptions options,
-      @Nullable InputSchema mainSchema)
+      @Nullable Inspection mainInspection)
       implements TaskWork {}
 
   /**

@@ -228,7 +228,8 @@ public final class SourceLoader {
             .distinct()
             .toList();
     InputOptions options = context.assignment.spec().inputOptions();
-    InputSchema mainSchema = mainLoader == null ? null : mainLoader.getSchema();
+    TaskWork.Inspection mainInspection =
+        mainLoader == null ? null : Objects.requireNonNull(mainLoader.inspection);
     stage = new Stage("inspecting the input", Stage.Output.NONE);
     stage.tasks.add(
         new SourceTask(
@@ -241,7 +242,7 @@ public final class SourceLoader {
                         .toList(),
                     shape,
                     options,
-                    mainSchema),
+                    mainInspection),
             null));
     scheduler.submitStage(stage);
     context.requestAdvance();

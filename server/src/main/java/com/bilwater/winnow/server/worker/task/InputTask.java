@@ -3,7 +3,6 @@ package com.bilwater.winnow.server.worker.task;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.names.LoadWriter;
@@ -88,11 +87,11 @@ final class InputTask {
 
   byte[] inspectInput(TaskWork.InspectInput work) {
     List<InputFile> files = work.files().stream().map(this::registerFile).toList();
-    InputSchema mainSchema = work.mainSchema();
+    TaskWork.Inspection mainInspection = work.mainInspection();
     InputLayout layout =
-        mainSchema == null
+        mainInspection == null
             ? reader.inspectInput(files, work.shape(), work.options())
-            : reader.inspectSideInput(files, mainSchema);
+            : reader.inspectSideInput(files, decodeLayout(mainInspection));
     return RecordCodec.encode(
         TaskWork.Inspection.class,
         new TaskWork.Inspection(

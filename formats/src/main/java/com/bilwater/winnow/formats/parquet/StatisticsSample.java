@@ -1,0 +1,71 @@
+package com.bilwater.winnow.formats.parquet;
+
+import com.bilwater.winnow.formats.schema.RoleChecks;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+
+/** The minimum and the maximum of each column in one row group, where the footer has them. */
+final class StatisticsSample implements RoleChecks.ValueSample {
+  private final List<ParquetColumn> columns;
+  private final long rowCount;
+
+  /** By field, the two bounds without their fractions, or no value. */
+  private final List<List<Long>> bounds;
+
+  StatisticsSample(List<ParquetColumn> columns, ParquetFooter.RowGroupMetadata group) {
+    this.columns = columns;
+    rowCount = group.rowCount();
+    bounds =
+        IntStream.range(0, columns.size())
+            .mapToObj(field -> readBounds(columns.get(field), group.chunks().get(field)))
+            .toList();
+  }
+
+  private static List<Long> readBounds(ParquetColumn column, ColumnMetaData chunk) {
+    Statistics statistics = chunk.getStatistics();
+    if (statistics == null
+        || !List.of(Type.INT32, Type.INT64, Type.DOUBLE).contains(column.getType())
+        || column.getScale() != 0
+        || column.isList()) {
+      return List.of();
+    }
+    List<Long> values =
+        Stream.of(statistics.getMin_value(), statistics.getMax_value())
+            .filter(bytes -> bytes != null && bytes.length == column.getValueBytes())
+            .map(bytes -> ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN))
+            .map(
+                buffer ->
+                    switch (column.getType()) {
+                      case INT32 -> (long) buffer.getInt();
+                      case INT64 -> buffer.getLong();
+                      default -> (long) buffer.getDouble();
+                    })
+            .toList();
+    return values.size() == 2 ? values : List.of();
+  }
+
+  @Override
+  public List<String> listValues(int field) {
+    return bounds.get(field).stream().map(String::valueOf).toList();
+  }
+
+  @Override
+  public boolean hasOnlyIntegers(int field) {
+    return !columns.get(field).isFloatingPoint() && columns.get(field).getScale() == 0;
+  }
+
+  /** The bounds show no order, but they show a range that has one integer for each row. */
+  @Override
+  public boolean hasRowNumbers(int field) {
+    List<Long> range = bounds.get(field);
+    return rowCount >= RoleChecks.MIN_NUMBERED_ROWS
+        && !range.isEmpty()
+        && range.getLast() - range.getFirst() == rowCount - 1;
+  }
+}

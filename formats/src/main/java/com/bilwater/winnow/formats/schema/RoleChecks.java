@@ -1,0 +1,77 @@
+package com.bilwater.winnow.formats.schema;
+
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Refuses timestamps as a weight by position, and row numbers as a coordinate. */
+public final class RoleChecks {
+  /** Fewer values may number the rows by chance. */
+  public static final int MIN_NUMBERED_ROWS = 10;
+
+  /** A Unix time from 1989 to 2039, in seconds, milliseconds, microseconds or nanoseconds. */
+  private static final Pattern UNIX_TIME =
+      Pattern.compile("([6-9]|1[0-9]|2[01])[0-9]{8}([0-9]{3}){0,3}([.,][0-9]+)?");
+
+  /** Names such as x, V1 and dim_0. */
+  private static final Pattern COORDINATE_NAME = Pattern.compile("(?i)[xyz]|.*[0-9]");
+
+  /** What a sample of rows, or the statistics of a file, show about the stored fields. */
+  public interface ValueSample {
+    /** Returns known values of {@code field} as text, without nulls. */
+    List<String> listValues(int field);
+
+    boolean hasOnlyIntegers(int field);
+
+    /** Returns whether the integers of {@code field} may number at least ten rows. */
+    boolean hasRowNumbers(int field);
+  }
+
+  private RoleChecks() {}
+
+  static void checkRoles(
+      FieldTable table, InputRequest request, ColumnSelection selection, ValueSample sample) {
+    List<Integer> fields = selection.fieldIndexes();
+    if (!request.getRequestedColumns().isEmpty()
+        || request.mainSelection() != null
+        || selection.schema().geographic()
+        || fields.contains(ColumnSelection.NOT_STORED)) {
+      return;
+    }
+    if (!request.isGraph()) {
+      checkCoordinates(table, fields.subList(0, selection.schema().getCoordinateCount()), sample);
+    } else if (fields.size() == 3
+        && request.options().weightColumn() == null
+        && !ColumnRole.isKnownName(selection.describeColumn(2))) {
+      List<String> weights = sample.listValues(fields.getLast());
+      if (!weights.isEmpty() && weights.stream().allMatch(UNIX_TIME.asMatchPredicate())) {
+        throwAmbiguity(table, fields, fields.getLast(), "a weight or a Unix time");
+      }
+    }
+  }
+
+  private static void checkCoordinates(FieldTable table, List<Integer> fields, ValueSample sample) {
+    List<Integer> integerFields = fields.stream().filter(sample::hasOnlyIntegers).toList();
+    for (int field : integerFields) {
+      if (integerFields.size() < fields.size()
+          && !COORDINATE_NAME.matcher(table.getName(field)).matches()
+          && sample.hasRowNumbers(field)) {
+        throwAmbiguity(
+            table,
+            fields.stream().distinct().toList(),
+            field,
+            "a coordinate or, as it has consecutive or ascending integers, an identifier or a"
+                + " time");
+      }
+    }
+  }
+
+  /** Refuses {@code fields}, with the options that keep and omit {@code field}. */
+  private static void throwAmbiguity(
+      FieldTable table, List<Integer> fields, int field, String readings) {
+    throw table.createAmbiguity(
+        "column %s may be %s".formatted(table.describeField(field), readings),
+        List.of(
+            table.formatOption(fields),
+            table.formatOption(FieldTable.excludeFields(fields, List.of(field)))));
+  }
+}
