@@ -32,6 +32,23 @@ class ListingTest(unittest.TestCase):
             with self.subTest(name), self.assertRaisesRegex(WinnowError, name):
                 list_parts(str(partition))
 
+    def test_refuses_a_glob_that_matches_partitions_of_a_table(self) -> None:
+        table = self.create_directory("_delta_log")
+        (table / "day=1").mkdir()
+        (table / "day=1/a.csv").write_text("1,2\n")
+        self.assertEqual(len(list_parts(f"{table}/day=*/*.csv")), 1)
+        with self.assertRaisesRegex(WinnowError, "_delta_log"):
+            list_parts(f"{table}/day=*")
+
+    def test_rejects_an_old_marker_beside_an_export_that_appends(self) -> None:
+        for new_name, delay_seconds in (("part-0", 1), ("_temporary", 61)):
+            directory = self.create_directory("part-0", "_temporary", "_SUCCESS")
+            for path in directory.iterdir():
+                os.utime(path, (0, delay_seconds if path.name == new_name else 0))
+            with self.subTest(new_name), self.assertRaisesRegex(WinnowError, "INPUT_INCOMPLETE"):
+                self.assertFalse(has_marker(str(directory)))
+                list_parts(str(directory))
+
     def test_reports_a_lookup_error_instead_of_absent_parts(self) -> None:
         directory = self.create_directory()
         (directory / "disk").symlink_to("disk")

@@ -17,6 +17,7 @@ MARKER_NAME = "_SUCCESS"
 TEMPORARY_NAME = "_temporary"
 # A copy of a directory may write the marker before the parts, and clocks differ.
 MAX_PART_DELAY_NANOS = 60 * 10**9
+MAX_SCAN_COUNT = 5
 PARTITION_NAME = re.compile(r"[^=]+=")
 TABLE_LOG_NAMES = ("_delta_log", ".hoodie", "_spark_metadata")
 COMPRESSION_SUFFIX = re.compile(r"\.(gz|gzip|zst|zstd)$", re.IGNORECASE)
@@ -25,16 +26,21 @@ EXTENSION = re.compile(r".*(\.[a-z]+~?)[0-9._-]*")
 
 
 def has_marker(location: str) -> bool:
-    """Returns whether the input has a _SUCCESS that is not much older than its parts."""
-    marker = _find_metadata(_resolve_marker(Path(location)))
-    if marker is None:
+    """Returns whether the input has a _SUCCESS that is not an earlier export's."""
+    marker = _resolve_marker(Path(location))
+    if _find_metadata(marker) is None:
         return False
-    parts = _find_parts(location, _Listing(location).scan_parts)
-    return all(
-        metadata.st_mtime_ns <= marker.st_mtime_ns + MAX_PART_DELAY_NANOS
-        for metadata in map(_find_metadata, parts)
-        if metadata
-    )
+    return _is_current(marker, _find_parts(location, _Listing(location).scan_parts))
+
+
+def _is_current(marker: Path, parts: list[Path]) -> bool:
+    """Beside _temporary an export may be appending, so no part may be newer than the marker."""
+    metadata = _find_metadata(marker)
+    temporary = _find_metadata(marker.with_name(TEMPORARY_NAME), follow_symlinks=False)
+    if metadata is None or (temporary and temporary.st_mtime_ns > metadata.st_mtime_ns + MAX_PART_DELAY_NANOS):
+        return False
+    max_nanos = metadata.st_mtime_ns + (0 if temporary else MAX_PART_DELAY_NANOS)
+    return all(part.st_mtime_ns <= max_nanos for part in map(_find_metadata, parts) if part)
 
 
 def list_parts(location: str) -> list[Path]:
@@ -87,21 +93,36 @@ class _Listing:
         # The non-empty files whose extension the glob does not state.
         self._implicit_parts: list[Path] = []
         self._temporary_directories: dict[Path, GlobState] = {}
-        self._committed_directories: set[Path] = set()
-        self._table_logs: list[Path] = []
+        # The files below a directory that is read whole.
+        self._directory_parts: list[Path] = []
+        self._table_logs: dict[Path, GlobState] = {}
         self._pending_links: list[tuple[str, int, Path, GlobState]] = []
         self._link_count = 0
         self._visited_targets: set[tuple[Path, GlobState]] = set()
 
     def collect_parts(self, base: Path, state: GlobState) -> list[Path]:
         # A table has its metadata above its KEY=VALUE directories.
-        directory = base
-        while PARTITION_NAME.match(directory.name):
-            directory = directory.parent
-            self._probe_directory(directory, state)
-        parts = self.scan_parts(base, state)
-        while self._confirm_commits(parts):
+        table_roots = [base]
+        while PARTITION_NAME.match(table_roots[-1].name):
+            table_roots.append(table_roots[-1].parent)
+        # An export that commits during a scan may hide its last parts, so the next scan must find the same names.
+        previous_names = None
+        for _ in range(MAX_SCAN_COUNT):
+            for directory in table_roots[1:]:
+                self._probe_directory(directory, state)
             parts = self.scan_parts(base, state)
+            self._check_no_table_log()
+            self._check_commits(parts)
+            names = (parts, set(self._temporary_directories))
+            if names == previous_names:
+                break
+            previous_names = names
+        else:
+            raise WinnowError(
+                "INPUT_CHANGED",
+                f"Input {self._location} had other files in each of {MAX_SCAN_COUNT} listings; submit the job once the "
+                "export is complete, or select its finished parts with a glob",
+            )
         _check_same_kind(self._location, sorted(self._implicit_parts))
         _check_no_compressed_copy(self._location, [str(part) for part in parts])
         return parts
@@ -109,6 +130,7 @@ class _Listing:
     def scan_parts(self, base: Path, state: GlobState) -> list[Path]:
         self._parts_by_real_path.clear()
         self._implicit_parts.clear()
+        self._directory_parts.clear()
         self._visited_targets.clear()
         self._visit_directory(base, base.resolve(), state)
         while self._pending_links:
@@ -120,33 +142,32 @@ class _Listing:
         # Workers compare names by their UTF-16 code units.
         return sorted(self._parts_by_real_path.values(), key=lambda part: str(part).encode("utf-16-be", "replace"))
 
-    def _confirm_commits(self, parts: list[Path]) -> bool:
-        """Refuses a table or an unfinished export. Returns whether a _SUCCESS was found only after the last scan."""
-        if self._table_logs:
-            raise WinnowError(
-                "INPUT_AMBIGUOUS",
-                f"Input {self._location} has the transaction log {self._table_logs[0]}, so some of its files may be "
-                "obsolete. Export the table, or select its files with a glob such as **/*.parquet",
-            )
-        previous_count = len(self._committed_directories)
+    def _check_no_table_log(self) -> None:
+        for log, state in self._table_logs.items():
+            if WHOLE_DIRECTORY in state.segments or any(part.is_relative_to(log.parent) for part in self._directory_parts):
+                raise WinnowError(
+                    "INPUT_AMBIGUOUS",
+                    f"Input {self._location} has the transaction log {log}, so some of its files may be "
+                    "obsolete. Export the table, or select its files with a glob such as **/*.parquet",
+                )
+
+    def _check_commits(self, parts: list[Path]) -> None:
         for directory, state in self._temporary_directories.items():
-            selected = state.list_file_patterns() or any(part.is_relative_to(directory) for part in parts)
-            if not selected:
+            own_parts = [part for part in parts if part.is_relative_to(directory)]
+            if not own_parts and not state.list_file_patterns():
                 continue
-            if not _find_metadata(directory / MARKER_NAME):
+            if not _is_current(directory / MARKER_NAME, own_parts):
                 raise WinnowError(
                     "INPUT_INCOMPLETE",
-                    f"{directory} has _temporary and no _SUCCESS, so its export is running or has failed. "
-                    "Submit the job with wait_for_input, or once the export is complete; if it is, delete _temporary",
+                    f"{directory} has _temporary and no _SUCCESS that is as new as its parts, so its export is running "
+                    "or has failed. Submit the job with wait_for_input, or once the export is complete; if it is, "
+                    "delete _temporary",
                 )
-            self._committed_directories.add(directory)
-        return len(self._committed_directories) > previous_count
 
     def _probe_directory(self, directory: Path, state: GlobState) -> None:
         """Runs before directory is read, because an export that commits meanwhile deletes _temporary."""
-        if WHOLE_DIRECTORY in state.segments:
-            logs = (directory / name for name in TABLE_LOG_NAMES)
-            self._table_logs += [log for log in logs if _find_metadata(log, follow_symlinks=False)]
+        logs = (directory / name for name in TABLE_LOG_NAMES)
+        self._table_logs.update({log: state for log in logs if _find_metadata(log, follow_symlinks=False)})
         if _find_metadata(directory / TEMPORARY_NAME, follow_symlinks=False):
             self._temporary_directories[directory] = state
 
@@ -173,6 +194,8 @@ class _Listing:
         patterns = [pattern for pattern in state.list_file_patterns() if pattern.matches_name(entry.name)]
         if patterns and real_path not in self._parts_by_real_path:
             self._parts_by_real_path[real_path] = entry
+            if WHOLE_DIRECTORY in state.segments:
+                self._directory_parts.append(entry)
             if entry.stat().st_size > 0 and all(pattern.matches_any_ending for pattern in patterns):
                 self._implicit_parts.append(entry)
 

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,6 +97,9 @@ class InputListingTest {
           */part-*    ; d/part-0 d/_SUCCESS e/_temporary/0/part-1 ; INPUT_INCOMPLETE ; e/ has _temporary
           d/a=1/b=2   ; d/a=1/b=2/p d/_temporary/0/a=1/b=2/q      ; INPUT_INCOMPLETE ; d/ has _temporary
           d/day=1     ; d/day=1/a d/_delta_log/0.json             ; INPUT_AMBIGUOUS  ; _delta_log
+          d/day=*     ; d/day=1/a d/_delta_log/0.json             ; INPUT_AMBIGUOUS  ; _delta_log
+          */day=*     ; d/day=1/a d/.hoodie/0                     ; INPUT_AMBIGUOUS  ; .hoodie
+          d/a=1/b=*   ; d/a=1/b=2/p d/_delta_log/0.json           ; INPUT_AMBIGUOUS  ; _delta_log
           d           ; d/a.csv.gz d/a.csv.zst                    ; INPUT_AMBIGUOUS  ; a.csv.zst
           d           ; d/a.txt d/a.txt.md5                       ; INPUT_AMBIGUOUS  ; a.txt.md5
           d/*         ; d/a.txt d/a.txt.sha256                    ; INPUT_AMBIGUOUS  ; a.txt.sha256
@@ -151,20 +155,21 @@ class InputListingTest {
         .listFiles(
             new InputTree() {
               @Override
-              public void scanEntries(InputPattern pattern) {
+              public boolean scanEntries(InputPattern pattern) {
                 for (int index = 0; index < fileCount; index++) {
                   pattern.addObject(new InputFile("/" + index, 1, ""), Instant.EPOCH);
                 }
+                return true;
               }
 
               @Override
-              public boolean hasFile(String location) {
-                return false;
+              public Optional<Instant> findFileTime(String location) {
+                return Optional.empty();
               }
 
               @Override
-              public boolean hasSubdirectory(String parent, String name) {
-                return false;
+              public Optional<Instant> findSubdirectoryTime(String parent, String name) {
+                return Optional.empty();
               }
 
               @Override

@@ -47,6 +47,9 @@ class LocalInputTest {
       Files.createDirectories(root.resolve(name).getParent());
       Files.writeString(root.resolve(name), "1,2\n");
     }
+    // Beside _temporary, the marker must not be older than the parts that a test adds.
+    Files.setLastModifiedTime(
+        root.resolve("_SUCCESS"), FileTime.from(Instant.now().plusSeconds(3600)));
     store = new InputStores(List.of(root.toString()), List.of(), Map.of());
   }
 
@@ -134,6 +137,9 @@ class LocalInputTest {
   void requiresAMarkerThatIsNotMuchOlderThanTheParts(String suffix) throws IOException {
     Path marker = root.resolve("_SUCCESS");
     Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minusSeconds(20)));
+    MemoryInput.assertRefused(
+        () -> store.listFiles(root.toString()), ErrorCode.INPUT_INCOMPLETE, "not older than");
+    Files.move(root.resolve("_temporary"), root.resolve("_other"));
     assertThat(store.listFiles(root + suffix, Long.MAX_VALUE, true)).isNotEmpty();
 
     Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minusSeconds(3600)));

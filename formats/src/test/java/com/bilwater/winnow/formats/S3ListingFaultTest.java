@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lists an unfinished export from a scripted ListObjectsV2 server on loopback. */
@@ -28,6 +29,11 @@ class S3ListingFaultTest {
   private final Map<String, Instant> timesByKey = new ConcurrentSkipListMap<>();
   private volatile boolean emptyFirstPages;
   private volatile boolean commitAfterListing;
+
+  /** Runs once between the two pages of the listing of pings/. */
+  private volatile Runnable betweenPages;
+
+  private volatile boolean appendOnListing;
   private volatile String deniedPrefix = "none";
   private HttpServer server;
   private InputStore store;
@@ -94,6 +100,57 @@ class S3ListingFaultTest {
         () -> store.requireMarker("s3://bucket/" + key, 10), ErrorCode.INPUT_NOT_READY, "part-0");
   }
 
+  @Test
+  void listsAllPartsOfANestedExportThatCommitsBetweenPages() {
+    timesByKey.clear();
+    timesByKey.put("pings/eu/1", Instant.EPOCH);
+    timesByKey.put("pings/eu/_temporary/0", Instant.EPOCH);
+    betweenPages =
+        () -> {
+          timesByKey.put("pings/eu/0", Instant.EPOCH);
+          timesByKey.remove("pings/eu/_temporary/0");
+        };
+
+    assertThat(store.listFiles("s3://bucket/pings")).hasSize(2);
+    assertThat(betweenPages).isNull();
+  }
+
+  @Test
+  void refusesAnInputThatGrowsDuringEveryListing() {
+    commitExport();
+    emptyFirstPages = true;
+    appendOnListing = true;
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings"), ErrorCode.INPUT_CHANGED, "5 listings");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pings/part-0, 1", TEMPORARY_KEY + ", 61"})
+  void rejectsAnOldMarkerBesideAnExportThatAppends(String newKey, int delaySeconds) {
+    timesByKey.put("pings/_SUCCESS", Instant.EPOCH);
+    assertThat(store.listFiles("s3://bucket/pings")).hasSize(1);
+
+    timesByKey.put(newKey, Instant.EPOCH.plusSeconds(delaySeconds));
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings"), ErrorCode.INPUT_INCOMPLETE, "not older than");
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings", Long.MAX_VALUE, true),
+        ErrorCode.INPUT_NOT_READY,
+        "not older than");
+  }
+
+  @Test
+  void refusesAKeyThatIsBothAnObjectAndAPrefix() {
+    commitExport();
+    timesByKey.put("pings", Instant.EPOCH);
+
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings"), ErrorCode.INPUT_AMBIGUOUS, "pings/part-0");
+    assertThat(store.listFiles("s3://bucket/pings/")).hasSize(2);
+    timesByKey.keySet().removeIf(key -> key.contains("part"));
+    assertThat(store.listFiles("s3://bucket/pings")).hasSize(1);
+  }
+
   private void commitExport() {
     timesByKey.put("pings/part-1", Instant.EPOCH);
     timesByKey.remove(TEMPORARY_KEY);
@@ -103,16 +160,32 @@ class S3ListingFaultTest {
   private void sendListing(HttpExchange exchange) throws IOException {
     String query = exchange.getRequestURI().getQuery();
     String prefix = query.replaceFirst(".*prefix=([^&]*).*", "$1");
+    boolean scan = prefix.equals("pings/") && !query.matches(".*max-keys=1(&.*)?");
+    if (scan && appendOnListing) {
+      timesByKey.put("pings/part-" + timesByKey.size(), Instant.EPOCH);
+    }
+    // The first page ends before the entries that start with an underscore.
+    boolean firstPage = scan && betweenPages != null;
+    boolean secondPage = query.contains("continuation-token=_");
+    String pageEnd =
+        firstPage
+            ? "<IsTruncated>true</IsTruncated><NextContinuationToken>_</NextContinuationToken>"
+            : "<IsTruncated>false</IsTruncated>";
     String content =
         emptyFirstPages && !query.contains("continuation-token")
             ? "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>"
             : timesByKey.entrySet().stream()
                 .filter(entry -> entry.getKey().startsWith(prefix))
+                .filter(entry -> entry.getKey().contains("/_") ? !firstPage : !secondPage)
                 .map(
                     entry ->
                         "<Contents><Key>%s</Key><Size>4</Size><ETag>1</ETag><LastModified>%s</LastModified></Contents>"
                             .formatted(entry.getKey(), entry.getValue()))
-                .collect(Collectors.joining("", "<IsTruncated>false</IsTruncated>", ""));
+                .collect(Collectors.joining("", pageEnd, ""));
+    if (firstPage) {
+      betweenPages.run();
+      betweenPages = null;
+    }
     if (commitAfterListing && content.contains("pings/part-0")) {
       commitExport();
     }

@@ -2,19 +2,21 @@ package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.result.DigestSink;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,19 +52,29 @@ public final class InputPattern {
 
   private static final Pattern PARTITION_DIRECTORY = Pattern.compile("(.*/)[^/=]+=[^/]*/");
 
+  private static final int MAX_SCAN_COUNT = 5;
+
+  /**
+   * A selected file.
+   *
+   * @param selectedByEnding whether the glob states its extension
+   * @param selectedByDirectory whether it is below a directory that is read whole
+   */
+  private record Part(
+      InputFile file,
+      Instant modificationTime,
+      boolean selectedByEnding,
+      boolean selectedByDirectory) {}
+
   private final String location;
   private final String baseDirectory;
   private final GlobState baseState;
-  private final List<InputFile> files = new ArrayList<>();
-
-  /** The non-empty files whose extension the glob does not state. */
-  private final List<InputFile> implicitFiles = new ArrayList<>();
+  private final NavigableMap<String, Part> partsByLocation = new TreeMap<>();
 
   /** The directories with {@code _temporary}, and whether the glob selects files directly there. */
   private final Map<String, Boolean> temporaryDirectories = new TreeMap<>();
 
-  /** The directories whose {@code _SUCCESS} was found before the current scan read them. */
-  private final Set<String> committedDirectories = new HashSet<>();
+  private final Map<String, String> tableLogNamesByDirectory = new TreeMap<>();
 
   /** If set, selected files are compared with this marker, and not recorded. */
   private @Nullable SuccessMarker marker;
@@ -92,14 +104,15 @@ public final class InputPattern {
   }
 
   /**
-   * Returns a pattern that records nothing, and throws for a part that is newer than {@code
-   * marker}.
+   * Prepares a scan that records nothing, and throws {@code INPUT_NOT_READY} if {@code found} is
+   * the marker of an earlier export.
    */
-  public static InputPattern createMarkerCheck(
-      String baseDirectory, String glob, SuccessMarker marker) {
-    InputPattern pattern = new InputPattern(baseDirectory, glob, 0);
-    pattern.marker = marker;
-    return pattern;
+  public InputPattern compareWithMarker(InputTree tree, SuccessMarker found) {
+    marker =
+        tree.findSubdirectoryTime(baseDirectory, TEMPORARY_NAME)
+            .map(found::withTemporaryDirectory)
+            .orElse(found);
+    return this;
   }
 
   boolean isRecording() {
@@ -120,7 +133,7 @@ public final class InputPattern {
       checkEntry(path.substring(0, start), state, name);
       if (end < 0) {
         if (!name.isEmpty() && state.selectsFile(name)) {
-          addFile(object, modificationTime, state.selectsFileByEnding(name));
+          addFile(object, modificationTime, state, name);
         }
         return;
       }
@@ -131,11 +144,13 @@ public final class InputPattern {
 
   /** Notes what the entry {@code name} shows about {@code directory}, which ends in a slash. */
   void checkEntry(String directory, GlobState state, String name) {
-    if (TABLE_LOG_NAMES.contains(name) && state.selectsWholeDirectory()) {
-      throw new WinnowException(
-          ErrorCode.INPUT_AMBIGUOUS,
-          "Input %s has the transaction log %s, so some of its files may be obsolete. Export the table, or select its files with a glob such as **/*.parquet"
-              .formatted(location, directory + name));
+    if (TABLE_LOG_NAMES.contains(name)) {
+      if (state.selectsWholeDirectory()) {
+        throw createTableRefusal(directory + name);
+      }
+      if (state.hasSegments() && isRecording()) {
+        tableLogNamesByDirectory.put(directory, name);
+      }
     }
     if (name.equals(TEMPORARY_NAME) && state.hasSegments()) {
       temporaryDirectories.put(directory, state.selectsFiles());
@@ -147,25 +162,23 @@ public final class InputPattern {
    * the scan deletes it, so the scan may miss both it and the last parts.
    */
   void probeDirectory(InputTree tree, String directory, GlobState state) {
-    if (tree.hasSubdirectory(directory, TEMPORARY_NAME)) {
+    if (tree.findSubdirectoryTime(directory, TEMPORARY_NAME).isPresent()) {
       checkEntry(directory, state, TEMPORARY_NAME);
     }
   }
 
   /**
-   * Examines the directories above {@code KEY=VALUE} directories, where a table has its metadata.
+   * Returns the base directory and those above its {@code KEY=VALUE} directories, where a table has
+   * its metadata.
    */
-  private void probeTableRoots(InputTree tree) {
+  private List<String> listTableRoots(InputTree tree) {
+    List<String> directories = new ArrayList<>(List.of(baseDirectory));
     Matcher partition = PARTITION_DIRECTORY.matcher(baseDirectory);
     while (partition.matches() && tree.isAccessible(partition.group(1))) {
-      String directory = partition.group(1);
-      probeDirectory(tree, directory, baseState);
-      TABLE_LOG_NAMES.stream()
-          .filter(
-              name -> baseState.selectsWholeDirectory() && tree.hasSubdirectory(directory, name))
-          .forEach(name -> checkEntry(directory, baseState, name));
-      partition.reset(directory);
+      directories.add(partition.group(1));
+      partition.reset(directories.getLast());
     }
+    return directories;
   }
 
   /** Returns the limit on the {@link #getListingBytes(List)} of an input. */
@@ -192,77 +205,147 @@ public final class InputPattern {
   /**
    * Records a selected file, and refuses an input whose file count or listing exceeds its limit.
    */
-  void addFile(InputFile file, Instant modificationTime, boolean selectedByEnding) {
+  void addFile(InputFile file, Instant modificationTime, GlobState state, String name) {
     if (marker != null) {
-      marker.requireCurrent(file, modificationTime);
+      marker.requireCurrent(file.location(), modificationTime);
       return;
     }
     listingBytes += getListingBytes(file);
-    if (files.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes) {
+    if (partsByLocation.size() == MAX_FILE_COUNT || listingBytes > maxListingBytes) {
       throw new WinnowException(
           ErrorCode.INPUT_LIMIT_EXCEEDED,
           "Input %s has more than %d files; the limit is %d files with %d bytes of names and metadata. Combine them into larger parts%s"
               .formatted(
                   location,
-                  files.size(),
+                  partsByLocation.size(),
                   MAX_FILE_COUNT,
                   maxListingBytes,
                   maxListingBytes < MAX_LISTING_BYTES ? ", or raise the workers' --memory" : ""));
     }
-    files.add(file);
-    if (!selectedByEnding && file.sizeBytes() > 0) {
-      implicitFiles.add(file);
-    }
+    partsByLocation.put(
+        file.location(),
+        new Part(
+            file,
+            modificationTime,
+            state.selectsFileByEnding(name),
+            state.selectsWholeDirectory()));
   }
 
   /**
-   * Returns the recorded files in name order. Refuses an input that has none, an unfinished export,
+   * Returns the selected files in name order. Refuses an input that has none, an unfinished export,
    * and files that are not parts.
    */
   public List<InputFile> listFiles(InputTree tree) {
-    probeTableRoots(tree);
-    probeDirectory(tree, baseDirectory, baseState);
-    confirmCommits(tree);
-    do {
-      files.clear();
-      implicitFiles.clear();
-      listingBytes = 0;
-      tree.scanEntries(this);
-    } while (confirmCommits(tree));
-    if (files.isEmpty()) {
+    List<String> tableRoots = listTableRoots(tree);
+    scanUntilStable(tree, tableRoots);
+    if (partsByLocation.isEmpty()) {
       throw new WinnowException(
           ErrorCode.INPUT_NOT_FOUND,
           "Input %s does not exist or has no files (names that start with _ or . are skipped)"
               .formatted(location));
     }
-    files.sort(Comparator.comparing(InputFile::location));
-    implicitFiles.sort(Comparator.comparing(InputFile::location));
-    PartNames.checkSameKind(location, implicitFiles);
+    requireNoTableLog(tree, tableRoots);
+    List<InputFile> files = partsByLocation.values().stream().map(Part::file).toList();
+    PartNames.checkSameKind(
+        location,
+        partsByLocation.values().stream()
+            .filter(part -> !part.selectedByEnding() && part.file().sizeBytes() > 0)
+            .map(Part::file)
+            .toList());
     PartNames.checkNoCompressedCopy(location, files);
-    return List.copyOf(files);
+    return files;
   }
 
   /**
-   * Refuses an unfinished export. Returns whether a {@code _SUCCESS} was found only now, so that
-   * its export may have been unfinished during the last scan.
+   * An export that commits during a scan may hide both its {@code _temporary} and its last parts
+   * from it. So a scan that is not atomic counts only if the next one finds the same names.
    */
-  private boolean confirmCommits(InputTree tree) {
-    int previousCount = committedDirectories.size();
-    temporaryDirectories.forEach(
-        (directory, selected) -> {
-          if (!selected
-              && files.stream().noneMatch(file -> file.location().startsWith(directory))) {
-            return;
+  private void scanUntilStable(InputTree tree, List<String> tableRoots) {
+    String previousDigest = null;
+    for (int scanCount = 0; scanCount < MAX_SCAN_COUNT; scanCount++) {
+      partsByLocation.clear();
+      listingBytes = 0;
+      tableRoots.forEach(directory -> probeDirectory(tree, directory, baseState));
+      boolean atomic = tree.scanEntries(this) && tableRoots.size() == 1;
+      temporaryDirectories.forEach(
+          (directory, selected) -> {
+            if (selected || !getPartsBelow(directory).isEmpty()) {
+              requireCommitted(tree, directory);
+            }
+          });
+      DigestSink names = new DigestSink();
+      Stream.concat(partsByLocation.keySet().stream(), temporaryDirectories.keySet().stream())
+          .forEach(name -> names.write((name + '\0').getBytes(StandardCharsets.UTF_8)));
+      String digest = names.finishDigest();
+      if (digest.equals(previousDigest) || (atomic && temporaryDirectories.isEmpty())) {
+        return;
+      }
+      previousDigest = digest;
+    }
+    throw new WinnowException(
+        ErrorCode.INPUT_CHANGED,
+        "Input %s had other files in each of %d listings; submit the job once the export is complete, or select its finished parts with a glob"
+            .formatted(location, MAX_SCAN_COUNT));
+  }
+
+  private Collection<Part> getPartsBelow(String directory) {
+    String end = directory.substring(0, directory.length() - 1) + (char) ('/' + 1);
+    return partsByLocation.subMap(directory, end).values();
+  }
+
+  /** Throws unless the export that created the {@code _temporary} of {@code directory} finished. */
+  private void requireCommitted(InputTree tree, String directory) {
+    String markerLocation = directory + SuccessMarker.NAME;
+    Instant markerTime =
+        tree.findFileTime(markerLocation)
+            .orElseThrow(() -> createUnfinishedRefusal(directory, "no _SUCCESS"));
+    Instant temporaryTime = tree.findSubdirectoryTime(directory, TEMPORARY_NAME).orElse(null);
+    if (temporaryTime == null) {
+      return;
+    }
+    try {
+      SuccessMarker found =
+          new SuccessMarker(markerLocation, markerTime).withTemporaryDirectory(temporaryTime);
+      getPartsBelow(directory)
+          .forEach(part -> found.requireCurrent(part.file().location(), part.modificationTime()));
+    } catch (WinnowException stale) {
+      throw createUnfinishedRefusal(directory, "lacks " + stale.getReason().message());
+    }
+  }
+
+  private static WinnowException createUnfinishedRefusal(String directory, String problem) {
+    return new WinnowException(
+        ErrorCode.INPUT_INCOMPLETE,
+        "%s has %s and %s, so its export is running or has failed. Submit the job with --wait-for-input, or once the export is complete; if it is, delete %2$s"
+            .formatted(directory, TEMPORARY_NAME, problem));
+  }
+
+  /** Refuses a directory of a table that is read whole, such as one that {@code day=*} matches. */
+  private void requireNoTableLog(InputTree tree, List<String> tableRoots) {
+    if (partsByLocation.values().stream().noneMatch(Part::selectedByDirectory)) {
+      return;
+    }
+    for (String directory : tableRoots) {
+      // The scan has seen the entries of a directory that is read whole.
+      if (!directory.equals(baseDirectory) || !baseState.selectsWholeDirectory()) {
+        TABLE_LOG_NAMES.stream()
+            .filter(name -> tree.findSubdirectoryTime(directory, name).isPresent())
+            .forEach(name -> tableLogNamesByDirectory.put(directory, name));
+      }
+    }
+    tableLogNamesByDirectory.forEach(
+        (directory, name) -> {
+          if (getPartsBelow(directory).stream().anyMatch(Part::selectedByDirectory)) {
+            throw createTableRefusal(directory + name);
           }
-          if (!tree.hasFile(directory + SuccessMarker.NAME)) {
-            throw new WinnowException(
-                ErrorCode.INPUT_INCOMPLETE,
-                "%s has %s and no _SUCCESS, so its export is running or has failed. Submit the job with --wait-for-input, or once the export is complete; if it is, delete %2$s"
-                    .formatted(directory, TEMPORARY_NAME));
-          }
-          committedDirectories.add(directory);
         });
-    return committedDirectories.size() > previousCount;
+  }
+
+  private WinnowException createTableRefusal(String logLocation) {
+    return new WinnowException(
+        ErrorCode.INPUT_AMBIGUOUS,
+        "Input %s has the transaction log %s, so some of its files may be obsolete. Export the table, or select its files with a glob such as **/*.parquet"
+            .formatted(location, logLocation));
   }
 
   /**

@@ -10,9 +10,11 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -47,8 +49,9 @@ public final class LocalInputFiles {
     }
 
     @Override
-    public void scanEntries(InputPattern pattern) {
+    public boolean scanEntries(InputPattern pattern) {
       scanEntries(pattern, Long.MAX_VALUE);
+      return false;
     }
 
     void scanEntries(InputPattern pattern, long maxEntryCount) {
@@ -62,14 +65,14 @@ public final class LocalInputFiles {
     }
 
     @Override
-    public boolean hasFile(String location) {
-      return FileLookup.isPresent(parsePath(location, accessCheck));
+    public Optional<Instant> findFileTime(String location) {
+      return findModificationTime(parsePath(location, accessCheck));
     }
 
     /** Any entry counts, as in a scan; following a link would show whether its target exists. */
     @Override
-    public boolean hasSubdirectory(String directory, String name) {
-      return FileLookup.isPresent(parsePath(directory + name, _ -> {}), LinkOption.NOFOLLOW_LINKS);
+    public Optional<Instant> findSubdirectoryTime(String directory, String name) {
+      return findModificationTime(parsePath(directory + name, _ -> {}), LinkOption.NOFOLLOW_LINKS);
     }
 
     @Override
@@ -135,21 +138,27 @@ public final class LocalInputFiles {
     Path path = SuccessMarker.resolvePath(Path.of(location));
     accessCheck.accept(path);
     SuccessMarker marker =
-        FileLookup.findAttributes(path)
-            .map(found -> new SuccessMarker(path.toString(), found.lastModifiedTime().toInstant()))
+        findModificationTime(path)
+            .map(time -> new SuccessMarker(path.toString(), time))
             .orElseThrow(() -> SuccessMarker.createNotReady(path.toString()));
     try {
       if (tree.isSingleFile()) {
         marker.requireCurrent(
-            describeFile(tree.base()), Files.getLastModifiedTime(tree.base()).toInstant());
+            tree.base().toString(), Files.getLastModifiedTime(tree.base()).toInstant());
       } else if (maxEntryCount > 0) {
         tree.scanEntries(
-            InputPattern.createMarkerCheck(tree.base().toString(), tree.glob(), marker),
+            new InputPattern(tree.base().toString(), tree.glob(), 0)
+                .compareWithMarker(tree, marker),
             maxEntryCount);
       }
     } catch (IOException e) {
       throw createUnreadable(location, e);
     }
+  }
+
+  private static Optional<Instant> findModificationTime(Path path, LinkOption... options) {
+    return FileLookup.findAttributes(path, options)
+        .map(attributes -> attributes.lastModifiedTime().toInstant());
   }
 
   private static Path parsePath(String location, Consumer<Path> accessCheck) {
@@ -235,9 +244,7 @@ public final class LocalInputFiles {
         && (!pattern.isRecording() || listedRealPaths.add(realPath))) {
       BasicFileAttributes attributes = Files.readAttributes(entry, BasicFileAttributes.class);
       pattern.addFile(
-          describeFile(entry, attributes),
-          attributes.lastModifiedTime().toInstant(),
-          state.selectsFileByEnding(name));
+          describeFile(entry, attributes), attributes.lastModifiedTime().toInstant(), state, name);
     }
   }
 }

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * The file with which an export says that it is complete. It is in the input's directory: the input
  * itself, the directory of a single file, or the literal directory in which a glob starts.
  */
-public record SuccessMarker(String location, Instant modificationTime) {
+public record SuccessMarker(String location, Instant modificationTime, Duration maxPartDelay) {
   public static final String NAME = "_SUCCESS";
 
   /** Matches the characters that make a name a glob, unless that name exists. */
@@ -22,12 +22,23 @@ public record SuccessMarker(String location, Instant modificationTime) {
   /** A copy of a directory may write the marker before the parts, and clocks differ. */
   private static final Duration MAX_PART_DELAY = Duration.ofMinutes(1);
 
+  public SuccessMarker(String location, Instant modificationTime) {
+    this(location, modificationTime, MAX_PART_DELAY);
+  }
+
   /**
-   * Throws {@code INPUT_NOT_READY} if {@code part} shows that this marker is an earlier export's.
+   * Returns this marker beside a {@code _temporary} that was written at {@code temporaryTime}. An
+   * export may be appending there, so no part may be newer than the marker.
    */
-  public void requireCurrent(InputFile part, Instant partModificationTime) {
-    if (partModificationTime.isAfter(modificationTime.plus(MAX_PART_DELAY))) {
-      throw createNotReady("a %s that is not older than %s".formatted(location, part.location()));
+  SuccessMarker withTemporaryDirectory(Instant temporaryTime) {
+    requireCurrent(InputPattern.TEMPORARY_NAME, temporaryTime);
+    return new SuccessMarker(location, modificationTime, Duration.ZERO);
+  }
+
+  /** Throws {@code INPUT_NOT_READY} if an entry shows that this marker is an earlier export's. */
+  public void requireCurrent(String entryLocation, Instant entryTime) {
+    if (entryTime.isAfter(modificationTime.plus(maxPartDelay))) {
+      throw createNotReady("a %s that is not older than %s".formatted(location, entryLocation));
     }
   }
 

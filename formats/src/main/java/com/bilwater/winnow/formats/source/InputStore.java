@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.source;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
@@ -31,7 +32,8 @@ public interface InputStore extends ByteSourceOpener {
     try {
       files = listFiles(location, maxListingBytes);
     } catch (WinnowException failure) {
-      requireMarker(location, 0);
+      // An export that appends leaves the marker of the previous one.
+      requireMarker(location, failure.getCode() == ErrorCode.INPUT_INCOMPLETE ? Long.MAX_VALUE : 0);
       throw failure;
     }
     requireMarker(location, Long.MAX_VALUE);

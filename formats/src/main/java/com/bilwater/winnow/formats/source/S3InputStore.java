@@ -51,12 +51,21 @@ final class S3InputStore implements InputStore {
             ? Optional.empty()
             : ignoreDenial(() -> findObject(client, location)).map(ListedObject::file);
     // An empty object may be the marker of a directory with the same name.
-    if (object.isPresent() && object.get().sizeBytes() > 0) {
+    boolean nonEmptyObject = object.isPresent() && object.get().sizeBytes() > 0;
+    if (nonEmptyObject && ignoreDenial(() -> findFirstObject(client, location + "/")).isEmpty()) {
       return List.of(object.get());
     }
     Tree tree = new Tree(client, location);
     try {
-      return new InputPattern(tree.base, tree.glob, maxListingBytes).listFiles(tree);
+      List<InputFile> files =
+          new InputPattern(tree.base, tree.glob, maxListingBytes).listFiles(tree);
+      if (nonEmptyObject) {
+        throw new WinnowException(
+            ErrorCode.INPUT_AMBIGUOUS,
+            "Input %s is both an object and the prefix of %s; pass %1$s/ to read the objects under it, or rename the object"
+                .formatted(location, files.getFirst().location()));
+      }
+      return files;
     } catch (WinnowException e) {
       if (object.isEmpty() || e.getCode() != ErrorCode.INPUT_NOT_FOUND) {
         throw e;
@@ -76,13 +85,14 @@ final class S3InputStore implements InputStore {
                 .filter(object -> object.file().sizeBytes() > 0);
     if (singleObject.isPresent()) {
       fetchMarker(client, location.substring(0, location.lastIndexOf('/') + 1))
-          .requireCurrent(singleObject.get().file(), singleObject.get().modificationTime());
+          .requireCurrent(location, singleObject.get().modificationTime());
     } else {
       Tree tree = new Tree(client, location);
       SuccessMarker marker = fetchMarker(client, tree.base);
       if (maxEntryCount > 0) {
         tree.scanEntries(
-            InputPattern.createMarkerCheck(tree.base, tree.glob, marker), maxEntryCount);
+            new InputPattern(tree.base, tree.glob, 0).compareWithMarker(tree, marker),
+            maxEntryCount);
       }
     }
   }
@@ -108,27 +118,35 @@ final class S3InputStore implements InputStore {
     }
 
     @Override
-    public void scanEntries(InputPattern pattern) {
-      scanEntries(pattern, Long.MAX_VALUE);
+    public boolean scanEntries(InputPattern pattern) {
+      return scanEntries(pattern, Long.MAX_VALUE);
     }
 
-    void scanEntries(InputPattern pattern, long maxEntryCount) {
-      listPages(client, base + GLOB_CHARACTER.split(glob, 2)[0], KEYS_PER_PAGE)
+    boolean scanEntries(InputPattern pattern, long maxEntryCount) {
+      String prefix = base + GLOB_CHARACTER.split(glob, 2)[0];
+      AtomicInteger pageCount = new AtomicInteger();
+      listPages(client, prefix, KEYS_PER_PAGE)
           .limit(Math.ceilDiv(maxEntryCount, KEYS_PER_PAGE))
-          .flatMap(page -> page.objects().stream())
-          .forEach(object -> pattern.addObject(object.file(), object.modificationTime()));
+          .forEach(
+              page -> {
+                pageCount.incrementAndGet();
+                page.objects()
+                    .forEach(object -> pattern.addObject(object.file(), object.modificationTime()));
+              });
+      return pageCount.get() == 1 && prefix.equals(base);
     }
 
     @Override
-    public boolean hasFile(String location) {
-      return findObject(client, location).isPresent();
+    public Optional<Instant> findFileTime(String location) {
+      return findObject(client, location).map(ListedObject::modificationTime);
     }
 
     @Override
-    public boolean hasSubdirectory(String directory, String name) {
+    public Optional<Instant> findSubdirectoryTime(String directory, String name) {
       Supplier<Optional<ListedObject>> lookup =
           () -> findFirstObject(client, directory + name + "/");
-      return (directory.startsWith(base) ? lookup.get() : ignoreDenial(lookup)).isPresent();
+      return (directory.startsWith(base) ? lookup.get() : ignoreDenial(lookup))
+          .map(ListedObject::modificationTime);
     }
 
     @Override
