@@ -26,7 +26,8 @@ final class BrokenPathTable {
   private final Set<BrokenPath> paths;
   private final Map<String, List<String>> unreachableAddressesByRack = new HashMap<>();
   private final Map<String, List<String>> unreachableAddressesById = new HashMap<>();
-  private final double typicalUnreachableCount;
+  private final int typicalUnreachableCount;
+  private final int workerCount;
 
   BrokenPathTable(
       Set<BrokenPath> paths, List<ObservedWorker> workers, Predicate<ObservedWorker> isHealthy) {
@@ -44,6 +45,7 @@ final class BrokenPathTable {
         }
       }
     }
+    workerCount = workers.size();
     relayAddresses =
         workers.stream()
             .filter(worker -> countUnreachableWorkers(worker.info) == 0 && isHealthy.test(worker))
@@ -97,11 +99,13 @@ final class BrokenPathTable {
 
   /**
    * Returns a path that ends at {@code worker}, if it has no relay and a quarter of the workers
-   * reach far more peers.
+   * reach more peers: far more, or any more if {@code worker} reaches only a minority.
    */
   @Nullable BrokenPath findPathToAvoid(WorkerInfo worker) {
+    int unreachableCount = countUnreachableWorkers(worker);
     return listUnreachableAddresses(worker).findAny().isPresent()
-            && countUnreachableWorkers(worker) > 2 * typicalUnreachableCount
+            && unreachableCount
+                > Math.clamp(workerCount / 2, typicalUnreachableCount, 2 * typicalUnreachableCount)
         ? findPath(worker)
         : null;
   }

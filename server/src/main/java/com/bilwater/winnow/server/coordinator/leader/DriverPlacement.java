@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,13 @@ final class DriverPlacement {
     return slots;
   }
 
+  /** Reserves a slot as for a job that has not loaded its input. */
+  @Nullable Slot reserveSlot(
+      @Nullable WorkerProcess previousHost, long offerBytes, boolean accepted) {
+    return reserveSlot(
+        previousHost, offerBytes, accepted, detector.getHealth()::findHostingProblem);
+  }
+
   /**
    * Reserves a driver slot until {@link #releaseSlot}, or returns null if none is free.
    *
@@ -84,7 +92,10 @@ final class DriverPlacement {
    *     its disk space could occupy every slot.
    */
   @Nullable Slot reserveSlot(
-      @Nullable WorkerProcess previousHost, long offerBytes, boolean accepted) {
+      @Nullable WorkerProcess previousHost,
+      long offerBytes,
+      boolean accepted,
+      Function<WorkerInfo, @Nullable String> problemFinder) {
     cachedOfferBytesByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
     Map<String, Integer> driverCounts = new HashMap<>();
     Map<String, Integer> driverCountsByHostName = new HashMap<>();
@@ -107,7 +118,7 @@ final class DriverPlacement {
       if (worker.getState() != WorkerInfo.State.UP
           || detector.isLate(worker)
           || detector.isUnreachable(worker)
-          || detector.getHealth().findHostingProblem(worker.getInfo()) != null
+          || problemFinder.apply(worker.getInfo()) != null
           || driverCount >= MAX_DRIVERS_PER_WORKER + (accepted ? 1 : 0)
           || (offerBytes > 0
               && otherOfferBytes > 0

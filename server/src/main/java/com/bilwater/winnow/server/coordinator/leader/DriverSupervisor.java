@@ -77,6 +77,7 @@ final class DriverSupervisor {
   private final FailureDetector detector;
   private final DriverPlacement placement;
   private final DiskQueue diskQueue;
+  private final InputPartitionTable partitions;
   private final Map<WorkerProcess, Map<JobLease, DriverState>> statesByHost = new HashMap<>();
   private final Set<Long> assigningJobIds = new HashSet<>();
   private int activeJobCount;
@@ -94,9 +95,11 @@ final class DriverSupervisor {
     this.detector = detector;
     this.placement = placement;
     this.diskQueue = diskQueue;
+    partitions = new InputPartitionTable(catalog, detector.getHealth());
   }
 
   void checkDrivers() {
+    partitions.updateLoadHosts();
     statesByHost.values().forEach(states -> states.keySet().removeIf(catalog::isRevoked));
     statesByHost.values().removeIf(Map::isEmpty);
     Map<JobEntry, String> causesByJob = new TreeMap<>(SLOT_ORDER);
@@ -168,7 +171,7 @@ final class DriverSupervisor {
         && detector.getSilenceMillis(worker) > attemptCount * SILENCE_PER_ATTEMPT_MILLIS) {
       return host.workerId() + " is unresponsive";
     }
-    String problem = detector.getHealth().findHostingProblem(worker.getInfo());
+    String problem = partitions.findHostingProblem(job, worker.getInfo());
     DriverState state = getState(host, job.getLease());
     state.recordCommits(job, environment.getTimeMillis());
     if (problem != null && isMoveDue(worker.getInfo(), state)) {
@@ -205,7 +208,11 @@ final class DriverSupervisor {
       return true;
     }
     DriverPlacement.Slot slot =
-        placement.reserveSlot(job.driver().host(), offerBytes, job.getState() != JobState.LOADING);
+        placement.reserveSlot(
+            job.driver().host(),
+            offerBytes,
+            job.getState() != JobState.LOADING,
+            worker -> partitions.findHostingProblem(job, worker));
     if (slot == null) {
       return false;
     }
