@@ -105,9 +105,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
     RpcClient<PeerMessage> peerClient =
         resources.add(RpcClient.create(PeerMessage.class, credentials, options));
-    RpcClient<Message> workerClient =
+    RpcClient<Message> directClient =
         resources.add(RpcClient.create(Message.class, credentials, options));
-    relay = new RequestRelay(workerClient);
+    relay = new RequestRelay(directClient);
+    RoutingWorkerClient workerClient = new RoutingWorkerClient(directClient);
     RaftNetwork network =
         (target, request, timeout) ->
             ((PeerMessage.RaftFrame)
@@ -148,6 +149,7 @@ public final class CoordinatorNode implements AutoCloseable {
             new PeerDirectory(
                 raftAddresses, index, log, peerClient, this::describeNode, this::observePeer));
 
+    workerClient.setFollowerSource(peers::listPeerAddresses);
     new CoordinatorApi(endpoint, service, peers, log, credentials)
         .addRoutes(workerClient, entryParser);
     raftServer.start((request, _) -> Reply.of(handlePeerRequest(request)));
@@ -223,6 +225,9 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private Message handleWorkerRequest(Message request) throws InterruptedException {
+    if (request instanceof Message.Forward forward) {
+      return relay.forwardToWorker(forward);
+    }
     if (!(request instanceof MembershipMessage.Relay(byte[] bytes))) {
       return handleLocally(request);
     }

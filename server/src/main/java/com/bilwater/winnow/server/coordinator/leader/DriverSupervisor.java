@@ -311,6 +311,28 @@ final class DriverSupervisor {
         : OptionalInt.empty();
   }
 
+  /** Returns whether the host of the job's driver is live and accepts requests. */
+  boolean hasDriver(JobEntry job) {
+    WorkerProcess host = job.driver().host();
+    WorkerEntry worker = host == null ? null : catalog.getWorkers().findLiveWorker(host);
+    return worker != null && !detector.isUnreachable(worker);
+  }
+
+  /** Returns the worker that jobs without a driver lack, or null if they only lack a slot. */
+  @Nullable String describeMissingHost() {
+    if (!catalog.getWorkers().hasWorkerUp()) {
+      return "a worker that is up";
+    }
+    return catalog.getWorkers().getEntries().stream()
+            .anyMatch(
+                worker ->
+                    worker.getState() == WorkerInfo.State.UP
+                        && !detector.isUnreachable(worker)
+                        && detector.getHealth().findHostingProblem(worker.getInfo()) == null)
+        ? null
+        : "a worker that accepts requests from the leading coordinator";
+  }
+
   boolean isDriverHost(WorkerProcess process) {
     return statesByHost.containsKey(process);
   }

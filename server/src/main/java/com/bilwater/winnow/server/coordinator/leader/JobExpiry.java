@@ -6,7 +6,6 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
-import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,11 @@ final class JobExpiry {
 
   private final Catalog catalog;
   private final RecordAppender appender;
+  private final DriverSupervisor supervisor;
   private long workerAvailableMillis;
 
-  JobExpiry(Catalog catalog, RecordAppender appender) {
+  JobExpiry(Catalog catalog, RecordAppender appender, DriverSupervisor supervisor) {
+    this.supervisor = supervisor;
     this.catalog = catalog;
     this.appender = appender;
     workerAvailableMillis = appender.getClusterMillis();
@@ -35,7 +36,7 @@ final class JobExpiry {
 
   void checkJobs() {
     long nowMillis = appender.getClusterMillis();
-    if (catalog.getWorkers().hasWorkerUp()) {
+    if (supervisor.describeMissingHost() == null) {
       workerAvailableMillis = nowMillis;
     }
     long surplusResultCount =
@@ -85,17 +86,16 @@ final class JobExpiry {
           "The job did not finish within its timeout of %d s; increase --timeout"
               .formatted(timeoutSeconds));
     }
-    WorkerProcess host = job.driver().host();
-    boolean hasDriver = host != null && catalog.getWorkers().findLiveWorker(host) != null;
     long limitMillis =
         job.getState() == JobState.LOADING
             ? LOADING_NO_WORKER_TIMEOUT_MILLIS
             : ACCEPTED_NO_WORKER_TIMEOUT_MILLIS;
-    if (!hasDriver && Math.min(ageMillis, nowMillis - workerAvailableMillis) >= limitMillis) {
+    if (!supervisor.hasDriver(job)
+        && Math.min(ageMillis, nowMillis - workerAvailableMillis) >= limitMillis) {
       return new Reason(
           ErrorCode.INSUFFICIENT_WORKERS,
-          "No worker was up for %d s; start or undrain workers and submit the job again"
-              .formatted(limitMillis / 1_000));
+          "Waited %d s for %s; start or undrain workers, check their ports, and submit the job again"
+              .formatted(limitMillis / 1_000, supervisor.describeMissingHost()));
     }
     return null;
   }

@@ -8,11 +8,11 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a job's committed state with its driver's latest report. */
 final class JobReporter {
-  private final Catalog catalog;
   private final DriverSupervisor supervisor;
   private final InputMonitor inputs;
   private final FinishEstimator estimator;
@@ -20,7 +20,6 @@ final class JobReporter {
 
   JobReporter(Catalog catalog, DriverSupervisor supervisor, InputMonitor inputs) {
     this.inputs = inputs;
-    this.catalog = catalog;
     this.supervisor = supervisor;
     estimator = new FinishEstimator(catalog);
     extrapolator = new BatchExtrapolator(catalog, supervisor);
@@ -105,12 +104,12 @@ final class JobReporter {
           JobStatus.Progress.AWAITING_INPUT, 0, 0, inputs.describeWait(job), false, null);
     }
     WorkerProcess host = job.driver().host();
-    if (host == null || catalog.getWorkers().findLiveWorker(host) == null) {
+    if (host == null || !supervisor.hasDriver(job)) {
       return new JobStatus.Progress(
           "queued",
           0,
           0,
-          catalog.getWorkers().hasWorkerUp() ? "a free driver slot" : "a worker that is up",
+          Objects.requireNonNullElse(supervisor.describeMissingHost(), "a free driver slot"),
           false,
           null);
     }

@@ -64,7 +64,7 @@ public final class Leader {
     supervisor =
         new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
     repairs = new RepairSupervisor(catalog, environment, appender, supervisor, detector);
-    expiry = new JobExpiry(catalog, appender);
+    expiry = new JobExpiry(catalog, appender, supervisor);
     inputs = new InputMonitor(catalog, environment, appender);
     requestHandler =
         new WorkerRequestHandler(

@@ -90,6 +90,14 @@ public final class PeerDirectory implements AutoCloseable {
         : Optional.ofNullable(descriptions.get(leaderIndex));
   }
 
+  /** Returns the node addresses of the other members that answered their last poll. */
+  public List<String> listPeerAddresses() {
+    return descriptions.entrySet().stream()
+        .filter(entry -> entry.getKey() != localIndex && answeringIndexes.contains(entry.getKey()))
+        .map(entry -> entry.getValue().nodeAddress())
+        .toList();
+  }
+
   /** Returns whether this member has caught up and can redirect requests to a leader. */
   public boolean isReadyFollower() {
     return log.getMemberStates().get(localIndex) == MemberState.FOLLOWER

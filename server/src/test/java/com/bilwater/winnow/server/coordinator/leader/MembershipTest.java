@@ -217,6 +217,18 @@ class MembershipTest {
   }
 
   @Test
+  void refusesAJobIfNoWorkerAcceptsRequests() {
+    cluster.workers.values().forEach(worker -> worker.unreachable = true);
+    long jobId = cluster.submitJob("");
+    cluster.advanceTime(100_000);
+    assertEquals(
+        "a worker that accepts requests from the leading coordinator",
+        cluster.getStatus(jobId).progress().waitingFor());
+    cluster.advanceTime(100_000);
+    assertEquals(ErrorCode.INSUFFICIENT_WORKERS, cluster.getStatus(jobId).reason().code());
+  }
+
+  @Test
   void refusesAJobIfNoWorkerComesUp() {
     LeaderHarness emptyCluster = new LeaderHarness();
     long jobId = emptyCluster.submitJob("");
