@@ -35,11 +35,15 @@ public final class BatchManifest {
   /** Leaves room for the suffixes of result files within the usual limit of 255 bytes. */
   private static final int MAX_NAME_BYTES = 200;
 
+  /** Twice the size of the largest options that a cluster accepts. */
+  private static final int MAX_EXPANDED_LENGTH = 128 << 10;
+
   private final JobArguments arguments = new JobArguments();
   private final ObjectOutputOption output = new ObjectOutputOption();
   private final CommandLine parser =
       new CommandLine(arguments).addMixin("output", output).setExpandAtFiles(false);
   private final Path baseDirectory;
+  private int expandedLength;
 
   private BatchManifest(Path baseDirectory) {
     this.baseDirectory = baseDirectory;
@@ -110,6 +114,7 @@ public final class BatchManifest {
       }
     }
     List<String> options = new ArrayList<>();
+    expandedLength = 0;
     job.asMap()
         .forEach(
             (key, value) -> {
@@ -117,7 +122,7 @@ public final class BatchManifest {
               if (key.equals("type")) {
                 options.addFirst(value.getAsString());
               } else if (parser.getCommandSpec().optionsMap().containsKey(option)) {
-                listValues(value).forEach(text -> options.add(option + "=" + text));
+                listValues(value).forEach(text -> options.add(option + "=" + chargeText(text)));
               } else {
                 throw new UsageException(
                     "unknown key '%s'; expected one of %s".formatted(key, listKeys()));
@@ -140,6 +145,17 @@ public final class BatchManifest {
               + " bytes of UTF-8 that starts with neither '.' nor '_'");
     }
     return spec;
+  }
+
+  /** Limits the options of a job while they are built, because an object repeats its keys. */
+  private String chargeText(String text) {
+    expandedLength += text.length() + 1;
+    if (expandedLength > MAX_EXPANDED_LENGTH) {
+      throw new UsageException(
+          "the options expand to more than %d characters; shorten them"
+              .formatted(MAX_EXPANDED_LENGTH));
+    }
+    return text;
   }
 
   private List<String> listKeys() {

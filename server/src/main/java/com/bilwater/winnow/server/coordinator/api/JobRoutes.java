@@ -64,7 +64,13 @@ final class JobRoutes {
   }
 
   void submitJob(HttpCall call) throws IOException {
-    SubmitRequest request = JsonBodies.readBody(call, Submission.class).toRequest(entryParser);
+    JsonBodies.sendValue(
+        call,
+        JsonBodies.processBody(
+            call, Submission.class, body -> body.toRequest(entryParser), this::commitSubmission));
+  }
+
+  private JobStatus commitSubmission(SubmitRequest request) {
     // Logged options have passed through the codec, which replaces unpaired surrogates.
     JobSpec spec =
         RecordCodec.decode(JobSpec.class, RecordCodec.encode(JobSpec.class, request.job()));
@@ -79,8 +85,7 @@ final class JobRoutes {
                       .findSubmittedJob(request.requestId(), spec)
                       .map(leader::getJobStatus));
       if (status.isPresent()) {
-        JsonBodies.sendValue(call, status.get());
-        return;
+        return status.get();
       }
     }
     throw new WinnowException(

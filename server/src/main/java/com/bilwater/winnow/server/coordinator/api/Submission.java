@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.google.gson.JsonElement;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,11 +38,12 @@ record Submission(
         resolveJob(entryParser),
         upload == null
             ? null
-            : new UploadOffer(
-                completeFiles(upload.files()),
-                completeFiles(upload.sideFiles()),
-                upload.forced(),
-                checkFailure(upload.failure())));
+            : CatalogHeap.packOffer(
+                new UploadOffer(
+                    completeFiles(upload.files()),
+                    completeFiles(upload.sideFiles()),
+                    upload.forced(),
+                    checkFailure(upload.failure()))));
   }
 
   private JobSpec resolveJob(ManifestEntryParser entryParser) {

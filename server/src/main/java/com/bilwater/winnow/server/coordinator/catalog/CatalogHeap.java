@@ -63,7 +63,8 @@ public final class CatalogHeap {
     return new UploadOffer(
         PackedList.packElements(InputFile.class, offer.files()),
         PackedList.packElements(InputFile.class, offer.sideFiles()),
-        offer.forced());
+        offer.forced(),
+        offer.failure());
   }
 
   /**

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import java.net.URLEncoder;
@@ -30,7 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Upload {
   private static final long MIN_CHUNK_BYTES = 2 << 10;
-  private static final long MAX_CHUNK_BYTES = 8 << 20;
+  private static final long DEFAULT_CHUNK_BYTES = 8 << 20;
+  private static final long MAX_CHUNK_BYTES = 256 << 20;
+
+  /** A larger upload has larger chunks, because each takes some of the driver's heap. */
+  private static final int MAX_FULL_CHUNK_COUNT = 8_192;
+
   private static final int CHUNKS_PER_CAP = 16;
 
   /** The text size of the cap's floor with rows of 16 bytes; the real length is unknown. */
@@ -83,10 +89,19 @@ public final class Upload {
     this.storage = storage;
     this.capped = capped;
     double fraction = capped ? context.assignment.maxInputFraction() : 1;
-    totalBytes = files.stream().mapToLong(InputFile::sizeBytes).sum();
+    // The conversion saturates where a sum of longs would overflow.
+    totalBytes = (long) files.stream().mapToDouble(InputFile::sizeBytes).sum();
+    DiskReservation.requireCapacity(workers.getRing(), totalBytes);
     double capBytes = fraction * totalBytes;
+    long maxChunkBytes = Math.max(DEFAULT_CHUNK_BYTES, totalBytes / MAX_FULL_CHUNK_COUNT);
+    if (maxChunkBytes > MAX_CHUNK_BYTES) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "The upload has %d bytes, but the limit is %d; put the input where the workers can read it"
+              .formatted(totalBytes, MAX_CHUNK_BYTES * MAX_FULL_CHUNK_COUNT));
+    }
     long chunkBytes =
-        Math.clamp((long) (capBytes / CHUNKS_PER_CAP), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        Math.clamp((long) (capBytes / CHUNKS_PER_CAP), MIN_CHUNK_BYTES, maxChunkBytes);
     int machineCount = workers.getClusterLimits().machineCount();
     long shareBytes = UploadCap.getChunkShare(RecordCap.create(fraction, totalBytes, machineCount));
     long evenBytes = totalBytes / machineCount + chunkBytes;
