@@ -41,6 +41,14 @@ public record WorkerInfo(
     return byteCount - byteCount / 10;
   }
 
+  /**
+   * Returns how many splits the long tasks of a worker with {@code slotCount} cores may have
+   * together. Each split takes heap, even if it shares a core with others.
+   */
+  public static int getMaxSplitCount(int slotCount) {
+    return 3 * slotCount;
+  }
+
   /** Returns the host of {@link #address}, which the workers of one computer share. */
   public String getHostName() {
     return address.substring(

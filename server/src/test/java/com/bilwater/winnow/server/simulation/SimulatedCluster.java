@@ -60,13 +60,14 @@ final class SimulatedCluster {
       startWorker(
           addresses.getLast(),
           topology.rackCount() == 0 ? "" : "rack-" + machineIndex % topology.rackCount(),
-          new SimulatedDisk(checker, "machine-" + machineIndex, topology.diskBytes()));
+          new SimulatedDisk(checker, "machine-" + machineIndex, topology.diskBytes()),
+          topology.slotCount());
     }
     loop.runUntil(() -> catalog.getWorkers().getEntries().size() == addresses.size(), 60_000);
     loop.advanceTime(200);
   }
 
-  private void startWorker(String address, String rack, SimulatedDisk disk) {
+  private void startWorker(String address, String rack, SimulatedDisk disk, int slotCount) {
     WorkerInfo info =
         new WorkerInfo(
             address,
@@ -75,7 +76,7 @@ final class SimulatedCluster {
             "http://" + address,
             disk.machineId,
             rack,
-            topology.slotCount(),
+            slotCount,
             100 << 20,
             disk.capacityBytes,
             WorkerInfo.State.UP);
@@ -84,7 +85,11 @@ final class SimulatedCluster {
 
   /** Starts a new process on the disk of the killed {@code worker}. */
   void restartWorker(SimulatedWorker worker) {
-    startWorker(worker.address, worker.info.rack(), worker.disk);
+    restartWorker(worker, worker.info.slotCount());
+  }
+
+  void restartWorker(SimulatedWorker worker, int slotCount) {
+    startWorker(worker.address, worker.info.rack(), worker.disk, slotCount);
   }
 
   /** Returns the latest process at {@code address}. */

@@ -8,6 +8,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.output.Block;
 import java.util.ArrayList;
@@ -24,6 +25,12 @@ public abstract class Task {
   /** What an attempt needs on its worker. */
   public record Resources(long memoryBytes, long bufferedRecords, int maxThreadCount) {
     private static final long MAX_STREAMING_RECORDS = 1 << 17;
+
+    /** Returns whether {@code worker} has the task memory, and the heap for every split. */
+    public boolean fitsWorker(WorkerInfo worker) {
+      return memoryBytes <= worker.taskMemoryBytes()
+          && maxThreadCount <= WorkerInfo.getMaxSplitCount(worker.slotCount());
+    }
 
     /** Returns the resources of a task that only passes records through its buffers. */
     public static Resources createStreaming(RecordCap cap) {

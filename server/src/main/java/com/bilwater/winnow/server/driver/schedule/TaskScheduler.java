@@ -259,7 +259,8 @@ public final class TaskScheduler {
 
   private void reportMissingWorkers(Task task) {
     if (!selector.hasEligibleWorker(task)) {
-      long memoryBytes = task.getResources(placement.getCap()).memoryBytes();
+      Task.Resources resources = task.getResources(placement.getCap());
+      long memoryBytes = resources.memoryBytes();
       List<String> ids =
           task.getRequiredWorkers().stream().map(worker -> worker.getInfo().id()).toList();
       context.reportWait(
@@ -267,6 +268,9 @@ public final class TaskScheduler {
           ids.isEmpty()
               ? "a worker that is up"
                   + (memoryBytes == 0 ? "" : " and has " + memoryBytes + " bytes of task memory")
+                  + (resources.maxThreadCount() > 1
+                      ? " and the cores for " + resources.maxThreadCount() + " splits"
+                      : "")
               : "one of the workers " + ids + ", whose local input parts no other worker can read");
     }
   }

@@ -216,7 +216,7 @@ final class WorkerSelector {
 
   private boolean hasResources(Task task, WorkerState worker) {
     Task.Resources resources = task.getResources(placement.getCap());
-    return resources.memoryBytes() <= worker.getInfo().taskMemoryBytes()
+    return resources.fitsWorker(worker.getInfo())
         && placement.canBuffer(worker, resources.bufferedRecords());
   }
 
@@ -228,8 +228,7 @@ final class WorkerSelector {
     // Parts on a draining worker's own disk can be read nowhere else.
     return (task.getRequiredWorkers().isEmpty() ? worker.isUsable() : worker.isResponsive())
         && !task.isExcluded(worker)
-        && task.getResources(placement.getCap()).memoryBytes()
-            <= worker.getInfo().taskMemoryBytes();
+        && task.getResources(placement.getCap()).fitsWorker(worker.getInfo());
   }
 
   /** Returns whether any worker could run {@code task}, now or after its other attempts. */

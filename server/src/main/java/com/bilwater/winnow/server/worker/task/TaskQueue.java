@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class TaskQueue<T> {
   private final MemoryPool pool;
   private final long sharedBytes;
   private final int maxBypassCount;
+  private final Predicate<T> heapCheck;
   private final NavigableSet<Entry<T>> entriesByRank = new TreeSet<>(TaskQueue::compareRanks);
   private final NavigableSet<Entry<T>> laneEntries = new TreeSet<>(TaskQueue::compareRanks);
   private final Map<T, Entry<T>> entriesByAge = new LinkedHashMap<>();
@@ -46,8 +48,13 @@ final class TaskQueue<T> {
   private int bypassCount;
   private int startCountSinceOldest;
 
-  /** Uses the first {@code sharedBytes} of {@code pool} for all tasks, and the rest as the lane. */
-  TaskQueue(MemoryPool pool, long sharedBytes, int maxBypassCount) {
+  /**
+   * Uses the first {@code sharedBytes} of {@code pool} for all tasks, and the rest as the lane.
+   *
+   * @param heapCheck whether a task's heap is free, for which it waits as for shared memory
+   */
+  TaskQueue(MemoryPool pool, long sharedBytes, int maxBypassCount, Predicate<T> heapCheck) {
+    this.heapCheck = heapCheck;
     this.pool = pool;
     this.sharedBytes = sharedBytes;
     this.maxBypassCount = maxBypassCount;
@@ -106,12 +113,13 @@ final class TaskQueue<T> {
     if (shortSlotFree && !laneEntries.isEmpty()) {
       admission = tryAdmit(laneEntries.first(), coreFree, false);
     }
+    boolean lacksHeap = !heapCheck.test(first.task());
     Iterator<Entry<T>> candidates = entriesByRank.iterator();
     for (int count = 0;
         admission == null && candidates.hasNext() && count < MAX_SCANNED_ENTRIES;
         count++) {
       Entry<T> candidate = candidates.next();
-      boolean needsMemory = candidate.demand().memoryBytes() > 0;
+      boolean needsMemory = lacksHeap || candidate.demand().memoryBytes() > 0;
       if (bypassCount < maxBypassCount || !needsMemory) {
         admission = tryAdmit(candidate, coreFree, true);
         bypassCount += admission != null && needsMemory ? 1 : 0;
@@ -134,7 +142,7 @@ final class TaskQueue<T> {
 
   private @Nullable Admission<T> tryAdmit(Entry<T> entry, boolean coreFree, boolean sharedAllowed) {
     TaskDemand demand = entry.demand();
-    if (!coreFree && !demand.expectedShort()) {
+    if ((!coreFree && !demand.expectedShort()) || !heapCheck.test(entry.task())) {
       return null;
     }
     MemoryReservation memory =

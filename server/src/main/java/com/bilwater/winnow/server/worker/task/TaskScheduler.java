@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.task;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.core.system.CpuPriority;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ final class TaskScheduler implements AutoCloseable {
     /** Called after {@link #runTask}, once its memory and core are available to other tasks. */
     void finishTask();
 
-    /** Returns the most threads that the task uses, each with its own heap and buffers. */
+    /** Returns the task's threads or splits, each with its own heap and buffers. */
     int getThreadCount();
   }
 
@@ -68,7 +69,7 @@ final class TaskScheduler implements AutoCloseable {
   TaskScheduler(MemoryPool pool, long sharedBytes, int coreCount) {
     this.coreCount = coreCount;
     this.pool = pool;
-    this.queue = new TaskQueue<>(pool, sharedBytes, 2 * coreCount + 2);
+    this.queue = new TaskQueue<>(pool, sharedBytes, 2 * coreCount + 2, this::hasHeapFor);
     samplerThread = Thread.ofPlatform().daemon().name("task-sampler").start(this::runSampler);
   }
 
@@ -149,6 +150,14 @@ final class TaskScheduler implements AutoCloseable {
     return queue.pollTask(
         computingCount < coreCount && threadCount - shortCount < maxLongCount,
         shortCount < maxShortCount);
+  }
+
+  /** The limits of {@link #admitTask} leave room only for a task with one split per core. */
+  private boolean hasHeapFor(Task task) {
+    return task.getThreadCount() <= coreCount
+        || runningTasks.stream().mapToInt(running -> running.threadCount).sum()
+                + task.getThreadCount()
+            <= WorkerInfo.getMaxSplitCount(coreCount);
   }
 
   private void runTask(TaskQueue.Admission<Task> admission, RunningTask running) {

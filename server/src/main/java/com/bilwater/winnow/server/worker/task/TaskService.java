@@ -15,6 +15,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.time.Duration;
@@ -203,7 +204,8 @@ public final class TaskService implements AutoCloseable {
       Attempt attempt = newContext.getAttempt();
       try {
         long memoryBytes = executor.getMemoryBytes(attempt);
-        threadCount = Math.clamp(attempt.maxThreadCount(), 1, coreCount);
+        threadCount =
+            Math.clamp(attempt.maxThreadCount(), 1, WorkerInfo.getMaxSplitCount(coreCount));
         scheduler.enqueueTask(
             this,
             new TaskDemand(

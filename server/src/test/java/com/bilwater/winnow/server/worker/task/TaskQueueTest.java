@@ -19,7 +19,8 @@ class TaskQueueTest {
   private static final int MAX_BYPASS_COUNT = 3;
 
   private final MemoryPool pool = new MemoryPool(SHARED_BYTES + LANE_BYTES);
-  private final TaskQueue<String> queue = new TaskQueue<>(pool, SHARED_BYTES, MAX_BYPASS_COUNT);
+  private final TaskQueue<String> queue =
+      new TaskQueue<>(pool, SHARED_BYTES, MAX_BYPASS_COUNT, _ -> true);
 
   @Test
   void ranksByPriorityLengthUrgencyAndArrival() {

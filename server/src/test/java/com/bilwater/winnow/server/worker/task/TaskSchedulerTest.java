@@ -31,6 +31,20 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void queuesATaskWhoseSplitsExceedTheFreeHeap() {
+    List<BlockedTask> tasks =
+        Stream.generate(() -> new BlockedTask(2 * CORE_COUNT, new Semaphore(0))).limit(2).toList();
+    try (TaskScheduler scheduler = new TaskScheduler(new MemoryPool(4096), 4096, CORE_COUNT)) {
+      tasks.forEach(task -> scheduler.enqueueTask(task, new TaskDemand(0, 0, 0, false)));
+      scheduler.startTasks();
+      TaskLoad load = scheduler.getLoad();
+      tasks.forEach(task -> task.finishPermits().release());
+
+      assertThat(load).isEqualTo(new TaskLoad(1, 1, 0));
+    }
+  }
+
+  @Test
   void limitsTheThreadsOfRunningTasks() {
     List<BlockedTask> tasks =
         Stream.generate(() -> new BlockedTask(CORE_COUNT, new Semaphore(0)))
