@@ -68,6 +68,19 @@ class HeapLimitsIT {
   }
 
   @Test
+  void queuesConcurrentWideJobs() throws Exception {
+    writePoints(20);
+    writeBatch(32, "\"type\": \"kmeans\", \"input\": \"points.csv\", \"k\": 2");
+
+    String summary =
+        runner
+            .runWinnow(0, "batch jobs.json --cluster cluster --output results --retry-timeout 10s")
+            .readStdout();
+
+    assertThat(summary).contains("32 of 32 jobs succeeded");
+  }
+
+  @Test
   void downloadsManyResultsWithASmallClient() throws Exception {
     writeEdges(8000, 500);
     writeBatch(12, "\"type\": \"matching\", \"input\": \"edges.csv\"");

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.protocol.message;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,10 @@ public record AttemptStatus(
     @Nullable TaskOutput output,
     @Nullable Reason failure,
     List<ReplicaFailure> replicaFailures) {
+  /** The failure of an attempt that its worker did not queue, and that the task does not count. */
+  public static final Reason WORKER_BUSY =
+      new Reason(ErrorCode.CLUSTER_UNAVAILABLE, "The worker has no heap for the attempt's columns");
+
   /** A cancelled attempt is RUNNING until it has stopped writing, and then FAILED. */
   public enum State {
     UNKNOWN,

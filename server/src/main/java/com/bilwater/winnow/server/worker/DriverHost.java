@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.JobDriver;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
@@ -51,6 +52,7 @@ final class DriverHost implements AutoCloseable {
   private final Map<JobLease, HostedDriver> drivers = new ConcurrentHashMap<>();
   private final ListingBudget listingBudget =
       new ListingBudget(InputPattern.getMaxListingBytes(Runtime.getRuntime().maxMemory()));
+  private final ColumnBudget columnBudget = new ColumnBudget(Runtime.getRuntime().maxMemory() / 5);
   private final ScheduledThreadPoolExecutor eventLoop =
       new ScheduledThreadPoolExecutor(
           1,
@@ -191,6 +193,11 @@ final class DriverHost implements AutoCloseable {
     }
 
     @Override
+    public ColumnBudget getColumnBudget() {
+      return columnBudget;
+    }
+
+    @Override
     public ListingBudget getListingBudget() {
       return listingBudget;
     }
@@ -235,6 +242,7 @@ final class DriverHost implements AutoCloseable {
       stopped = true;
       drivers.remove(assignment.lease());
       listingBudget.releaseReservation(assignment.lease());
+      columnBudget.releaseReservation(assignment.lease());
       timers.values().forEach(timer -> timer.cancel(false));
       timers.clear();
     }

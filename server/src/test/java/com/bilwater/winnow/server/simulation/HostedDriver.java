@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.JobDriver;
 import com.bilwater.winnow.server.driver.cluster.ClusterView;
+import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
 import com.bilwater.winnow.server.driver.cluster.DriverEnvironment;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
@@ -96,6 +97,11 @@ final class HostedDriver implements DriverEnvironment {
   }
 
   @Override
+  public ColumnBudget getColumnBudget() {
+    return host.columnBudget;
+  }
+
+  @Override
   public ListingBudget getListingBudget() {
     return host.listingBudget;
   }
@@ -141,6 +147,7 @@ final class HostedDriver implements DriverEnvironment {
     driver = null;
     callbacks.clear();
     host.listingBudget.releaseReservation(assignment.lease());
+    host.columnBudget.releaseReservation(assignment.lease());
     host.drivers.remove(assignment.lease());
   }
 }

@@ -41,6 +41,9 @@ final class SimulatedCluster {
   /** Returns the extra run time of an attempt. */
   ToLongFunction<Attempt> attemptDelayMillis = _ -> 0;
 
+  /** The size of an inspected input's layout, which grows with its columns. */
+  int layoutBytes;
+
   /** Runs each event of a driver; a benchmark times them. */
   Consumer<Runnable> driverExecutor = Runnable::run;
 

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
+import com.bilwater.winnow.server.driver.cluster.ColumnBudget;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.storage.output.OutputReplicator;
 import com.bilwater.winnow.server.storage.output.ReplicationEnvironment;
@@ -35,6 +36,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   final SimulatedHealth health = new SimulatedHealth(this, this::requestHeartbeat);
   final OutputReplicator replicator = new OutputReplicator(this);
   final Map<JobLease, HostedDriver> drivers = new LinkedHashMap<>();
+  final ColumnBudget columnBudget = new ColumnBudget(1 << 20);
   final ListingBudget listingBudget = new ListingBudget(1 << 20);
   VersionedView view = VersionedView.EMPTY;
   int slowdownFactor = 1;

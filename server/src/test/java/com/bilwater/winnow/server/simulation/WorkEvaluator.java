@@ -55,7 +55,8 @@ final class WorkEvaluator {
       case TaskWork.InspectInput _ ->
           TaskResult.createSummary(
               TaskWork.Inspection.class,
-              new TaskWork.Inspection(SCHEMA, List.of("x"), new byte[0], 0, 0));
+              new TaskWork.Inspection(
+                  SCHEMA, List.of("x"), new byte[worker.cluster.layoutBytes], 0, 0));
       case TaskWork.CountRecords count ->
           TaskResult.createSummary(
               TaskWork.RecordCount.class,

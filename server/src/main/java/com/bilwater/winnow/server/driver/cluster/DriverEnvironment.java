@@ -24,6 +24,8 @@ public interface DriverEnvironment {
   /** Returns the budget that the host's drivers share. Stopping a driver releases its part. */
   ListingBudget getListingBudget();
 
+  ColumnBudget getColumnBudget();
+
   /** Calls a worker. A timeout or a connection failure is a {@link Message.Unreachable} reply. */
   void callWorker(
       WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply);

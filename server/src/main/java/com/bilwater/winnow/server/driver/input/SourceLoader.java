@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
+import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -81,6 +82,7 @@ public final class SourceLoader {
   private TaskWork.@Nullable Inspection inspection;
   private List<List<SourceSet.FileRange>> groups = List.of();
   private @Nullable SourceTask sampleTask;
+  private long columnBytes;
   private long countedRecords;
   private int maxSlotCount;
 
@@ -122,6 +124,11 @@ public final class SourceLoader {
   /** Returns the job's share of the cluster, chosen before its own tasks made workers busy. */
   public int getMaxSlotCount() {
     return maxSlotCount;
+  }
+
+  /** Returns the heap that a driver takes for this input's columns; 0 before the inspection. */
+  public long getColumnBytes() {
+    return columnBytes;
   }
 
   public InputSchema getSchema() {
@@ -264,6 +271,7 @@ public final class SourceLoader {
         Math.max(
             hasStringIds ? MIN_TASK_BYTES : getMinTaskBytes(byteCount),
             Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
+    columnBytes = ColumnHeap.estimateBytes(found);
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
     stage = new Stage("counting records", Stage.Output.NONE);
     if (requiresSample()) {

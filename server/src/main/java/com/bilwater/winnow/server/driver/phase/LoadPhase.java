@@ -17,6 +17,7 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,11 @@ public final class LoadPhase implements Phase {
     diskRelease = new DiskRelease(job.context);
     algorithm.validateSpec(spec);
     resetLoad(null);
+  }
+
+  private static Supplier<Phase> createFactory(
+      JobServices job, Algorithm algorithm, UploadOffer offer) {
+    return () -> new LoadPhase(job, algorithm, offer);
   }
 
   /**
@@ -110,6 +116,10 @@ public final class LoadPhase implements Phase {
     getActiveUploads().forEach(Upload::refreshChunks);
     if (acceptance == null) {
       Stage loaded = advanceLoad();
+      long columnBytes = (spec.sideInput() == null ? 1 : 2) * mainLoader.getColumnBytes();
+      if (!ColumnQueuePhase.tryReserve(job, columnBytes)) {
+        return new ColumnQueuePhase(job, columnBytes, createFactory(job, algorithm, offer));
+      }
       capacity.updateCap(loadStage);
       if (loaded == null) {
         capacity.checkCap();

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.Message;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Rebuilds an accepted job's state from its committed manifests and the workers' inventories. */
 public final class RecoveryPhase implements Phase {
@@ -35,10 +37,15 @@ public final class RecoveryPhase implements Phase {
   private final ByteArrayOutputStream readParts = new ByteArrayOutputStream();
   private int readPartCount;
   private boolean readPending;
+  private boolean columnsReserved;
 
   public RecoveryPhase(JobServices job, Algorithm algorithm) {
     this.job = job;
     this.algorithm = algorithm;
+  }
+
+  private static Supplier<Phase> createFactory(JobServices job, Algorithm algorithm) {
+    return () -> new RecoveryPhase(job, algorithm);
   }
 
   @Override
@@ -60,6 +67,16 @@ public final class RecoveryPhase implements Phase {
           manifests.add(readParts.toByteArray());
           readParts.reset();
           readPartCount = 0;
+        }
+      }
+      if (!columnsReserved) {
+        long columnBytes =
+            decodeInput().sources().stream()
+                .mapToLong(source -> ColumnHeap.estimateBytes(source.inspection()))
+                .sum();
+        columnsReserved = ColumnQueuePhase.tryReserve(job, columnBytes);
+        if (!columnsReserved) {
+          return new ColumnQueuePhase(job, columnBytes, createFactory(job, algorithm));
         }
       }
     }

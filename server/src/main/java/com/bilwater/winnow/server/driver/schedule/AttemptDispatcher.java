@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.schedule;
 
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -34,6 +35,9 @@ final class AttemptDispatcher {
 
   private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
   private static final long MAX_SHORT_LOAD_BYTES = 4 << 20;
+
+  /** An update has only the encoding of the columns, which is about a fifth of their heap. */
+  private static final int COLUMN_HEAP_BYTES_PER_RUN = 1000;
 
   private final DriverContext context;
   private final WorkerTable workers;
@@ -151,10 +155,11 @@ final class AttemptDispatcher {
         cancelledIds.add(attempt.id);
       } else if (attempt.state == AttemptStatus.State.UNKNOWN) {
         started.add(createAttempt(attempt));
+        TaskWork work = started.getLast().work();
         runCount +=
-            started.getLast().work() instanceof TaskWork.Compute work
-                ? work.inputs().size() + work.broadcast().size()
-                : 0;
+            work instanceof TaskWork.Compute compute
+                ? compute.inputs().size() + compute.broadcast().size()
+                : (int) (ColumnHeap.estimateBytes(work) / COLUMN_HEAP_BYTES_PER_RUN);
       } else if (attempt.moveTarget != null) {
         dequeuedIds.add(attempt.id);
       } else {

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 
 /** Runs tasks until each has one successful attempt, and retries those that fail. */
 public final class TaskScheduler {
+  private static final long BUSY_WORKER_MILLIS = 200;
   private static final long REPORTED_QUEUE_MILLIS = 1000;
 
   private final DriverContext context;
@@ -314,7 +315,12 @@ public final class TaskScheduler {
       finishTask(attempt, Objects.requireNonNull(status.output()), status.runMillis());
       return;
     }
-    if (!attempt.cancelled && moveTarget != null && status.runMillis() < 0) {
+    if (AttemptStatus.WORKER_BUSY.equals(status.failure())) {
+      loads.getValue(attempt.worker).busyUntilMillis = context.getTimeMillis() + BUSY_WORKER_MILLIS;
+      attempt.task.launched = attempt.task.output != null;
+      // The attempts ahead have their own timeouts.
+      context.recordProgress();
+    } else if (!attempt.cancelled && moveTarget != null && status.runMillis() < 0) {
       speculation.finishMove(attempt.task, moveTarget);
     } else if (!attempt.cancelled && !attempt.optional) {
       unreachableSources.forEach(workers::markUnreadable);

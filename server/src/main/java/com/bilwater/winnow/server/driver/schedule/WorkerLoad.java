@@ -37,6 +37,9 @@ final class WorkerLoad {
   /** Until when it is reserved for an attempt that is being dequeued on another worker. */
   long reservedUntilMillis = Long.MIN_VALUE;
 
+  /** Until when it gets no attempt, because it had no heap for one. */
+  long busyUntilMillis = Long.MIN_VALUE;
+
   /** Whether an attempt was launched or cancelled since the last attempt update. */
   boolean updateRequired;
 

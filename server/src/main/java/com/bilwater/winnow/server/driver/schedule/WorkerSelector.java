@@ -238,7 +238,8 @@ final class WorkerSelector {
 
   private boolean hasFreeSlot(WorkerState worker) {
     return loads.getValue(worker).usedSlotCount
-        < MAX_ATTEMPTS_PER_SLOT * worker.getInfo().slotCount();
+            < MAX_ATTEMPTS_PER_SLOT * worker.getInfo().slotCount()
+        && context.getTimeMillis() >= loads.getValue(worker).busyUntilMillis;
   }
 
   boolean canLaunch(Task task, WorkerState worker) {

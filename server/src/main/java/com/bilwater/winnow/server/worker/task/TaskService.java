@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
+import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.JobActivity;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,6 +55,13 @@ public final class TaskService implements AutoCloseable {
   private final Consumer<JobLease> leaseChecker;
   private final RpcClient<Message> client;
   private final int coreCount;
+  private final int columnCapacityKib;
+
+  /**
+   * The heap for the columns of queued and running attempts, which come from any number of drivers.
+   */
+  private final Semaphore freeColumnKib;
+
   private final MemoryPool pool;
   private final TaskScheduler scheduler;
   private final Map<JobLease, Map<Long, TrackedAttempt>> attemptsByLease = new HashMap<>();
@@ -69,6 +78,8 @@ public final class TaskService implements AutoCloseable {
     this.leaseChecker = leaseChecker;
     this.client = client;
     coreCount = budget.coreCount();
+    columnCapacityKib = Math.clamp(budget.heapBytes() / 5 >> 10, 1, Integer.MAX_VALUE);
+    freeColumnKib = new Semaphore(columnCapacityKib);
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
     expiryThread = Thread.ofPlatform().daemon().name("task-expiry").start(this::runExpiryLoop);
@@ -185,6 +196,7 @@ public final class TaskService implements AutoCloseable {
     private long lastRequestNanos;
     private long startNanos;
     private volatile int threadCount;
+    private int columnKib;
 
     /** Dropped at the end, because it refers to the attempt's inputs, which can be large. */
     private @Nullable AttemptContext context;
@@ -202,6 +214,14 @@ public final class TaskService implements AutoCloseable {
         return;
       }
       Attempt attempt = newContext.getAttempt();
+      int requiredKib =
+          Math.clamp(ColumnHeap.estimateBytes(attempt.work()) >> 10, 0, columnCapacityKib);
+      if (!freeColumnKib.tryAcquire(requiredKib)) {
+        finalStatus = createStatus(AttemptStatus.State.FAILED, null, AttemptStatus.WORKER_BUSY);
+        state = AttemptStatus.State.FAILED;
+        return;
+      }
+      columnKib = requiredKib;
       try {
         long memoryBytes = executor.getMemoryBytes(attempt);
         threadCount =
@@ -308,6 +328,8 @@ public final class TaskService implements AutoCloseable {
       var finalState = failure == null ? AttemptStatus.State.SUCCEEDED : AttemptStatus.State.FAILED;
       finalStatus = createStatus(finalState, output, failure);
       state = finalState;
+      freeColumnKib.release(columnKib);
+      columnKib = 0;
       interrupter = null;
       outcomeCounts.merge(failure == null ? state.name() : failure.code().name(), 1L, Long::sum);
     }

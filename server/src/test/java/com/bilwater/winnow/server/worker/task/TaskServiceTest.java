@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.memory.MemoryReservation;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
@@ -106,6 +107,24 @@ class TaskServiceTest {
   }
 
   @Test
+  void rejectsAWideAttemptUntilAnotherHasReleasedTheHeap() throws InterruptedException {
+    InputSchema schema = new InputSchema(List.of(), false, false, 0);
+    TaskWork wideWork =
+        new TaskWork.CountRecords(
+            new TaskWork.Inspection(schema, List.of(), new byte[1 << 20], 0, 0), List.of(), 1);
+    assertThat(startAttempt(1, 64, wideWork).failure()).isNull();
+
+    assertThat(startAttempt(2, 64, wideWork).failure()).isEqualTo(AttemptStatus.WORKER_BUSY);
+    assertThat(startAttempt(3, 64).failure()).isNull();
+
+    finishPermits.release(4);
+    while (queryAttempt(1).state() != State.SUCCEEDED) {
+      Thread.sleep(5);
+    }
+    assertThat(startAttempt(4, 64, wideWork).failure()).isNull();
+  }
+
+  @Test
   void neverStartsAttemptWhoseCancellationArrivedFirst() {
     assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
     cancelAttempt(1);
@@ -187,7 +206,10 @@ class TaskServiceTest {
   }
 
   private AttemptStatus startAttempt(long attemptId, long memoryBytes) {
-    TaskWork work = new TaskWork.ListInput("unused", 0, false);
+    return startAttempt(attemptId, memoryBytes, new TaskWork.ListInput("unused", 0, false));
+  }
+
+  private AttemptStatus startAttempt(long attemptId, long memoryBytes, TaskWork work) {
     Attempt attempt =
         new Attempt(attemptId, "test", 0, 0, memoryBytes, 1 << 30, false, 0, 0, 1, null, work);
     return sendUpdate(List.of(attempt), List.of(), List.of());

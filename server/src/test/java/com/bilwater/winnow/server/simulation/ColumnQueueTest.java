@@ -1,0 +1,73 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.JobLease;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Drivers of wide inputs wait for their host's column budget. */
+class ColumnQueueTest extends ScriptedScenario {
+  private static final long DISK_BYTES = 64 << 20;
+  private static final JobLease BUDGET_HOLDER = new JobLease(1000, 1);
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLIENT", "SHARED"})
+  void holdsNoDiskSpaceWhileItWaits(SimulatedInput.Location location) {
+    startCluster(4, 1, DISK_BYTES);
+    reserveBudgets(false);
+    submitWideInput(location);
+
+    waitUntil("the job is queued", this::isQueued);
+    waitUntil("its disk space is released", () -> getEntry().driver().diskBytes() == 0);
+    loop.advanceTime(10_000);
+
+    assertThat(getEntry().getState()).isEqualTo(JobState.LOADING);
+    releaseBudgets();
+    assertJobSucceeds();
+  }
+
+  @Test
+  void recoversAnAcceptedJobWithoutWaitingForLoads() {
+    startCluster(4, 1, DISK_BYTES);
+    delayTasks(_ -> true, 2000);
+    submitWideInput(SimulatedInput.Location.SHARED);
+    waitUntil(
+        "the job runs",
+        () -> cluster.catalog.getLastJobId() == 1 && getEntry().getState() == JobState.RUNNING);
+    SimulatedWorker host = getDriverHost();
+    host.killProcess();
+    cluster.restartWorker(host);
+    reserveBudgets(true);
+
+    waitUntil("the successor is queued", this::isQueued);
+    releaseBudgets();
+    reserveBudgets(false);
+
+    assertJobSucceeds();
+  }
+
+  private void reserveBudgets(boolean accepted) {
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      assertThat(worker.columnBudget.tryReserve(BUDGET_HOLDER, 1 << 20, accepted)).isTrue();
+    }
+  }
+
+  private void releaseBudgets() {
+    cluster.getWorkers().forEach(worker -> worker.columnBudget.releaseReservation(BUDGET_HOLDER));
+  }
+
+  private boolean isQueued() {
+    return cluster.getWorkers().stream()
+        .flatMap(worker -> worker.drivers.values().stream())
+        .anyMatch(driver -> String.valueOf(driver.getProgress().waitingFor()).contains("columns"));
+  }
+
+  private void submitWideInput(SimulatedInput.Location location) {
+    cluster.layoutBytes = 100_000;
+    SimulatedInput input = new SimulatedInput(cluster, location, 1_000_000, 1, 48);
+    job = cluster.submitJob(new JobShape(1, 8, 2, 20, false, 8), input, 1, 0);
+  }
+}
