@@ -143,12 +143,7 @@ class Client:
 
     def download_tables(self, job: Job, output_file: str | Path) -> None:
         """Writes the primary table to NAME.csv, last, and any other to NAME.TABLE.csv, as the commands do."""
-        replace_tables(
-            job.document.get("type", ""),
-            job.tables,
-            Path(output_file),
-            lambda file, table: self.download_result(job, file, table),
-        )
+        replace_tables(job, Path(output_file), lambda file, table: self.download_result(job, file, table))
 
     def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
         request = dict(members, request_id=request_id or str(uuid.uuid4()))

@@ -232,6 +232,13 @@ public final class WinnowClient {
     }
   }
 
+  /** Frees the request id of a finished job, which keeps its id and its result. */
+  public void detachJob(String jobId) throws InterruptedException {
+    coordinators.sendRequest(
+        new Request("POST", getJobPath(jobId) + "/detach"), InputStream::readAllBytes);
+    requestIdsByJobId.remove(jobId);
+  }
+
   public ClusterStatus getClusterStatus() throws InterruptedException {
     return coordinators.requestJson(new Request("GET", "/v1/cluster"), ClusterStatus.class);
   }

@@ -170,7 +170,13 @@ public final class BatchCommand implements Callable<Integer> {
             TextTable.escapeControlCharacters(
                 "Replacing job %s (%s), which ended with %s"
                     .formatted(job.id(), job.name(), reason.code())));
-        client.deleteJob(job.id());
+        if (job.result() == null) {
+          client.deleteJob(job.id());
+        } else {
+          // Only its export failed, and its input may be gone.
+          client.detachJob(job.id());
+          System.err.printf("'winnow result %s' still downloads its result%n", job.id());
+        }
       }
     }
   }

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.cli.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.bilwater.winnow.client.AtomicFile;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
@@ -89,7 +87,7 @@ final class BatchDirectory implements BatchOutput {
   @Override
   public void startBatch() throws IOException {
     lock = OutputLock.lockDirectory(Files.createDirectories(path));
-    OutputManifest manifest = readManifest(manifestFile);
+    OutputManifest manifest = OutputManifest.readManifest(manifestFile);
     writtenFiles.loadFiles(manifest);
     Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
     manifest.jobs().forEach(entry -> tablesByJobName.put(entry.name(), entry.listTables()));
@@ -187,17 +185,11 @@ final class BatchDirectory implements BatchOutput {
     List<Path> savedFiles = previous.listEntries();
     for (Path file : savedFiles) {
       if (file.endsWith(OutputManifest.FILE_NAME)
-          && WrittenFiles.isObsolete(readManifest(file), savedFiles)) {
+          && WrittenFiles.isObsolete(OutputManifest.readManifest(file), savedFiles)) {
         Files.delete(file);
       }
     }
     previous.deleteEmptyDirectories();
-  }
-
-  private static OutputManifest readManifest(Path file) throws IOException {
-    return Files.isRegularFile(file)
-        ? OutputManifest.parseManifest(new String(Files.readAllBytes(file), UTF_8))
-        : OutputManifest.EMPTY;
   }
 
   @Override

@@ -79,7 +79,11 @@ public final class JobCommands {
       JobStatus status = client.getJob(jobId);
       // A job whose export is unfinished or has failed has a result too.
       if (status.result() != null) {
-        ResultFiles.downloadTables(client, status, outputFile, new JobInputs(List.of()));
+        JobInputs inputs = JobInputs.createForStatus(status);
+        for (JobStatus.Table table : status.result().tables()) {
+          inputs.requireUnread(ResultFiles.getTableFile(outputFile, table.name()).toString(), null);
+        }
+        ResultFiles.downloadTables(client, status, outputFile, inputs);
       }
       JobText.printJob(status, output);
       return status.result() != null ? ExitStatus.SUCCESS : ExitStatus.fromJobState(status.state());

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.round.ResultTable;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +64,14 @@ final class JobInputs {
         readers.add(new Reader(job, true, getSource(job.sideInput())));
       }
     }
+  }
+
+  /** Returns the input of a submitted job. A cluster before release 3.0.0 does not report it. */
+  static JobInputs createForStatus(JobStatus job) {
+    return new JobInputs(
+        Stream.ofNullable(job.inputLocation())
+            .map(location -> JobSpec.builder(job.type(), location).name(job.name()).build())
+            .toList());
   }
 
   /** The client may run on a worker's machine, so a {@code worker://} path counts as local. */

@@ -1,11 +1,16 @@
 package com.bilwater.winnow.cli.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +58,12 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
 
   OutputManifest {
     jobs = List.copyOf(jobs);
+  }
+
+  static OutputManifest readManifest(Path file) throws IOException {
+    return Files.isRegularFile(file)
+        ? parseManifest(new String(Files.readAllBytes(file), UTF_8))
+        : EMPTY;
   }
 
   /** Returns {@link #EMPTY} for a text that no batch wrote. */

@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -90,27 +92,72 @@ final class ResultFiles {
   static void downloadTables(WinnowClient client, JobStatus job, Path primaryFile, JobInputs inputs)
       throws IOException, InterruptedException {
     ResultFormat format = ResultFormat.fromLocation(primaryFile.toString());
-    Path directory = Objects.requireNonNull(primaryFile.toAbsolutePath().getParent());
-    List<Path> obsoleteFiles = new ArrayList<>(listFiles(job.type(), primaryFile));
+    JobStatus.Result result = Objects.requireNonNull(job.result());
     List<Path> targets = new ArrayList<>();
     try (StagedTables tables = new StagedTables()) {
-      for (JobStatus.Table table : Objects.requireNonNull(job.result()).tables().reversed()) {
-        Path file = getTableFile(primaryFile, table.name());
-        obsoleteFiles.remove(file);
-        targets.addFirst(AtomicFile.resolveTarget(file));
+      for (JobStatus.Table table : result.tables().reversed()) {
+        targets.addFirst(AtomicFile.resolveTarget(getTableFile(primaryFile, table.name())));
         tables.downloadTable(client, job, table.name(), format, targets.getFirst());
       }
-      try (OutputLock _ = OutputLock.lockRenames(directory)) {
-        // Without a primary table, a file with the name of an extra table is no earlier result.
-        List<Path> savedFiles =
-            Files.notExists(primaryFile) ? listFiles(job.type(), primaryFile) : obsoleteFiles;
-        new PreviousDirectory(directory).saveFiles(inputs.excludeInputs(savedFiles));
-        // The first rename replaces the last of the earlier tables.
-        for (Path target : targets.subList(0, targets.size() - 1)) {
-          Files.deleteIfExists(target);
+      try (OutputLock _ = OutputLock.lockRenames(getDirectory(primaryFile))) {
+        // The target of a symbolic link has other files beside it.
+        for (Path file : List.of(primaryFile, targets.getFirst())) {
+          saveManifest(file, result.digest());
+          new PreviousDirectory(getDirectory(file))
+              .saveFiles(inputs.excludeInputs(listObsoleteFiles(job.type(), file, targets)));
         }
-        tables.renameTables();
+        replaceFiles(targets.size() == 1 ? List.of() : inputs.excludeInputs(targets), tables);
       }
+    }
+  }
+
+  private static Path getDirectory(Path file) {
+    return Objects.requireNonNull(file.toAbsolutePath().getParent());
+  }
+
+  /** Moves a batch's manifest that gives {@code primaryFile} another digest. */
+  private static void saveManifest(Path primaryFile, String digest) throws IOException {
+    Path manifestFile = primaryFile.resolveSibling(OutputManifest.FILE_NAME);
+    OutputManifest manifest = OutputManifest.readManifest(manifestFile);
+    String name = String.valueOf(primaryFile.getFileName());
+    if (manifest.jobs().stream()
+        .anyMatch(job -> name.equals(job.file()) && !digest.equals(job.digest()))) {
+      new WrittenFiles(getDirectory(primaryFile)).loadFiles(manifest);
+      new PreviousDirectory(getDirectory(primaryFile)).saveFiles(List.of(manifestFile));
+    }
+  }
+
+  private static List<Path> listObsoleteFiles(String type, Path primaryFile, List<Path> targets)
+      throws IOException {
+    if (Files.notExists(primaryFile)) {
+      // Without a primary table, a file with the name of an extra table is no earlier result.
+      return listFiles(type, primaryFile);
+    }
+    List<Path> files = new ArrayList<>();
+    for (String location : listLocationsOfAllTypes(primaryFile.toString())) {
+      Path file = Path.of(location);
+      if (Files.isRegularFile(file) && !targets.contains(file.toRealPath())) {
+        files.add(file);
+      }
+    }
+    return files;
+  }
+
+  /** Keeps {@code earlierFiles} in {@code _previous} until all of {@code tables} are renamed. */
+  private static void replaceFiles(List<Path> earlierFiles, StagedTables tables)
+      throws IOException {
+    Map<Path, PreviousDirectory> directoriesByFile = new LinkedHashMap<>();
+    for (Path file : earlierFiles) {
+      if (Files.exists(file)) {
+        PreviousDirectory previous = new PreviousDirectory(getDirectory(file));
+        previous.saveFiles(List.of(file));
+        directoriesByFile.put(file, previous);
+      }
+    }
+    tables.renameTables();
+    for (Map.Entry<Path, PreviousDirectory> entry : directoriesByFile.entrySet()) {
+      Files.delete(entry.getValue().getSavedFile(entry.getKey()));
+      entry.getValue().deleteEmptyDirectories();
     }
   }
 }

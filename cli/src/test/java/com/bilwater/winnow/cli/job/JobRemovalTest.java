@@ -113,4 +113,16 @@ class JobRemovalTest {
     assertThat(cluster.runCommand(BATCH + " --retry-failed")).isZero();
     assertThat(getJob()).isSameAs(job);
   }
+
+  @Test
+  void retryKeepsTheResultOfAFailedExport() {
+    assertThat(cluster.runCommand(BATCH)).isZero();
+    JsonObject job = getJob();
+    job.addProperty("state", "FAILED");
+    job.add("reason", ApiJson.GSON.toJsonTree(new Reason(ErrorCode.OUTPUT_UNWRITABLE, "Outage")));
+    cluster.submissionState = JobState.REFUSED;
+
+    assertThat(cluster.runCommand(BATCH + " --retry-failed")).isEqualTo(ExitStatus.REFUSED);
+    assertThat(cluster.jobsByRequestId).containsValue(job);
+  }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code run} and {@code batch} do to the files that exist at their output. */
@@ -233,5 +234,74 @@ class LocalOutputTest {
 
     assertThat(getFile("forest.components.csv")).doesNotExist();
     assertThat(getFile("_previous/forest.components.csv")).hasContent("components of 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"matching, out/forest.csv", "msf, link.csv"})
+  void runLeavesNoFileThatDescribesTheReplacedResult(String type, String output)
+      throws IOException {
+    assertThat(runBatch("1", COMPONENTS)).isZero();
+    Files.createSymbolicLink(directory.resolve("link.csv"), getFile("forest.csv"));
+
+    assertThat(
+            cluster.runCommand(
+                "run %s --input DIR/links.csv --request-id 2 --output DIR/%s"
+                    .formatted(type, output)))
+        .isZero();
+
+    assertThat(getFile("forest.csv")).hasContent("result of 2");
+    assertThat(listFiles())
+        .contains("_previous/forest.components.csv", "_previous/_MANIFEST.json")
+        .doesNotContain("forest.components.csv", "_MANIFEST.json");
+  }
+
+  @Test
+  void downloadOfTheSameResultKeepsTheManifest() throws IOException {
+    assertThat(runBatch("1", FOREST)).isZero();
+    assertThat(cluster.runCommand("result 1 --output DIR/out/forest.csv")).isZero();
+    assertThat(cluster.runCommand(RUN.replace("forest.csv", "other.csv"))).isZero();
+    assertThat(getFile("_MANIFEST.json")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forest.csv", "forest.components.csv"})
+  void resultRefusesToReplaceTheInputOfItsJob(String name) throws IOException {
+    Files.writeString(getFile(name), "input");
+    assertThat(cluster.runCommand("submit msf --list-components --input DIR/out/" + name)).isZero();
+
+    assertThat(cluster.runCommand("result 1 --output DIR/out/forest.csv"))
+        .isEqualTo(ExitStatus.USAGE);
+    assertThat(getFile(name)).hasContent("input");
+  }
+
+  @Test
+  void invalidGlobOfOneJobDoesNotAbortTheBatch() throws IOException {
+    runBatch("1", FOREST, CACHES.replace("viewers", "{0001..2000}/part.csv"));
+    assertThat(getFile("forest.csv")).hasContent("result of 1/forest");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', _previous/caches.csv", "--initial-centers DIR/out/caches.csv, caches.csv"})
+  void runKeepsTheEarlierResultIfItsRenamesFail(String option, String expectedFile)
+      throws IOException {
+    Files.writeString(getFile("caches.csv"), "earlier");
+    cluster.requestHook =
+        request -> {
+          if (request.contains("/parts?table=result")) {
+            for (String name : listFiles()) {
+              // The staged extra table is the first to be renamed.
+              if (Files.readString(getFile(name)).startsWith("assignments")) {
+                Files.delete(getFile(name));
+              }
+            }
+          }
+        };
+
+    assertThat(
+            cluster.runCommand(
+                "run kmeans --input DIR/viewers --list-assignments --output DIR/out/caches.csv"
+                    + (option.isEmpty() ? "" : " " + option)))
+        .isEqualTo(ExitStatus.FAILURE);
+    assertThat(getFile(expectedFile)).hasContent("earlier");
   }
 }

@@ -115,6 +115,10 @@ final class MockCluster implements AutoCloseable {
         return new Response(200, tableName + " of " + requestId);
       }
       case "cancel" -> job.addProperty("state", "CANCELLED");
+      case "detach" -> {
+        job.addProperty("request_id", "");
+        jobsByRequestId.put("", jobsByRequestId.remove(requestId));
+      }
       case "DELETE" -> jobsByRequestId.remove(requestId);
       default -> {}
     }
@@ -133,6 +137,7 @@ final class MockCluster implements AutoCloseable {
     job.put("name", spec.name());
     job.put("type", spec.type());
     job.put("request_id", requestId);
+    job.put("input_location", spec.input());
     job.put("batch_id", requestId.split("/", 2)[0]);
     job.put("state", submissionState);
     job.put("rounds", List.of());

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.core.job;
 
+import com.bilwater.winnow.core.error.WinnowException;
 import java.util.regex.Pattern;
 
 /** Decides by name alone whether an input would read a file or object, which need not exist. */
@@ -28,7 +29,13 @@ public final class InputSelection {
   }
 
   private static boolean matchesGlob(String directory, String glob, String location) {
-    GlobState state = new InputPattern(directory, glob, Long.MAX_VALUE).getBaseState();
+    GlobState state;
+    try {
+      state = new InputPattern(directory, glob, Long.MAX_VALUE).getBaseState();
+    } catch (WinnowException _) {
+      // A job with an invalid glob is refused, and reads nothing.
+      return false;
+    }
     String[] names = location.substring(directory.length()).split("/+", -1);
     for (int index = 0; index < names.length - 1; index++) {
       state = state.enterDirectory(names[index]);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     speed
  * @param late whether it takes or took much longer than its previous run
  * @param inputWaitSeconds the part of {@code loadSeconds} in which it waited for its input
+ * @param inputLocation null from a cluster before release 3.0.0
  */
 public record JobStatus(
     String id,
@@ -45,7 +46,8 @@ public record JobStatus(
     @Nullable String batchId,
     @Nullable Long estimatedFinishMillis,
     boolean late,
-    double inputWaitSeconds) {
+    double inputWaitSeconds,
+    @Nullable String inputLocation) {
   /** Returns whether the job succeeded, but a block of its result has no replica left. */
   public boolean isResultLost() {
     return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;

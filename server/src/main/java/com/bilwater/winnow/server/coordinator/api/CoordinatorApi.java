@@ -75,6 +75,7 @@ public final class CoordinatorApi {
     addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
     addLeaderRoute("DELETE", "/v1/jobs/{job}", jobs::deleteJob);
     addLeaderRoute("POST", "/v1/jobs/{job}/cancel", jobs::cancelJob);
+    addLeaderRoute("POST", "/v1/jobs/{job}/detach", jobs::detachJob);
     addLeaderRoute("GET", "/v1/jobs/{job}/events", jobs::listEvents);
     addLeaderRoute("GET", "/v1/jobs/{job}/uploads", jobs::listUploads);
 

@@ -212,17 +212,28 @@ final class JobRoutes {
   }
 
   void deleteJob(HttpCall call) throws IOException {
+    service.commitRecord(
+        new CatalogRecord.DeleteJobs(List.of(readFinishedJob(call, "deleting").id())));
+    call.sendText(204, "");
+  }
+
+  void detachJob(HttpCall call) throws IOException {
+    service.commitRecord(new CatalogRecord.DetachJob(readFinishedJob(call, "detaching").id()));
+    call.sendText(204, "");
+  }
+
+  private JobEntry readFinishedJob(HttpCall call, String action) {
     JobEntry job = readJob(call);
     if (!job.isFinished()) {
       throw new WinnowException(
           ErrorCode.JOB_NOT_FINISHED,
-          "Job %d is %s; %s for it before deleting it"
+          "Job %d is %s; %s for it before %s it"
               .formatted(
                   job.id(),
                   job.getState(),
-                  job.getState() == JobState.EXPORTING ? "wait" : "cancel it or wait"));
+                  job.getState() == JobState.EXPORTING ? "wait" : "cancel it or wait",
+                  action));
     }
-    service.commitRecord(new CatalogRecord.DeleteJobs(List.of(job.id())));
-    call.sendText(204, "");
+    return job;
   }
 }

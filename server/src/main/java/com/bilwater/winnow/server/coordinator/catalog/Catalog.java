@@ -140,6 +140,7 @@ public final class Catalog {
       case CatalogRecord.AnnounceHealthChange(String message) ->
           jobs.replaceAll(
               (_, job) -> job.isFinished() ? job : job.withEvent(time, "HEALTH_CHANGED", message));
+      case CatalogRecord.DetachJob(long jobId) -> detachJob(jobId, time);
       case CatalogRecord.DeleteJobs(List<Long> jobIds) -> jobIds.forEach(this::deleteJob);
     }
   }
@@ -262,6 +263,15 @@ public final class Catalog {
         job.driver().epoch(),
         event.type(),
         message.replaceAll("\\p{Cntrl}", " "));
+  }
+
+  private void detachJob(long jobId, LogTime time) {
+    JobEntry job = jobs.get(jobId);
+    if (job != null
+        && job.isFinished()
+        && jobIdsByRequestId.remove(job.submission().requestId(), jobId)) {
+      updateJob(jobId, entry -> entry.withoutRequestId(time));
+    }
   }
 
   private void deleteJob(long jobId) {
@@ -469,6 +479,8 @@ public final class Catalog {
 
   void putJob(JobEntry job) {
     jobs.put(job.id(), job);
-    jobIdsByRequestId.put(job.submission().requestId(), job.id());
+    if (!job.submission().requestId().isEmpty()) {
+      jobIdsByRequestId.put(job.submission().requestId(), job.id());
+    }
   }
 }

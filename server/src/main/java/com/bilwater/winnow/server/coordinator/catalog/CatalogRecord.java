@@ -121,6 +121,9 @@ public sealed interface CatalogRecord {
   /** Adds an event to every unfinished job. */
   record AnnounceHealthChange(String message) implements CatalogRecord {}
 
+  /** Gives a finished job the empty request id, so that a new job can have its former one. */
+  record DetachJob(long jobId) implements CatalogRecord {}
+
   /** Deletes finished jobs and their results. */
   record DeleteJobs(List<Long> jobIds) implements CatalogRecord {}
 }

@@ -192,6 +192,19 @@ public record JobEntry(
             : new JobAssignment.Export(describeResult(export.result()), export.uploadsByTable()));
   }
 
+  JobEntry withoutRequestId(LogTime time) {
+    Submission detached =
+        new Submission(
+            "",
+            submission.spec(),
+            submission.algorithmVersion(),
+            submission.maxInputFraction(),
+            submission.time(),
+            submission.inputTime());
+    return new JobEntry(id, detached, execution, driver, outcome, events, export)
+        .withEvent(time, "DETACHED", "A client freed the request id " + submission.requestId());
+  }
+
   JobEntry withAlgorithmVersion(int version) {
     Submission pinned =
         new Submission(

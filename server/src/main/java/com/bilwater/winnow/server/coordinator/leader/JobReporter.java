@@ -67,7 +67,8 @@ final class JobReporter {
         submission.findBatchId(),
         job.isFinished() ? null : estimateFinishMillis(job, timeline, previousRun, nowMillis),
         FinishEstimator.isLate(timeline, previousRun),
-        timeline.waitMillis() / 1e3);
+        timeline.waitMillis() / 1e3,
+        submission.spec().input());
   }
 
   private static JobStatus.@Nullable Result summarizeResult(JobEntry job) {

@@ -123,4 +123,18 @@ class RepeatedSubmissionTest {
     harness.advanceTime(200);
     return harness.catalog.findJobByRequestId("id");
   }
+
+  @Test
+  void detachedJobStaysBesideTheNewJobOfItsRequestId() {
+    long jobId = submitJob(SPEC, createOffer("1").withFailure(FAILURE)).id();
+    harness.commitRecord(new CatalogRecord.DetachJob(jobId));
+    long newJobId = submitJob(SPEC, createOffer("1")).id();
+    assertThat(newJobId).isNotEqualTo(jobId);
+    assertThat(harness.getStatus(jobId).requestId()).isEmpty();
+
+    harness.commitRecord(new CatalogRecord.DetachJob(jobId));
+    harness.commitRecord(new CatalogRecord.DetachJob(newJobId));
+    harness.commitRecord(new CatalogRecord.DeleteJobs(List.of(jobId)));
+    assertThat(submitJob(SPEC, createOffer("1")).id()).isEqualTo(newJobId);
+  }
 }
