@@ -68,10 +68,11 @@ final class JobInputs {
 
   /** Returns the input of a submitted job. A cluster before release 3.0.0 does not report it. */
   static JobInputs createForStatus(JobStatus job) {
+    String location = job.inputLocation();
     return new JobInputs(
-        Stream.ofNullable(job.inputLocation())
-            .map(location -> JobSpec.builder(job.type(), location).name(job.name()).build())
-            .toList());
+        location == null
+            ? List.of()
+            : List.of(JobSpec.builder(job.type(), location).name(job.name()).build()));
   }
 
   /** The client may run on a worker's machine, so a {@code worker://} path counts as local. */
