@@ -111,7 +111,7 @@ class _Listing:
             for directory in table_roots[1:]:
                 self._probe_directory(directory, state)
             parts = self.scan_parts(base, state)
-            self._check_no_table_log()
+            self._check_no_table_log([])
             self._check_commits(parts)
             names = (parts, set(self._temporary_directories))
             if names == previous_names:
@@ -123,6 +123,7 @@ class _Listing:
                 f"Input {self._location} had other files in each of {MAX_SCAN_COUNT} listings; submit the job once the "
                 "export is complete, or select its finished parts with a glob",
             )
+        self._check_no_table_log(self._directory_parts)
         _check_same_kind(self._location, sorted(self._implicit_parts))
         _check_no_compressed_copy(self._location, [str(part) for part in parts])
         return parts
@@ -142,9 +143,9 @@ class _Listing:
         # Workers compare names by their UTF-16 code units.
         return sorted(self._parts_by_real_path.values(), key=lambda part: str(part).encode("utf-16-be", "replace"))
 
-    def _check_no_table_log(self) -> None:
+    def _check_no_table_log(self, parts: list[Path]) -> None:
         for log, state in self._table_logs.items():
-            if WHOLE_DIRECTORY in state.segments or any(part.is_relative_to(log.parent) for part in self._directory_parts):
+            if WHOLE_DIRECTORY in state.segments or any(part.is_relative_to(log.parent) for part in parts):
                 raise WinnowError(
                     "INPUT_AMBIGUOUS",
                     f"Input {self._location} has the transaction log {log}, so some of its files may be "
