@@ -59,6 +59,21 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(server.shutdown)
         return f"http://127.0.0.1:{server.server_port}"
 
+    def test_retries_a_response_that_ends_inside_its_headers(self) -> None:
+        body = encode_job("ACCEPTED")
+        responses = [
+            b"HTTP/1.1 307 Temporary Redirect\r\nLoc",
+            b"HTTP/1.1 200 OK\r\nContent-Le",
+            b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body),
+        ]
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(responses.pop(0))
+
+        self.assertEqual(Client(self.serve_requests(Handler), self.directory).get_job("7").state, "ACCEPTED")
+        self.assertEqual(responses, [])
+
     def test_repeats_same_submission_until_leader_responds(self) -> None:
         leader = self.start_server((200, encode_job("ACCEPTED")))
         urls = [self.start_server((503, b"")), self.start_server((307, leader.encode()))]

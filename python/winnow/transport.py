@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import http.client
+import io
 import json
+import socket
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -58,6 +60,22 @@ class RetrySchedule:
         if isinstance(error.__cause__, TimeoutError):
             self.timeout = min(2 * self.timeout, MAX_TIMEOUT_SECONDS)
         time.sleep(RETRY_DELAY_SECONDS)
+
+
+class _CompleteLineReader(io.BufferedReader):
+    def readline(self, size: int | None = -1) -> bytes:
+        line = super().readline(size)
+        if not line.endswith(b"\n"):
+            raise http.client.IncompleteRead(line)
+        return line
+
+
+class _Response(http.client.HTTPResponse):
+    """http.client takes the end of the stream for the end of the headers."""
+
+    def __init__(self, connection: socket.socket, *arguments: Any, **options: Any) -> None:
+        super().__init__(connection, *arguments, **options)
+        self.fp = _CompleteLineReader(self.fp.detach())
 
 
 def read_body(response: http.client.HTTPResponse, byte_count: int | None = None) -> bytes:
@@ -150,6 +168,7 @@ class Transport:
         headers = {"Authorization": f"Bearer {self._token_file.read_text()}", "Content-Type": content_type}
         for _ in range(MAX_REDIRECTS + 1):
             with closing(self._create_connection(url, timeout)) as connection:
+                connection.response_class = _Response
                 target = urlsplit(url)._replace(scheme="", netloc="").geturl()
                 try:
                     connection.request(method, target, body, headers)

@@ -135,7 +135,7 @@ final class CoordinatorConnection {
       }
       if (location != null) {
         connection.getInputStream().close();
-        url = url.resolve(location);
+        url = resolveRedirect(url, location);
         continue;
       }
       try (InputStream body = HttpTransport.openResponse(connection)) {
@@ -148,6 +148,16 @@ final class CoordinatorConnection {
       }
     }
     throw new IOException("More than " + MAX_REDIRECTS + " redirects from " + firstUrl);
+  }
+
+  /** A node redirects only to the same path and query, so any other location is truncated. */
+  private static URI resolveRedirect(URI url, String location) throws IOException {
+    String target = url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
+    if (!location.endsWith(target.substring(Math.max(0, target.indexOf("/v1/"))))) {
+      throw new IOException(
+          "The redirect from " + url + " has the incomplete location " + location);
+    }
+    return url.resolve(location);
   }
 
   private static void writeBody(HttpURLConnection connection, @Nullable Object body)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.HttpResponses;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.google.gson.JsonParseException;
@@ -73,7 +74,7 @@ public final class HttpTransport {
   public static InputStream openResponse(HttpURLConnection connection) throws IOException {
     int statusCode = connection.getResponseCode();
     if (statusCode / 100 == 2) {
-      return connection.getInputStream();
+      return HttpResponses.openBody(connection);
     }
     Reason reason = readReason(connection);
     if (statusCode == HttpURLConnection.HTTP_UNAUTHORIZED) {
@@ -90,10 +91,7 @@ public final class HttpTransport {
     Reason fallback =
         new Reason(
             ErrorCode.INTERNAL_ERROR, "HTTP status " + statusCode + " from " + connection.getURL());
-    try (InputStream body = connection.getErrorStream()) {
-      if (body == null) {
-        return fallback;
-      }
+    try (InputStream body = HttpResponses.openBody(connection)) {
       Reason reason =
           ApiJson.GSON.fromJson(new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8), Reason.class);
       return reason == null || reason.code() == null ? fallback : reason;

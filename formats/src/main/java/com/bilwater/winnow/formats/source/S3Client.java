@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.io.HttpResponses;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -231,12 +232,13 @@ final class S3Client {
     if (request.payload() != null) {
       sendPayload(connection, request.payload());
     }
-    int status = connection.getResponseCode();
-    InputStream body =
-        status < HttpURLConnection.HTTP_BAD_REQUEST
-            ? connection.getInputStream()
-            : Objects.requireNonNullElseGet(
-                connection.getErrorStream(), InputStream::nullInputStream);
-    return new ResponseInputStream(body, status, connection.getHeaderFields(), body);
+    InputStream body = HttpResponses.openBody(connection);
+    String entityTag = Objects.requireNonNullElse(connection.getHeaderField("ETag"), "");
+    if (entityTag.chars().filter(character -> character == '"').count() == 1) {
+      body.close();
+      throw new IOException("the response ends inside its ETag header");
+    }
+    return new ResponseInputStream(
+        body, connection.getResponseCode(), connection.getHeaderFields(), body);
   }
 }
