@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Looks up input paths. Unlike {@link Files#exists} and {@link Files#isDirectory}, it reports a
  * path as absent only if that is proven, and throws for any other error, such as EIO or EACCES.
  */
-final class FileLookup {
+public final class FileLookup {
   /** NAME_MAX and PATH_MAX of Linux. A glob may exceed them. */
   private static final int MAX_NAME_BYTES = 255;
 
@@ -46,7 +46,7 @@ final class FileLookup {
     }
   }
 
-  static boolean isPresent(Path path, LinkOption... options) {
+  public static boolean isPresent(Path path, LinkOption... options) {
     return findAttributes(path, options).isPresent();
   }
 

@@ -59,6 +59,16 @@ public record SuccessMarker(String location, Instant modificationTime, Duration 
     return directory.resolve(NAME);
   }
 
+  /**
+   * Returns a glob that matches only the file {@code location}. Its marker is beside that file even
+   * on a machine that lacks the file, where {@code location} would count as a directory.
+   */
+  public static String toFileGlob(String location) {
+    int nameStart = location.lastIndexOf('/') + 1;
+    return location.substring(0, nameStart)
+        + location.substring(nameStart).replaceAll("^.|" + GLOB_CHARACTER, "\\\\$0");
+  }
+
   /** Returns the failure that reports an absent marker. Its message is the marker's location. */
   public static WinnowException createNotReady(String markerLocation) {
     return new WinnowException(ErrorCode.INPUT_NOT_READY, markerLocation);

@@ -56,4 +56,10 @@ public sealed interface TaskMessage extends Message {
 
   /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
   record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}
+
+  /**
+   * Answers {@link CheckMarker} if the marker is beside a {@code worker://} path. That suffices
+   * only if the path is a file on some worker.
+   */
+  record SiblingMarker(boolean filePresent) implements TaskMessage {}
 }

@@ -21,7 +21,7 @@ class MergedListingTest {
   private final EventLoop loop = new EventLoop(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(loop, new SimulatedCluster.Topology(8, 1, 0, 1, 1L << 40));
-  private final SimulatedInput input =
+  private SimulatedInput input =
       new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_001, 2);
 
   @BeforeEach
@@ -53,6 +53,25 @@ class MergedListingTest {
 
     assertThat(reason.code()).isEqualTo(ErrorCode.INPUT_AMBIGUOUS);
     assertThat(reason.message()).contains(location);
+  }
+
+  @Test
+  void acceptsTheMarkerBesideAFileThatSomeWorkersLack() {
+    input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_001, 1);
+    input.singleFile = true;
+    input.setHolders(cluster.addresses.subList(3, 5));
+    input.unmarkedAddresses.addAll(cluster.addresses.subList(0, 3));
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.ListInput work
+              && work.location().equals("worker:///input/\\part-00000")
+              && work.markerRequired()) {
+            input.unmarkedAddresses.clear();
+          }
+        };
+
+    assertThat(runJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(input.unmarkedAddresses).isEmpty();
   }
 
   private JobEntry runJob() {

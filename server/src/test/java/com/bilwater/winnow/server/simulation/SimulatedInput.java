@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import java.util.HashSet;
@@ -37,6 +38,12 @@ final class SimulatedInput {
   final RecordRange rows;
   AfterAcceptance afterAcceptance;
   boolean accepted;
+
+  /** Whether the job names the only part on the workers. */
+  boolean singleFile;
+
+  /** The workers whose listings find no marker. */
+  final Set<String> unmarkedAddresses = new HashSet<>();
 
   long minRecords;
   String workerPartMode;
@@ -104,6 +111,9 @@ final class SimulatedInput {
   }
 
   String getUri() {
+    if (singleFile) {
+      return "worker:///input/part-00000";
+    }
     return location == Location.WORKERS ? "worker:///input" : "/input";
   }
 
@@ -114,6 +124,9 @@ final class SimulatedInput {
   }
 
   List<InputFile> listVisibleFiles(String address) {
+    if (unmarkedAddresses.contains(address)) {
+      throw SuccessMarker.createNotReady(getUri() + "/_SUCCESS");
+    }
     List<InputFile> files =
         parts.values().stream().filter(part -> isVisible(part, address)).map(Part::file).toList();
     if (files.isEmpty()) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,12 @@ final class InputMonitor {
   private static final class MarkerState {
     /** For parts on the workers' disks, the workers that need no further probe. */
     final Set<String> checkedWorkerIds = new HashSet<>();
+
+    /** The checked workers that lack the input, but have a marker beside its path. */
+    final Set<String> siblingWorkerIds = new TreeSet<>();
+
+    /** Whether some worker has the input as a single file. */
+    boolean singleFile;
 
     String subject;
     long nextProbeMillis = Long.MIN_VALUE;
@@ -159,9 +166,26 @@ final class InputMonitor {
       state.missing = false;
       uncheckedWorkers.forEach(worker -> sendProbe(job, state, worker));
       if (uncheckedWorkers.isEmpty()) {
-        releaseJob(job, "the workers");
+        finishProbes(job, state);
       }
     }
+  }
+
+  private void finishProbes(JobEntry job, MarkerState state) {
+    if (state.singleFile || state.siblingWorkerIds.isEmpty()) {
+      releaseJob(job, "the workers");
+      return;
+    }
+    // The path may be a directory that these workers have not created yet.
+    state.subject =
+        "the %s of %s on every worker; %s lacks that path"
+            .formatted(
+                SuccessMarker.NAME,
+                job.submission().spec().input(),
+                state.siblingWorkerIds.iterator().next());
+    state.missing = true;
+    state.checkedWorkerIds.removeAll(state.siblingWorkerIds);
+    state.siblingWorkerIds.clear();
   }
 
   private static boolean isOnEveryWorker(JobEntry job) {
@@ -192,6 +216,12 @@ final class InputMonitor {
       state.missing = true;
     } else {
       state.checkedWorkerIds.add(worker.id());
+      if (reply instanceof TaskMessage.SiblingMarker(boolean filePresent)) {
+        state.singleFile |= filePresent;
+        if (!filePresent) {
+          state.siblingWorkerIds.add(worker.id());
+        }
+      }
       if (!state.missing) {
         state.nextProbeMillis = Long.MIN_VALUE;
       }

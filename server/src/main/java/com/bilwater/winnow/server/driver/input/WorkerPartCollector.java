@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.input;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.NetworkModel;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -37,6 +38,7 @@ final class WorkerPartCollector {
   private final long startMillis;
   private final List<Task> pendingTasks = new ArrayList<>();
   private final Set<WorkerState> calledWorkers = new LinkedHashSet<>();
+  private final Set<WorkerState> relistedWorkers = new LinkedHashSet<>();
 
   /** Starts to fill {@code table}; {@code stage} shows the progress. */
   WorkerPartCollector(
@@ -57,7 +59,7 @@ final class WorkerPartCollector {
       if (worker.isHealthy() && workers.getRing().size() >= NetworkModel.CONNECTED_PEER_COUNT) {
         requestList(worker);
       } else {
-        submitTask(worker);
+        submitTask(worker, work);
       }
     }
   }
@@ -75,19 +77,19 @@ final class WorkerPartCollector {
           if (reply instanceof TaskMessage.PartList list) {
             table.addFiles(worker, list.files());
           } else {
-            submitTask(worker);
+            submitTask(worker, work);
           }
         });
   }
 
-  private void submitTask(WorkerState worker) {
+  private void submitTask(WorkerState worker, TaskWork.ListInput listing) {
     // A stage per worker, because a worker without parts fails its task and not the others.
     Stage workerStage = new Stage(stage.name, Stage.Output.NONE);
     Task task =
         new SourceTask(
             workerStage,
             new SourceTask.Source(0, List.of(), List.of(worker), null, null),
-            _ -> work,
+            _ -> listing,
             summary ->
                 table.addFiles(
                     worker, RecordCodec.decode(FileListing.class, summary).decompressFiles()));
@@ -106,7 +108,7 @@ final class WorkerPartCollector {
     for (WorkerState worker : List.copyOf(calledWorkers)) {
       if (stalled || !worker.isHealthy()) {
         calledWorkers.remove(worker);
-        submitTask(worker);
+        submitTask(worker, work);
       }
     }
     pendingTasks.removeIf(
@@ -114,6 +116,41 @@ final class WorkerPartCollector {
             task.isFinished()
                 || (task.getFailure() != null
                     && task.getFailure().code() == ErrorCode.INPUT_NOT_FOUND));
-    return calledWorkers.isEmpty() ? pendingTasks : null;
+    return calledWorkers.isEmpty() && resolveMissingMarkers() ? pendingTasks : null;
+  }
+
+  /**
+   * A worker that lacks a single file has looked for the marker below its path, so it lists again
+   * with the marker beside it. Returns false while another worker may yet list that file.
+   */
+  private boolean resolveMissingMarkers() {
+    List<Task> unmarkedTasks =
+        pendingTasks.stream()
+            .filter(
+                task ->
+                    task.getFailure() != null
+                        && task.getFailure().code() == ErrorCode.INPUT_NOT_READY
+                        && !relistedWorkers.contains(CopyComparison.getHolder(task)))
+            .toList();
+    if (unmarkedTasks.isEmpty()) {
+      return true;
+    }
+    if (!table.isSingleFile()) {
+      return !table.isEmpty()
+          || pendingTasks.stream()
+              .noneMatch(
+                  task -> task.getFailure() == null && CopyComparison.getHolder(task).isHealthy());
+    }
+    for (Task task : unmarkedTasks) {
+      WorkerState worker = CopyComparison.getHolder(task);
+      relistedWorkers.add(worker);
+      pendingTasks.remove(task);
+      stage.tasks.remove(task);
+      submitTask(
+          worker,
+          new TaskWork.ListInput(
+              SuccessMarker.toFileGlob(work.location()), work.maxListingBytes(), true));
+    }
+    return true;
   }
 }

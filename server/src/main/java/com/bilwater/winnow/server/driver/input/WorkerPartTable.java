@@ -5,8 +5,10 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,14 @@ final class WorkerPartTable {
 
   boolean hasCopies() {
     return hasCopies;
+  }
+
+  /** Returns whether the location names a file, on the workers that have listed it. */
+  boolean isSingleFile() {
+    Path path = Path.of(location.substring(WorkerPartMode.SCHEME.length()));
+    return !partsByKey.isEmpty()
+        && partsByKey.values().stream()
+            .allMatch(part -> Path.of(part.file().location()).equals(path));
   }
 
   boolean isEmpty() {

@@ -15,6 +15,7 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.TaskMessage.SiblingMarker;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -115,6 +116,18 @@ class InputMonitorTest {
     assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("b lacks it");
 
     createMarker("b");
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  void acceptsASiblingMarkerOnlyIfSomeWorkerHasTheFile() {
+    long jobId = submitJob("worker:///input", null);
+    harness.workers.values().forEach(worker -> worker.markerReply = new SiblingMarker(false));
+    createMarker("a", "b", "c");
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("lacks that path");
+
+    harness.workers.get("c").markerReply = new SiblingMarker(true);
+    harness.advanceTime(3_500);
     assertThat(harness.assignments).hasSize(1);
   }
 

@@ -72,6 +72,8 @@ final class LeaderHarness implements LeaderEnvironment {
     /** The failure of a marker check, or null if the worker sees the marker. */
     Reason markerFailure = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
 
+    Message markerReply = new Message.Ack();
+
     FakeWorker(WorkerInfo info, FakeBlockStore store) {
       this.store = store;
       this.info = info;
@@ -258,7 +260,7 @@ final class LeaderHarness implements LeaderEnvironment {
     }
     if (request instanceof TaskMessage.CheckMarker) {
       return worker.markerFailure == null
-          ? new Message.Ack()
+          ? worker.markerReply
           : new Message.Failure(worker.markerFailure);
     }
     if (worker.rejectingDrivers) {

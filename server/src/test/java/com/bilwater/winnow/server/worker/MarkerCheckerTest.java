@@ -1,0 +1,46 @@
+package com.bilwater.winnow.server.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.server.worker.task.InputCallExecutor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MarkerCheckerTest {
+  @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"edges.csv", "e[1]{a,b}*.csv"})
+  void reportsAMarkerBesideAWorkerFile(String name) throws IOException {
+    var stores = new InputStores(List.of(directory.toString()), List.of(), Map.of());
+    var checker = new MarkerChecker(stores, calls);
+    var request = new TaskMessage.CheckMarker(1, "worker://" + directory.resolve(name));
+    assertThatThrownBy(() -> checker.checkMarker(request))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_READY);
+
+    Files.createFile(directory.resolve("_SUCCESS"));
+    // The marker of a glob is in the directory in which it starts.
+    assertThat(checker.checkMarker(request))
+        .isEqualTo(name.contains("*") ? new Message.Ack() : new TaskMessage.SiblingMarker(false));
+
+    Files.createFile(directory.resolve(name));
+    Files.createFile(directory.resolve("e1a.csv"));
+    assertThat(checker.checkMarker(request)).isEqualTo(new TaskMessage.SiblingMarker(true));
+    assertThat(stores.listFiles(SuccessMarker.toFileGlob(request.location())))
+        .isEqualTo(stores.listFiles(request.location()));
+  }
+}
