@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,29 +21,32 @@ final class BraceExpansion {
 
   private BraceExpansion() {}
 
-  /** Returns the alternatives of {@code glob}. Other braces and backslashes are kept. */
-  static List<String> expandBraces(String glob) {
-    List<String> expanded = new ArrayList<>();
-    Deque<String> pending = new ArrayDeque<>(List.of(glob));
+  /**
+   * Passes the alternatives of {@code glob} to {@code consumer}, and holds one at a time. Other
+   * braces and backslashes are kept.
+   */
+  static void expandBraces(String glob, Consumer<String> consumer) {
+    int expandedCount = 0;
+    Deque<Supplier<String>> pending = new ArrayDeque<>(List.of(() -> glob));
     while (!pending.isEmpty()) {
-      String text = pending.removeLast();
-      List<String> alternatives = expandFirstBraces(text);
+      String text = pending.removeLast().get();
+      List<Supplier<String>> alternatives = expandFirstBraces(text);
       if (alternatives.isEmpty()) {
-        expanded.add(text);
+        expandedCount++;
+        consumer.accept(text);
       }
       pending.addAll(alternatives);
-      if (expanded.size() + pending.size() > MAX_ALTERNATIVE_COUNT) {
+      if (expandedCount + pending.size() > MAX_ALTERNATIVE_COUNT) {
         throw new WinnowException(
             ErrorCode.INPUT_LIMIT_EXCEEDED,
             "The braces of the glob %s expand to more than %d alternatives; use * or [...]"
                 .formatted(glob, MAX_ALTERNATIVE_COUNT));
       }
     }
-    return expanded;
   }
 
   /** Expands the first list or sequence to be closed; returns no alternatives if there is none. */
-  private static List<String> expandFirstBraces(String text) {
+  private static List<Supplier<String>> expandFirstBraces(String text) {
     // For each open brace, its index and the indexes of its commas.
     Deque<List<Integer>> openBraces = new ArrayDeque<>();
     for (int index = 0; index < text.length(); index += text.charAt(index) == '\\' ? 2 : 1) {
@@ -57,7 +62,9 @@ final class BraceExpansion {
         String suffix = text.substring(index + 1);
         List<String> items = listItems(text, delimiters);
         if (!items.isEmpty()) {
-          return items.stream().map(item -> prefix + item + suffix).toList();
+          return items.stream()
+              .<Supplier<String>>map(item -> () -> prefix + item + suffix)
+              .toList();
         }
       }
     }

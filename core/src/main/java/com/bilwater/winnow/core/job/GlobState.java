@@ -1,7 +1,11 @@
 package com.bilwater.winnow.core.job;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,22 +33,66 @@ record GlobState(Set<Segment> segments) {
     }
   }
 
-  /** Returns the state of the directory to which {@code glob} is relative; it may be empty. */
-  static GlobState parseGlob(String glob) {
-    Set<Segment> segments = new HashSet<>();
-    for (String alternative : BraceExpansion.expandBraces(glob)) {
+  /** Compiles the alternatives of one glob, which share equal patterns and equal endings. */
+  private static final class Compiler {
+    private static final int MAX_COMPILED_BYTES = 2 << 20;
+    private static final int BYTES_PER_SEGMENT = 96;
+
+    private record SegmentKey(@Nullable NamePattern pattern, boolean matchesFiles, Segment next) {}
+
+    private final Map<String, NamePattern> patternsByText = new HashMap<>();
+    private final Map<SegmentKey, Segment> segmentsByKey = new HashMap<>();
+    private long compiledBytes;
+
+    Segment compileAlternative(String alternative) {
       Segment first = WHOLE_DIRECTORY;
       boolean last = true;
       for (String text : List.of(alternative.split("/", -1)).reversed()) {
         if (text.equals("**")) {
-          first = first.pattern == null ? first : new Segment(null, false, first);
+          first = first.pattern == null ? first : getSegment(new SegmentKey(null, false, first));
         } else if (!text.isEmpty() && !text.equals(".")) {
-          first = new Segment(new NamePattern(text), last, first);
+          first = getSegment(new SegmentKey(getPattern(text), last, first));
         }
         last = false;
       }
-      addSegment(segments, first);
+      return first;
     }
+
+    private NamePattern getPattern(String text) {
+      return patternsByText.computeIfAbsent(
+          text,
+          _ -> {
+            chargeBytes(NamePattern.estimateBytes(text));
+            return new NamePattern(text);
+          });
+    }
+
+    private Segment getSegment(SegmentKey key) {
+      return segmentsByKey.computeIfAbsent(
+          key,
+          _ -> {
+            chargeBytes(BYTES_PER_SEGMENT);
+            return new Segment(key.pattern(), key.matchesFiles(), key.next());
+          });
+    }
+
+    private void chargeBytes(long byteCount) {
+      compiledBytes += byteCount;
+      if (compiledBytes > MAX_COMPILED_BYTES) {
+        throw new WinnowException(
+            ErrorCode.INPUT_LIMIT_EXCEEDED,
+            "The alternatives of the glob's braces take more than %d bytes; use * or [...]"
+                .formatted(MAX_COMPILED_BYTES));
+      }
+    }
+  }
+
+  /** Returns the state of the directory to which {@code glob} is relative; it may be empty. */
+  static GlobState parseGlob(String glob) {
+    Set<Segment> segments = new HashSet<>();
+    Compiler compiler = new Compiler();
+    BraceExpansion.expandBraces(
+        glob, alternative -> addSegment(segments, compiler.compileAlternative(alternative)));
     return new GlobState(segments);
   }
 

@@ -39,6 +39,7 @@ public final class InputPattern {
   /** A worker holds a listing as objects and in several encoded copies, beside its other work. */
   private static final int HEAP_BYTES_PER_LISTING_BYTE = 24;
 
+  private static final int SCAN_BYTES_PER_LISTING_BYTE = 6;
   private static final int LISTING_BYTES_PER_FILE = 16;
 
   /** The transaction logs of Delta Lake, Hudi and Spark's streaming file sink. */
@@ -113,6 +114,12 @@ public final class InputPattern {
             .map(found::withTemporaryDirectory)
             .orElse(found);
     return this;
+  }
+
+  /** Returns the heap that a scan may use for the links and real paths that it has seen. */
+  long getMaxScanBytes() {
+    return SCAN_BYTES_PER_LISTING_BYTE
+        * (isRecording() ? maxListingBytes : getMaxListingBytes(Runtime.getRuntime().maxMemory()));
   }
 
   boolean isRecording() {

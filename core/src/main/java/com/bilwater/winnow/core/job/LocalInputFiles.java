@@ -89,9 +89,12 @@ public final class LocalInputFiles {
     }
   }
 
+  private static final int LINK_BYTES = 128;
+
   private final Tree tree;
   private final InputPattern pattern;
   private long remainingEntryCount;
+  private long scanBytes;
   private final Set<Path> listedRealPaths = new HashSet<>();
   private final Set<LinkTarget> visitedTargets = new HashSet<>();
   private final Queue<Link> pendingLinks = new PriorityQueue<>(Comparator.comparing(Link::path));
@@ -221,12 +224,42 @@ public final class LocalInputFiles {
           if (FileLookup.findAttributes(entry, LinkOption.NOFOLLOW_LINKS)
               .filter(BasicFileAttributes::isSymbolicLink)
               .isPresent()) {
-            pendingLinks.add(new Link(entry, realDirectory, state));
+            queueLink(new Link(entry, realDirectory, state), name);
           } else {
             visitEntry(entry, realDirectory.resolve(entry.getFileName()), state, false);
           }
         }
       }
+    }
+  }
+
+  /** Defers a link until the paths without links are listed, unless its order has no effect. */
+  private void queueLink(Link link, String name) throws IOException {
+    if (FileLookup.isDirectory(link.path())
+        || (pattern.isRecording() && link.state().selectsFile(name))) {
+      chargePath(link.path(), LINK_BYTES);
+      pendingLinks.add(link);
+    } else {
+      visitEntry(link.path(), link.path(), link.state(), true);
+    }
+  }
+
+  /** Adds {@code element}, which holds {@code realPath}, and returns whether it is new. */
+  private <T> boolean addCharged(Set<T> elements, T element, Path realPath) {
+    if (elements.contains(element)) {
+      return false;
+    }
+    chargePath(realPath, 0);
+    return elements.add(element);
+  }
+
+  private void chargePath(Path path, int overheadBytes) {
+    scanBytes += path.toString().length() + (long) overheadBytes;
+    if (scanBytes > pattern.getMaxScanBytes()) {
+      throw new WinnowException(
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          "The symbolic links under %s and their targets take more than %d bytes; combine the files into larger parts, or name the directory of the targets"
+              .formatted(tree.base(), pattern.getMaxScanBytes()));
     }
   }
 
@@ -237,11 +270,11 @@ public final class LocalInputFiles {
     if (FileLookup.isDirectory(entry)) {
       GlobState nextState = state.enterDirectory(name);
       if (nextState.hasSegments()
-          && (!link || visitedTargets.add(new LinkTarget(realPath, nextState)))) {
+          && (!link || addCharged(visitedTargets, new LinkTarget(realPath, nextState), realPath))) {
         visitDirectory(entry, realPath, nextState);
       }
     } else if (state.selectsFile(name)
-        && (!pattern.isRecording() || listedRealPaths.add(realPath))) {
+        && (!pattern.isRecording() || addCharged(listedRealPaths, realPath, realPath))) {
       BasicFileAttributes attributes = Files.readAttributes(entry, BasicFileAttributes.class);
       pattern.addFile(
           describeFile(entry, attributes), attributes.lastModifiedTime().toInstant(), state, name);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * One segment of a glob, with the {@code *}, {@code ?}, {@code [...]} and {@code \} of bash.
@@ -15,6 +16,9 @@ import java.util.regex.Pattern;
 final class NamePattern {
   /** The element for {@code *}, which is recognized by identity. */
   private static final IntPredicate ANY_SEQUENCE = Character::isValidCodePoint;
+
+  private static final List<IntPredicate> ASCII_LITERALS =
+      IntStream.range(0, 0x80).mapToObj(NamePattern::createLiteral).toList();
 
   private static final Pattern BRACKETS =
       Pattern.compile("\\[([!^]?+)(]?+(?:\\[:[a-z]+:]|\\\\.|[^]\\\\])*+)]", Pattern.DOTALL);
@@ -50,10 +54,24 @@ final class NamePattern {
       } else {
         index += character == '\\' && index + 1 < text.length() ? 1 : 0;
         int literal = text.codePointAt(index);
-        elements.add(candidate -> candidate == literal);
+        elements.add(
+            literal < ASCII_LITERALS.size() ? ASCII_LITERALS.get(literal) : createLiteral(literal));
         index += Character.charCount(literal);
       }
     }
+  }
+
+  private static IntPredicate createLiteral(int literal) {
+    return candidate -> candidate == literal;
+  }
+
+  /** Returns an upper bound on the heap that {@code text} and its pattern take. */
+  static long estimateBytes(String text) {
+    long objectCount = text.chars().filter(unit -> unit >= 0x80).count();
+    if (text.contains("[")) {
+      objectCount += 2L * (Math.max(text.indexOf('['), text.lastIndexOf(']')) - text.indexOf('['));
+    }
+    return 192 + 7L * text.length() + 20 * objectCount;
   }
 
   private static IntPredicate parseBracketItems(String text) {
