@@ -353,7 +353,7 @@ class MainTest {
     "1, vertex 3 4 5 2, matched or listed twice",
     "1, vertex 3 4 5 3, matched or listed twice",
     "1, vertex 3 4 5 6, not in the input",
-    "1, vertex 3 4 x, not an integer",
+    "1, vertex 3 4 x, not a signed 64-bit integer",
     "1, 3 4 5, header"
   })
   void verifyChecksTheUnmatchedList(int expectedStatus, String lines, String expectedText)
@@ -404,7 +404,7 @@ class MainTest {
     writeFile("edges.csv", "src,dst\nsource,target\ntarget,vertex\n");
     writeFile("pairs.csv", "source,target\nsource,target\n");
     writeFile("pairs.unmatched.csv", "vertex\nvertex\n");
-    assertThat(runCommand(0, VERIFY_UNMATCHED)).contains(": valid");
+    assertThat(runCommand(0, VERIFY_UNMATCHED + " --format rfc4180")).contains(": valid");
   }
 
   @ParameterizedTest

@@ -75,19 +75,13 @@ public final class InputReader {
    */
   public InputReader withRequiredTerminators() {
     return new InputReader(
-        opener,
-        taskMemory,
-        new TextChecks(true, textChecks.refusesRepeatedHeaders()),
-        skipConsumer);
+        opener, taskMemory, new TextChecks(true, textChecks.isResult()), skipConsumer);
   }
 
-  /**
-   * Returns a reader that accepts an edge whose ids equal the column names, for files that are
-   * known to have one header.
-   */
-  public InputReader withoutRepeatedHeaderCheck() {
+  /** Returns a reader for results, which have one header and whose ids may be any bytes. */
+  public InputReader withResultChecks() {
     return new InputReader(
-        opener, taskMemory, new TextChecks(textChecks.requiresTerminators(), false), skipConsumer);
+        opener, taskMemory, new TextChecks(textChecks.requiresTerminators(), true), skipConsumer);
   }
 
   /**
@@ -118,6 +112,14 @@ public final class InputReader {
   public InputLayout inspectSideInput(List<InputFile> files, InputLayout mainLayout) {
     return inspectFiles(
         files, new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, mainLayout.selection()));
+  }
+
+  /** Reads the header of a result table, which {@code hasStrings} or only numbers. */
+  public ResultHeader inspectResult(InputFile file, boolean hasStrings) {
+    try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
+      return accessFile(
+          file, openFile -> ResultHeader.readHeader(openText(openFile, memory), hasStrings));
+    }
   }
 
   /** Writes all records of {@code files}, in order. */
@@ -267,7 +269,7 @@ public final class InputReader {
     TextDialect dialect = new TextDialect(InputFormat.TEXT, ',');
     return new InputLayout(
         new ColumnResolver("", defaults, fields).resolveColumns(),
-        new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0, true, List.of()),
+        new TextLayout(dialect, TextLayout.HeaderStyle.NONE, 0, true, List.of(), false),
         FileSignature.PLAIN,
         false);
   }

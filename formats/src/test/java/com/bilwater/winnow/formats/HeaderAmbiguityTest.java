@@ -225,4 +225,25 @@ class HeaderAmbiguityTest {
             createPoints("# lon,lat\ntimeout,timeout\n2,1\n").skipInvalidRows(_ -> {}).readRows())
         .containsExactly(List.of(1.0, 2.0));
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'source,target', 'src,dst'",
+    "'source,target', 'To Node,From Node'",
+    "'h1,h2', 'source,target'"
+  })
+  void refusesSecondHeaderWithOtherNamesAmongStringEdges(String firstRow, String header) {
+    String edges = "h3,h4\n".repeat(300);
+    MemoryInput input = createEdges(firstRow + "\n" + edges + header + "\n" + edges);
+    input.assertRefused(INPUT_AMBIGUOUS, "line 302", header, "--format rfc4180");
+    assertThat(input.setOption("format", "rfc4180").readRows())
+        .contains(List.of((Object[]) header.split(",")));
+  }
+
+  @Test
+  void readsEdgesThatResembleKnownNames() {
+    assertThat(
+            createEdges("source,target\nu,v\nnode1,node2\nsource,sink\nsofia,tokyo\n").readRows())
+        .hasSize(4);
+  }
 }

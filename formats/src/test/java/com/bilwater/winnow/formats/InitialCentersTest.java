@@ -73,4 +73,20 @@ class InitialCentersTest {
   void readsOneCoordinateWithAnyName() {
     assertThat(readCenters(createPoints("price\n1\n"), "centroid/5")).containsExactly(List.of(5.0));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "x,point_count | center,x,point_count_1,point_count/0,5,6,9",
+        "x,point_count | center,x,point_count,point_count/0,5,6,9",
+        "x,point_count | point_count,x/6,5",
+        "x,x | center,x,x_1,point_count/0,5,6,9",
+        "x,max_distance |"
+            + " center,max_distance_1,x,point_count,mean_distance,max_distance/0,6,5,9,1,2"
+      })
+  void readsResultWithRenamedCoordinates(String mainHeader, String centers) {
+    assertThat(readCenters(createMainInput(mainHeader), centers))
+        .containsExactly(List.of(5.0, 6.0));
+  }
 }

@@ -71,6 +71,7 @@ class LegacyLayoutTest {
 
   @Test
   void skipsSecondHeader() {
+    assertThat(reloadRows(createEdges("source,target\na,b\nsrc,dst\n"))).hasSize(2);
     assertThat(reloadRows(createPoints("x,y\n1,2\ny,x\n").skipInvalidRows(_ -> {}))).hasSize(1);
     assertThat(
             reloadRows(createEdges("a,b,1\n", "source,target,weight\n").skipInvalidRows(_ -> {})))

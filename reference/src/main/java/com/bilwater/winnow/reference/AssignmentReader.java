@@ -4,9 +4,7 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.StringColumn;
-import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.stream.Stream;
 
 /** Reads the assignment table of a k-means result in order, with one split in memory at a time. */
 final class AssignmentReader {
@@ -30,30 +27,14 @@ final class AssignmentReader {
   AssignmentReader(InputStore store, String location, InputSchema inputSchema) {
     Column idColumn = inputSchema.getRowIdColumn();
     hasIds = idColumn != null;
-    String idType = idColumn != null && idColumn.type() == ColumnType.STRING ? "string" : "integer";
-    table =
-        new FileInput(
-            store,
-            location,
-            InputShape.POINTS,
-            InputOptions.builder()
-                .header(true)
-                .columns(List.of("2", "3"))
-                .idType(idType)
-                .metric("euclidean")
-                .quoting("doubled")
-                .decimalMark("point")
-                .idColumn("1")
-                .build());
+    ColumnType idType = idColumn == null ? ColumnType.INT64 : idColumn.type();
     String idName =
         idColumn == null ? "row" : idColumn.name().replaceFirst("(?i)^(center|distance)$", "id");
-    List<String> expectedNames = List.of(idName, "center", "distance");
-    List<Column> columns = table.getSchema().columns();
-    List<String> names = Stream.of(2, 0, 1).map(column -> columns.get(column).name()).toList();
-    if (!names.equals(expectedNames)) {
-      throw new InvalidResultException(
-          "The assignments have the columns %s but must have %s".formatted(names, expectedNames));
-    }
+    ResultFile file = new ResultFile(store, location, idType);
+    file.requireNames(List.of(idName, "center", "distance"));
+    table =
+        file.selectColumns(
+            List.of(ColumnType.FLOAT64, ColumnType.FLOAT64, idType), List.of(1, 2, 0));
   }
 
   /** Returns the assignment of the next input row, which is {@code row} of {@code points}. */

@@ -1,14 +1,16 @@
 package com.bilwater.winnow.reference;
 
-import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.InputSchema;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The rows of a k-means result.
@@ -20,30 +22,28 @@ import java.util.stream.IntStream;
 @SuppressWarnings("ArrayRecordComponent")
 record CenterTable(
     double[][] coordinates, long[] pointCounts, double[][] distances, double[] totalWeights) {
-  /** A result may have more columns than a reader selects at once. */
-  private static final int MAX_SELECTED_COLUMNS = 2048;
-
   /** Throws {@link InvalidResultException} unless the columns are those of {@code inputSchema}. */
   static CenterTable readTable(
       InputStore store, String location, InputSchema inputSchema, boolean requiresDistances) {
+    ResultFile file = new ResultFile(store, location, ColumnType.FLOAT64);
+    int columnCount = file.getNames().size();
     int dimensionCount = inputSchema.getCoordinateCount();
     List<String> names = new ArrayList<>(List.of("center"));
     inputSchema.columns().subList(0, dimensionCount).forEach(column -> names.add(column.name()));
     names.add("point_count");
-    if (requiresDistances || hasColumn(store, location, names.size() + 1)) {
+    if (requiresDistances || columnCount > names.size() + 1) {
       String unit = inputSchema.geographic() ? "_km" : "";
       names.addAll(List.of("mean_distance" + unit, "max_distance" + unit));
     }
     int weightIndex = names.size();
-    if (inputSchema.weighted() && hasColumn(store, location, weightIndex)) {
+    if (inputSchema.weighted() && columnCount > weightIndex) {
       names.add("total_weight");
     }
-    List<double[]> columns = new ArrayList<>();
-    while (columns.size() < names.size()) {
-      int end = Math.min(names.size(), columns.size() + MAX_SELECTED_COLUMNS);
-      columns.addAll(
-          readColumns(store, location, columns.size(), names.subList(columns.size(), end)));
+    // Releases before 3.0.0 did not rename duplicates.
+    if (!file.getNames().equals(names)) {
+      file.requireNames(Column.renameDuplicates(names, 1, dimensionCount + 1));
     }
+    List<double[]> columns = readColumns(file, names.size());
     double[] numbers = columns.getFirst();
     double[] pointCounts = columns.get(dimensionCount + 1);
     for (int row = 0; row < numbers.length; row++) {
@@ -60,37 +60,13 @@ record CenterTable(
         weightIndex < columns.size() ? columns.getLast() : new double[0]);
   }
 
-  private static boolean hasColumn(InputStore store, String location, int index) {
-    try {
-      openColumns(store, location, index, 1);
-      return true;
-    } catch (WinnowException absentColumn) {
-      return false;
-    }
-  }
-
-  private static FileInput openColumns(
-      InputStore store, String location, int firstIndex, int count) {
-    List<String> numbers =
-        IntStream.rangeClosed(firstIndex + 1, firstIndex + count)
-            .mapToObj(Integer::toString)
-            .toList();
-    return FileInput.openResult(store, location, InputShape.POINTS, numbers, null);
-  }
-
-  private static List<double[]> readColumns(
-      InputStore store, String location, int firstIndex, List<String> expectedNames) {
-    FileInput table = openColumns(store, location, firstIndex, expectedNames.size());
-    List<DoubleStream.Builder> columns = new ArrayList<>();
-    for (String expectedName : expectedNames) {
-      String name = table.getSchema().columns().get(columns.size()).name();
-      if (!name.equals(expectedName)) {
-        throw new InvalidResultException(
-            "Result column %d is '%s' but must be '%s'"
-                .formatted(firstIndex + columns.size() + 1, name, expectedName));
-      }
-      columns.add(DoubleStream.builder());
-    }
+  private static List<double[]> readColumns(ResultFile file, int columnCount) {
+    FileInput table =
+        file.selectColumns(
+            Collections.nCopies(columnCount, ColumnType.FLOAT64),
+            IntStream.range(0, columnCount).boxed().toList());
+    List<DoubleStream.Builder> columns =
+        Stream.generate(DoubleStream::builder).limit(columnCount).toList();
     for (int splitIndex = 0; splitIndex < table.getSplitCount(); splitIndex++) {
       table.readSplit(
           splitIndex,

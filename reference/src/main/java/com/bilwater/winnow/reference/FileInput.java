@@ -12,7 +12,7 @@ import com.bilwater.winnow.formats.source.InputStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
 
 /** The files of an input or a result, cut into splits of record batches. */
 final class FileInput implements BatchInput {
@@ -27,38 +27,23 @@ final class FileInput implements BatchInput {
   private final List<Split> splits = new ArrayList<>();
 
   FileInput(InputStore store, String location, InputShape shape, InputOptions options) {
-    this(new InputReader(store), store.listFiles(location), shape, options);
+    this(
+        new InputReader(store),
+        store.listFiles(location),
+        (reader, files) -> reader.inspectInput(files, shape, options));
   }
 
-  private FileInput(
-      InputReader baseReader, List<InputFile> files, InputShape shape, InputOptions options) {
+  FileInput(
+      InputReader baseReader,
+      List<InputFile> files,
+      BiFunction<InputReader, List<InputFile>, InputLayout> inspector) {
     reader = baseReader.withSkipConsumer(rows -> skippedCount.add(rows.skippedCount()));
-    layout = reader.inspectInput(files, shape, options);
+    layout = inspector.apply(reader, files);
     for (InputFile file : files) {
       for (long startByte = 0; startByte < file.sizeBytes(); startByte += SPLIT_BYTES) {
         splits.add(new Split(file, startByte));
       }
     }
-  }
-
-  /** Opens a result table; a null argument is detected. */
-  static FileInput openResult(
-      InputStore store,
-      String location,
-      InputShape shape,
-      @Nullable List<String> columns,
-      @Nullable String idType) {
-    String metric = shape == InputShape.POINTS ? "euclidean" : null;
-    return new FileInput(
-        new InputReader(store).withoutRepeatedHeaderCheck(),
-        store.listFiles(location),
-        shape,
-        InputOptions.builder()
-            .columns(columns)
-            .idType(idType)
-            .metric(metric)
-            .quoting("doubled")
-            .build());
   }
 
   @Override

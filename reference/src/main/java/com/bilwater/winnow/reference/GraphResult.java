@@ -10,6 +10,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,16 +144,23 @@ final class GraphResult {
         targets.getOffset(row + 1));
   }
 
-  /** Returns the id of a vertex in another result table. Call it before reading the input. */
-  long registerVertex(String text) {
-    if (names != null) {
-      return names.addName(text);
+  /** Returns the ids in a result table of one column. Call it before reading the input. */
+  long[] registerVertices(BatchInput table) {
+    LongStream.Builder vertices = LongStream.builder();
+    for (int splitIndex = 0; splitIndex < table.getSplitCount(); splitIndex++) {
+      table.readSplit(
+          splitIndex,
+          batch -> {
+            int rowCount = batch.getRowCount();
+            long[] ids = names == null ? batch.getLongs(0) : new long[rowCount];
+            if (names != null) {
+              names.addNames(batch.getStrings(0), rowCount);
+              names.findNames(batch.getStrings(0), rowCount, ids, 0);
+            }
+            Arrays.stream(ids, 0, rowCount).forEach(vertices);
+          });
     }
-    try {
-      return Long.parseLong(text);
-    } catch (NumberFormatException e) {
-      throw new InvalidResultException("Result vertex '" + text + "' is not an integer id");
-    }
+    return vertices.build().toArray();
   }
 
   String describeEdge(int resultIndex) {

@@ -30,13 +30,6 @@ final class NameIndex {
   private int recordEnd = 1;
   private int nameCount;
 
-  /** Returns the number of the name, which is added if it is new. */
-  int addName(String name) {
-    byte[] bytes = name.getBytes(UTF_8);
-    byte[] paddedBytes = Arrays.copyOf(bytes, bytes.length + Long.BYTES);
-    return addName(paddedBytes, 0, bytes.length, hashName(paddedBytes, 0, bytes.length));
-  }
-
   /** Adds the new ones of the first {@code count} names. */
   void addNames(StringColumn names, int count) {
     visitNames(names, count, (_, bytes, start, end, hash) -> addName(bytes, start, end, hash));

@@ -3,10 +3,12 @@ package com.bilwater.winnow.reference;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.source.InputStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -105,11 +107,13 @@ public final class ResultVerifier {
       InputStore store, JobSpec job, String resultLocation, Path listFile) {
     FileInput input = new FileInput(store, job.input(), InputShape.EDGES, job.inputOptions());
     GraphResult matching = readGraph(store, resultLocation, input.getSchema());
-    long[] listedIds =
-        VertexListFile.readVertices(store, listFile, input.getSchema().getTypes().getFirst())
-            .stream()
-            .mapToLong(matching::registerVertex)
-            .toArray();
+    if (Files.notExists(listFile)) {
+      throw new InvalidResultException("The unmatched list " + listFile + " does not exist");
+    }
+    ColumnType idType = input.getSchema().getTypes().getFirst();
+    ResultFile list = new ResultFile(store, listFile.toAbsolutePath().toString(), idType);
+    list.requireNames(List.of("vertex"));
+    long[] listedIds = matching.registerVertices(list.selectColumns(List.of(idType), List.of(0)));
     UnmatchedListChecker.checkList(input, matching, listedIds);
   }
 
@@ -125,10 +129,25 @@ public final class ResultVerifier {
     return readGraph(store, location, inputSchema, null);
   }
 
+  /** Reads a table of two id columns; without {@code idNames} it is a forest or a matching. */
   private static GraphResult readGraph(
-      InputStore store, String location, InputSchema inputSchema, @Nullable List<String> columns) {
-    String idType = inputSchema.getTypes().getFirst() == ColumnType.STRING ? "string" : "integer";
+      InputStore store, String location, InputSchema inputSchema, @Nullable List<String> idNames) {
+    ColumnType idType = inputSchema.getTypes().getFirst();
+    ResultFile result = new ResultFile(store, location, idType);
+    if (result.getNames().equals(idNames == null ? List.of("source", "target") : idNames)) {
+      return new GraphResult(result.selectColumns(List.of(idType, idType), List.of(0, 1)));
+    }
+    if (idNames == null && result.getNames().equals(List.of("source", "target", "weight"))) {
+      return new GraphResult(
+          result.selectColumns(List.of(idType, idType, ColumnType.FLOAT64), List.of(0, 1, 2)));
+    }
+    // Another program wrote this table.
     return new GraphResult(
-        FileInput.openResult(store, location, InputShape.EDGES, columns, idType));
+        result.detectEdges(
+            InputOptions.builder()
+                .columns(idNames)
+                .idType(idType == ColumnType.STRING ? "string" : "integer")
+                .quoting("doubled")
+                .build()));
   }
 }

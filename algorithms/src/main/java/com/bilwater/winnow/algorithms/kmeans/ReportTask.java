@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The reduce task that writes the result rows of a range of centers. The last one repeats centers
@@ -34,7 +35,12 @@ record ReportTask(CenterRange range, int centerCount) implements KMeansTask {
     if (format.space().weighted()) {
       columns.add(new Column("total_weight", ColumnType.FLOAT64));
     }
-    return columns;
+    List<String> names =
+        Column.renameDuplicates(
+            columns.stream().map(Column::name).toList(), 1, format.space().getColumnCount() + 1);
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> new Column(names.get(index), columns.get(index).type()))
+        .toList();
   }
 
   @Override

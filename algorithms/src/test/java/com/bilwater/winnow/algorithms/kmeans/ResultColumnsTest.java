@@ -9,11 +9,9 @@ import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.ColumnType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultColumnsTest {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void givesColumnsDistinctNames() {
     CellTotals.Format format =
         new CellTotals.Format(
@@ -23,6 +21,12 @@ class ResultColumnsTest {
     assertThat(
             ReportTask.getColumns(format, List.of(new Column("point_count", ColumnType.FLOAT64))))
         .extracting(Column::name)
-        .doesNotHaveDuplicates();
+        .containsExactly("center", "point_count_1", "point_count");
+  }
+
+  @Test
+  void avoidsSuffixesThatAreInUse() {
+    assertThat(Column.renameDuplicates(List.of("center", "x", "x", "x_1", "center", "x"), 1, 6))
+        .containsExactly("center", "x", "x_2", "x_1", "center_1", "x_3");
   }
 }

@@ -77,6 +77,14 @@ public final class ParquetReader {
     }
   }
 
+  public List<String> readColumnNames() {
+    try {
+      return new ParquetFooter(file).getColumns().stream().map(ParquetColumn::name).toList();
+    } catch (ParquetException e) {
+      throw e.toRefusal(file.getLocation());
+    }
+  }
+
   private static ColumnSelection addWeightBits(ParquetFooter footer, ColumnSelection selection) {
     InputSchema schema = selection.schema();
     int weightColumn = schema.getValueColumnCount() - 1;

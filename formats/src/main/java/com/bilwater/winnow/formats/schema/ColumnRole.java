@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * words, as {@code cost_center} does, selects nothing, but makes every other choice ambiguous.
  */
 public enum ColumnRole {
-  SOURCE(Words.createEndpointRegex("source|src|from|origin", "start", "[1a]", "u"), ""),
-  TARGET(Words.createEndpointRegex("target|tgt|dst|dest|destination|to", "end", "[2b]", "v"), ""),
+  SOURCE(Words.createEndpointRegex(Words.SOURCES, "start", "[1a]", "u"), ""),
+  TARGET(Words.createEndpointRegex(Words.TARGETS, "end", "[2b]", "v"), ""),
   WEIGHT(
       "(%1$s){0,2}(((%2$s)s?|traveltime)(%1$s|%3$s|s|m){0,3}|(time)?(%3$s))|w"
           .formatted(Words.QUALIFIERS, Words.WEIGHTS, Words.UNITS),
@@ -35,11 +35,24 @@ public enum ColumnRole {
 
   private static final Pattern DEGREES = Pattern.compile(Words.DEGREES);
 
+  /** By letter from a to z, the words that begin the name of an endpoint. */
+  private static final List<List<String>> ENDPOINT_WORDS =
+      IntStream.rangeClosed('a', 'z')
+          .mapToObj(
+              letter ->
+                  Stream.of(
+                          String.join("|", Words.SOURCES, Words.TARGETS, "start|end").split("\\|"))
+                      .filter(word -> word.charAt(0) == letter)
+                      .toList())
+          .toList();
+
   private final Pattern namePattern;
   private final Pattern wordPattern;
 
   /** The parts that several patterns share. */
   private static final class Words {
+    static final String SOURCES = "source|src|from|origin";
+    static final String TARGETS = "target|tgt|dst|dest|destination|to";
     static final String WEIGHTS =
         "weight|latency|rtt|ping|delay|duration|distance|dist|cost|length|value";
     static final String UNITS =
@@ -65,6 +78,25 @@ public enum ColumnRole {
   public static boolean containsKnownPair(List<String> names) {
     return (SOURCE.isPresent(names) && TARGET.isPresent(names))
         || (LATITUDE.isPresent(names) && LONGITUDE.isPresent(names));
+  }
+
+  /** Returns whether a value starts with a word such as src and does not end with a digit. */
+  public static boolean mayBeEndpointWord(byte[] bytes, int offset, int length) {
+    int letter = length == 0 ? -1 : (bytes[offset] | ' ') - 'a';
+    if (letter < 0 || letter >= ENDPOINT_WORDS.size() || bytes[offset + length - 1] <= '9') {
+      return false;
+    }
+    for (String word : ENDPOINT_WORDS.get(letter)) {
+      int index = 1;
+      while (index < Math.min(length, word.length())
+          && (bytes[offset + index] | ' ') == word.charAt(index)) {
+        index++;
+      }
+      if (index == word.length()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code name} is the whole name of a role, or that of a key such as task_id. */

@@ -6,6 +6,7 @@ import com.bilwater.winnow.formats.source.InputErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the coordinates of the main input in a side input: by name, or by position if names and
@@ -54,6 +55,16 @@ final class SideInputResolver {
                   : candidates.indexOf(countFields.getLast()));
     }
     List<Integer> fields = findNamedCoordinates(coordinateNames, candidates);
+    if (isResult && fields.size() < coordinates.size()) {
+      List<String> otherNames =
+          listNames(FieldTable.excludeFields(storedFields, /* excludedFields= */ candidates));
+      List<String> resultNames =
+          Column.renameDuplicates(
+              Stream.concat(coordinateNames.stream(), otherNames.stream()).toList(),
+              0,
+              coordinates.size());
+      fields = findNamedCoordinates(resultNames.subList(0, coordinates.size()), candidates);
+    }
     boolean geographic = mainSelection.schema().geographic();
     if (geographic && (fields.size() < 2 || candidates.size() == 2)) {
       List<Integer> position = new PointResolver(table, request).findPosition(candidates, true);

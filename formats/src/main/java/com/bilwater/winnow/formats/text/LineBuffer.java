@@ -28,6 +28,7 @@ final class LineBuffer {
   private int lineEnd = PADDING_BYTES;
   private boolean exhausted;
   private boolean requiresTerminators;
+  private boolean keepsInnerByteOrderMarks;
 
   /** Buffers about {@code expectedBytes} of a stream whose first byte has {@code startOffset}. */
   LineBuffer(InputStream input, long startOffset, long expectedBytes) {
@@ -43,6 +44,11 @@ final class LineBuffer {
   /** Makes a last line without a terminator an error. */
   void requireTerminators() {
     requiresTerminators = true;
+  }
+
+  /** Makes a byte order mark part of its line, unless it starts the file. */
+  void keepInnerByteOrderMarks() {
+    keepsInnerByteOrderMarks = true;
   }
 
   /**
@@ -110,7 +116,8 @@ final class LineBuffer {
   /** Consumes the next line, without a byte order mark; returns false at the end of the stream. */
   boolean readLine() throws IOException {
     requestBytes(BYTE_ORDER_MARK.length);
-    if (hasByteOrderMark(bytes, position, limit)) {
+    if (hasByteOrderMark(bytes, position, limit)
+        && (getOffset() == 0 || !keepsInnerByteOrderMarks)) {
       position += BYTE_ORDER_MARK.length;
     }
     lineStart = position;

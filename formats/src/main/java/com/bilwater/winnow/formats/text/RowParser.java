@@ -45,10 +45,7 @@ final class RowParser {
     }
     skipsInvalidRows = selection.schema().skipsInvalidRows();
     trialBatch = new RecordBatch(selection.schema().getTypes(), 1);
-    headerFinder =
-        checks.refusesRepeatedHeaders()
-            ? RepeatedHeaderFinder.createFinder(selection, dialect)
-            : null;
+    headerFinder = checks.isResult() ? null : RepeatedHeaderFinder.createFinder(selection, layout);
   }
 
   /** Returns whether a field is the DIMACS line descriptor of an arc or an edge. */
@@ -173,11 +170,15 @@ final class RowParser {
     if (invalidParser != null) {
       throw invalidParser.createError(tokenizer.getText(invalidField));
     }
-    if (findRepeatedHeader(batch, row, row + 1) == row) {
+    if (headerFinder != null && headerFinder.findHeader(batch, row, row + 1) == row) {
       throw new LineException(
           ErrorCode.INPUT_AMBIGUOUS,
-          "%s may be a repeated header or an edge; remove the row, pass the parts as a directory, or rename the columns"
-              .formatted(InputErrors.quoteText(lines.getLineText())));
+          "%s may be a repeated header or an edge; remove the row, pass the parts as a directory, or %s"
+              .formatted(
+                  InputErrors.quoteText(lines.getLineText()),
+                  headerFinder.hasColumnNames(batch, row)
+                      ? "rename the columns"
+                      : "pass --format rfc4180 if it is an edge"));
     }
   }
 

@@ -4,8 +4,9 @@ package com.bilwater.winnow.formats.text;
  * The checks of a text file that depend on who wrote it.
  *
  * @param requiresTerminators whether a last line without a terminator is refused
- * @param refusesRepeatedHeaders whether an edge whose ids equal the column names is refused
+ * @param isResult whether the file is a result, in which an id may equal a column name or start
+ *     with a byte order mark
  */
-public record TextChecks(boolean requiresTerminators, boolean refusesRepeatedHeaders) {
-  public static final TextChecks DEFAULTS = new TextChecks(false, true);
+public record TextChecks(boolean requiresTerminators, boolean isResult) {
+  public static final TextChecks DEFAULTS = new TextChecks(false, false);
 }

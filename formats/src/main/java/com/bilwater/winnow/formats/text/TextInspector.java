@@ -163,7 +163,10 @@ public final class TextInspector {
         headerStyle,
         titleLineCount,
         InputFormat.parseOption(request.options().format()) == null,
-        commentNames);
+        commentNames,
+        dialect.format() != InputFormat.RFC4180
+            && !dialect.format().isGraphFormat()
+            && !Objects.equals(request.options().header(), false));
   }
 
   private void checkGraphBanner(InputFormat format, List<String> banner) {

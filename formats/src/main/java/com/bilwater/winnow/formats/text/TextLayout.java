@@ -10,13 +10,16 @@ import java.util.List;
  * @param formatInferred whether no option sets the format, so that a part may have another one
  * @param commentNames without a header, the fields of each leading comment of the first part that
  *     may name the columns
+ * @param findsKnownHeaders whether an edge such as src,dst is refused as a possible header; false
+ *     in the layouts of releases before 3.0.0
  */
 public record TextLayout(
     TextDialect dialect,
     HeaderStyle headerStyle,
     int titleLineCount,
     boolean formatInferred,
-    List<List<String>> commentNames) {
+    List<List<String>> commentNames,
+    boolean findsKnownHeaders) {
   /** Where the column names are. */
   public enum HeaderStyle {
     NONE,

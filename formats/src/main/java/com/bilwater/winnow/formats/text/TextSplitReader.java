@@ -87,6 +87,9 @@ public final class TextSplitReader {
           if (checks.requiresTerminators()) {
             lines.requireTerminators();
           }
+          if (checks.isResult()) {
+            lines.keepInnerByteOrderMarks();
+          }
           return consumer.consumeLines(lines);
         });
   }

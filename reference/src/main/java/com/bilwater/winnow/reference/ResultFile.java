@@ -1,0 +1,59 @@
+package com.bilwater.winnow.reference;
+
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.InputReader;
+import com.bilwater.winnow.formats.ResultHeader;
+import com.bilwater.winnow.formats.source.InputStore;
+import java.util.Comparator;
+import java.util.List;
+
+/** A result table, whose columns are selected by index. */
+final class ResultFile {
+  private final String location;
+  private final InputReader reader;
+  private final List<InputFile> files;
+  private final ResultHeader header;
+
+  ResultFile(InputStore store, String location, ColumnType idType) {
+    this.location = location;
+    reader = new InputReader(store).withResultChecks();
+    files = store.listFiles(location);
+    InputFile largestFile =
+        files.stream()
+            .max(Comparator.comparingLong(InputFile::sizeBytes))
+            .orElseThrow(() -> new InvalidResultException(location + " has no file"));
+    header = reader.inspectResult(largestFile, idType == ColumnType.STRING);
+  }
+
+  List<String> getNames() {
+    return header.names();
+  }
+
+  /** Throws {@link InvalidResultException} unless the columns start with {@code expectedNames}. */
+  void requireNames(List<String> expectedNames) {
+    for (int index = 0; index < expectedNames.size(); index++) {
+      String name = index < getNames().size() ? getNames().get(index) : "";
+      if (!name.strip().equals(expectedNames.get(index).strip())) {
+        throw new InvalidResultException(
+            "The header of %s must have %s; column %d is '%s' but must be '%s'"
+                .formatted(location, expectedNames, index + 1, name, expectedNames.get(index)));
+      }
+    }
+  }
+
+  /** Opens the columns at the 0-based {@code indexes}, which have {@code types}. */
+  FileInput selectColumns(List<ColumnType> types, List<Integer> indexes) {
+    List<Column> columns = types.stream().map(type -> new Column("", type)).toList();
+    return new FileInput(reader, files, (_, _) -> header.selectColumns(columns, indexes));
+  }
+
+  /** Opens the table as an input, whose format and columns are detected. */
+  FileInput detectEdges(InputOptions options) {
+    return new FileInput(
+        reader, files, (_, _) -> reader.inspectInput(files, InputShape.EDGES, options));
+  }
+}
