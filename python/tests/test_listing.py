@@ -32,6 +32,16 @@ class ListingTest(unittest.TestCase):
             with self.subTest(name), self.assertRaisesRegex(WinnowError, name):
                 list_parts(str(partition))
 
+    def test_accepts_a_partition_with_its_own_marker(self) -> None:
+        partition = self.create_directory("_temporary") / "day=1"
+        partition.mkdir()
+        for name in ("part-0", "_SUCCESS"):
+            (partition / name).write_text("1,2\n")
+        self.assertEqual(len(list_parts(str(partition))), 1)
+        os.utime(partition / "_SUCCESS", (0, 0))
+        with self.assertRaisesRegex(WinnowError, "INPUT_INCOMPLETE"):
+            list_parts(str(partition))
+
     def test_refuses_a_glob_that_matches_partitions_of_a_table(self) -> None:
         table = self.create_directory("_delta_log")
         (table / "day=1").mkdir()

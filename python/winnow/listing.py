@@ -112,7 +112,7 @@ class _Listing:
                 self._probe_directory(directory, state)
             parts = self.scan_parts(base, state)
             self._check_no_table_log([])
-            self._check_commits(parts)
+            self._check_commits(parts, table_roots)
             names = (parts, set(self._temporary_directories))
             if names == previous_names:
                 break
@@ -152,10 +152,15 @@ class _Listing:
                     "obsolete. Export the table, or select its files with a glob such as **/*.parquet",
                 )
 
-    def _check_commits(self, parts: list[Path]) -> None:
+    def _check_commits(self, parts: list[Path], table_roots: list[Path]) -> None:
         for directory, state in self._temporary_directories.items():
             own_parts = [part for part in parts if part.is_relative_to(directory)]
             if not own_parts and not state.list_file_patterns():
+                continue
+            # The export has added nothing to a partition whose own marker is as new as its parts.
+            partitions = table_roots[: table_roots.index(directory)] if directory in table_roots else []
+            markers = filter(None, (_find_metadata(partition / MARKER_NAME) for partition in partitions))
+            if any(all(part.stat().st_mtime_ns <= marker.st_mtime_ns for part in parts) for marker in markers):
                 continue
             if not _is_current(directory / MARKER_NAME, own_parts):
                 raise WinnowError(

@@ -70,6 +70,7 @@ class InputListingTest {
           d/*.{csv,txt}      ; d/a.csv d/b.txt                            ; d/a.csv.md5
           d/**/*.csv         ; d/a.csv                                    ; d/_delta_log/0.json
           d/day=1/*.csv      ; d/day=1/a.csv                              ; d/_delta_log/0.json d/_SUCCESS d/_temporary/0/a
+          d/day=1            ; d/day=1/a                                  ; d/day=1/_SUCCESS d/_temporary/0/a
           d/copy             ; d/copy/a                                   ; d/_delta_log/0.json d/_temporary/0/a
           day=1/*            ; day=1/a                                    ; day=2/_temporary/0/a
           **/edges/*         ; edges/a                                    ; other/_temporary/0/a

@@ -140,6 +140,17 @@ class S3ListingFaultTest {
   }
 
   @Test
+  void acceptsAPartitionWithItsOwnMarkerUntilTheTablesExportAddsAPart() {
+    timesByKey.put("pings/day=1/a", Instant.EPOCH);
+    timesByKey.put("pings/day=1/_SUCCESS", Instant.EPOCH);
+    assertThat(store.listFiles("s3://bucket/pings/day=1")).hasSize(1);
+
+    timesByKey.put("pings/day=1/b", Instant.EPOCH.plusSeconds(1));
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/pings/day=1"), ErrorCode.INPUT_INCOMPLETE, "_temporary");
+  }
+
+  @Test
   void refusesAKeyThatIsBothAnObjectAndAPrefix() {
     commitExport();
     timesByKey.put("pings", Instant.EPOCH);

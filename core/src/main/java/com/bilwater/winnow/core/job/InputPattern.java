@@ -276,7 +276,8 @@ public final class InputPattern {
       boolean atomic = tree.scanEntries(this) && tableRoots.size() == 1;
       temporaryDirectories.forEach(
           (directory, selected) -> {
-            if (selected || !getPartsBelow(directory).isEmpty()) {
+            if ((selected || !getPartsBelow(directory).isEmpty())
+                && !hasCommittedPartition(tree, tableRoots, directory)) {
               requireCommitted(tree, directory);
             }
           });
@@ -298,6 +299,19 @@ public final class InputPattern {
   private Collection<Part> getPartsBelow(String directory) {
     String end = directory.substring(0, directory.length() - 1) + (char) ('/' + 1);
     return partsByLocation.subMap(directory, end).values();
+  }
+
+  /**
+   * Returns whether the input is in a partition of {@code directory} that has its own {@code
+   * _SUCCESS}, which no part is newer than. The export in {@code directory} has then added nothing.
+   */
+  private boolean hasCommittedPartition(InputTree tree, List<String> tableRoots, String directory) {
+    return tableRoots.subList(0, Math.max(0, tableRoots.indexOf(directory))).stream()
+        .flatMap(partition -> tree.findFileTime(partition + SuccessMarker.NAME).stream())
+        .anyMatch(
+            markerTime ->
+                partsByLocation.values().stream()
+                    .noneMatch(part -> part.modificationTime().isAfter(markerTime)));
   }
 
   /** Throws unless the export that created the {@code _temporary} of {@code directory} finished. */
