@@ -142,6 +142,13 @@ class ClientTest(unittest.TestCase):
         Client(url, self.directory).submit_job("msf", input_file)
         self.assertIn(b"target", self.request_bodies)
 
+    def test_offers_the_change_times_of_its_files(self) -> None:
+        input_file = self.directory / "input.csv"
+        input_file.write_bytes(RESULT)
+        Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", input_file)
+        offer = json.loads(self.request_bodies[0])["upload"]
+        self.assertEqual(offer["change_time_sum"], input_file.stat().st_ctime_ns % 2**53)
+
     def test_uploads_no_chunk_of_another_version(self) -> None:
         input_file = self.directory / "input.csv"
         input_file.write_bytes(RESULT)

@@ -28,6 +28,8 @@ class Upload:
             "files": [self._files[str(path)] for path in paths],
             "side_files": [self._files[str(path)] for path in side_paths],
             "forced": False,
+            "change_time_sum": _sum_change_times(paths),
+            "side_change_time_sum": _sum_change_times(side_paths),
         }
 
     def send_chunks(self, transport: Transport, chunks: list[dict[str, Any]], timeout: float) -> None:
@@ -123,6 +125,11 @@ def resolve_location(location: object, base_directory: Path) -> str:
         return text
     # A trailing slash restricts a glob to directories.
     return str((base_directory / text).absolute()) + ("/" if text.endswith(("*/", "?/", "]/", "}/")) else "")
+
+
+def _sum_change_times(paths: list[Path]) -> int:
+    """A copy on the workers can have the same size and modification time, but not the same change time."""
+    return sum(path.stat().st_ctime_ns for path in paths) % (1 << 53)
 
 
 def _describe_file(path: Path) -> dict[str, object]:

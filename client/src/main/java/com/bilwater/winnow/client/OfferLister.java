@@ -2,6 +2,7 @@ package com.bilwater.winnow.client;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
@@ -38,7 +39,13 @@ final class OfferLister {
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
       return files.isEmpty() && sideFiles.isEmpty() && !(forced && isLocal(spec.input()))
           ? null
-          : new UploadOffer(files, sideFiles, forced);
+          : new UploadOffer(
+              files,
+              sideFiles,
+              forced,
+              null,
+              ChangeTimes.computeSum(files),
+              ChangeTimes.computeSum(sideFiles));
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.api;
 
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import java.util.List;
@@ -13,17 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param forced whether to upload even then
  * @param failure why the client cannot provide its files; it refuses a job that is new, waits for
  *     its input, or is LOADING these files
+ * @param changeTimeSum the {@link ChangeTimes} of {@code files}, which the workers' must equal too
  */
 public record UploadOffer(
-    List<InputFile> files, List<InputFile> sideFiles, boolean forced, @Nullable Reason failure) {
+    List<InputFile> files,
+    List<InputFile> sideFiles,
+    boolean forced,
+    @Nullable Reason failure,
+    @Nullable Long changeTimeSum,
+    @Nullable Long sideChangeTimeSum) {
   public static final UploadOffer EMPTY = new UploadOffer(List.of(), List.of(), false);
 
   public UploadOffer(List<InputFile> files, List<InputFile> sideFiles, boolean forced) {
-    this(files, sideFiles, forced, null);
+    this(files, sideFiles, forced, null, null, null);
   }
 
   public UploadOffer withFailure(Reason newFailure) {
-    return new UploadOffer(files, sideFiles, forced, newFailure);
+    return new UploadOffer(files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum);
   }
 
   public long getListingBytes() {

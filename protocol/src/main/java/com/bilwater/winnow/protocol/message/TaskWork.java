@@ -19,9 +19,15 @@ public sealed interface TaskWork {
    * {@code maxListingBytes} fails the task with {@code INPUT_LIMIT_EXCEEDED}.
    *
    * @param markerRequired whether to fail with {@code INPUT_NOT_READY} without a {@code _SUCCESS}
+   * @param changeTimeSum that of the client's files; other files fail with {@code INPUT_NOT_FOUND}
    */
-  record ListInput(String location, long maxListingBytes, boolean markerRequired)
-      implements TaskWork {}
+  record ListInput(
+      String location, long maxListingBytes, boolean markerRequired, @Nullable Long changeTimeSum)
+      implements TaskWork {
+    public ListInput(String location, long maxListingBytes, boolean markerRequired) {
+      this(location, maxListingBytes, markerRequired, null);
+    }
+  }
 
   /**
    * A file, read from {@code chunks} if it was uploaded, and otherwise from its location.

@@ -74,6 +74,22 @@ class MergedListingTest {
     assertThat(input.unmarkedAddresses).isEmpty();
   }
 
+  @Test
+  void passesTheClientsChangeTimesToTheListing() {
+    input = new SimulatedInput(cluster, SimulatedInput.Location.CLIENT, 1000, 1);
+    Set<Long> sums = new LinkedHashSet<>();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.ListInput work) {
+            sums.add(work.changeTimeSum());
+          }
+        };
+
+    runJob();
+
+    assertThat(sums).containsExactly(input.createUploadOffer().changeTimeSum());
+  }
+
   private JobEntry runJob() {
     cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
     assertThat(

@@ -43,7 +43,9 @@ record Submission(
                     completeFiles(upload.files()),
                     completeFiles(upload.sideFiles()),
                     upload.forced(),
-                    checkFailure(upload.failure()))));
+                    checkFailure(upload.failure()),
+                    upload.changeTimeSum(),
+                    upload.sideChangeTimeSum())));
   }
 
   private JobSpec resolveJob(ManifestEntryParser entryParser) {

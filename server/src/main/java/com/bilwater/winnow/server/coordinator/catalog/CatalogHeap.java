@@ -64,7 +64,9 @@ public final class CatalogHeap {
         PackedList.packElements(InputFile.class, offer.files()),
         PackedList.packElements(InputFile.class, offer.sideFiles()),
         offer.forced(),
-        offer.failure());
+        offer.failure(),
+        offer.changeTimeSum(),
+        offer.sideChangeTimeSum());
   }
 
   /**

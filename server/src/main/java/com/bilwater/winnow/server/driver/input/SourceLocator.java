@@ -28,6 +28,7 @@ public final class SourceLocator {
   private final TaskScheduler scheduler;
   private final String location;
   private final List<InputFile> clientFiles;
+  private final @Nullable Long clientChangeTimeSum;
   private final boolean uploadForced;
   private final ListingPurpose purpose;
   private final ListingBudget budget;
@@ -53,7 +54,7 @@ public final class SourceLocator {
       TaskScheduler scheduler,
       String location,
       ListingPurpose purpose) {
-    this(context, workers, storage, scheduler, location, List.of(), false, purpose);
+    this(context, workers, storage, scheduler, location, List.of(), null, false, purpose);
   }
 
   /**
@@ -68,6 +69,7 @@ public final class SourceLocator {
       TaskScheduler scheduler,
       String location,
       List<InputFile> clientFiles,
+      @Nullable Long clientChangeTimeSum,
       boolean uploadForced,
       ListingPurpose purpose) {
     this.context = context;
@@ -76,6 +78,7 @@ public final class SourceLocator {
     this.scheduler = scheduler;
     this.location = location;
     this.clientFiles = clientFiles;
+    this.clientChangeTimeSum = clientFiles.isEmpty() ? null : clientChangeTimeSum;
     this.uploadForced = uploadForced;
     this.purpose = purpose;
     budget = context.environment.getListingBudget();
@@ -100,7 +103,8 @@ public final class SourceLocator {
             && location.equals(spec.input())
             && clientFiles.isEmpty()
             && purpose != ListingPurpose.RELOAD;
-    TaskWork.ListInput work = new TaskWork.ListInput(location, maxListingBytes, markerRequired);
+    TaskWork.ListInput work =
+        new TaskWork.ListInput(location, maxListingBytes, markerRequired, clientChangeTimeSum);
     if (location.startsWith(WorkerPartMode.SCHEME)) {
       workerListing = new WorkerPartListing(context, workers, scheduler, stage, work, purpose);
     } else if (!uploadForced || clientFiles.isEmpty()) {

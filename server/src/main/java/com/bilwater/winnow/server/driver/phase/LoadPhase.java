@@ -85,6 +85,7 @@ public final class LoadPhase implements Phase {
                     job.scheduler,
                     spec.input(),
                     offer.files(),
+                    offer.changeTimeSum(),
                     offer.forced(),
                     ListingPurpose.LOAD),
             null);
@@ -248,6 +249,7 @@ public final class LoadPhase implements Phase {
               job.scheduler,
               spec.sideInput(),
               offer.sideFiles(),
+              offer.sideChangeTimeSum(),
               offer.forced(),
               ListingPurpose.LOAD_COMPLETE);
       sideLoader =

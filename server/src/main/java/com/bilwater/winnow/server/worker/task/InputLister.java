@@ -3,11 +3,14 @@ package com.bilwater.winnow.server.worker.task;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ChangeTimes;
+import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -94,9 +97,13 @@ final class InputLister {
   }
 
   private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
-    return RecordCodec.encode(
-        FileListing.class,
-        FileListing.compressFiles(
-            store.listFiles(work.location(), maxListingBytes, work.markerRequired())));
+    List<InputFile> files =
+        store.listFiles(work.location(), maxListingBytes, work.markerRequired());
+    if (work.changeTimeSum() != null
+        && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {
+      throw new WinnowException(
+          ErrorCode.INPUT_NOT_FOUND, "The files at " + work.location() + " are not the client's");
+    }
+    return RecordCodec.encode(FileListing.class, FileListing.compressFiles(files));
   }
 }

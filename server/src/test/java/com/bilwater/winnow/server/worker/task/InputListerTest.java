@@ -6,14 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -24,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class InputListerTest {
@@ -97,6 +105,27 @@ class InputListerTest {
       Thread.sleep(1);
     }
     return new RunningListing(thread, result);
+  }
+
+  @Test
+  void rejectsACopyWithTheSizeAndModificationTimeOfTheClientsFile(@TempDir Path directory)
+      throws Exception {
+    Path path = Files.writeString(directory.resolve("edges.csv"), "1,2\n");
+    FileTime modificationTime = Files.getLastModifiedTime(path);
+    List<InputFile> files = LocalInputFiles.listFiles(path.toString());
+    Long sum = ChangeTimes.computeSum(files);
+    var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, false, sum);
+    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
+    assertThat(lister.listInput(work, () -> false)).isNotEmpty();
+
+    // Change times may be as coarse as the kernel's tick.
+    while (sum.equals(ChangeTimes.computeSum(files))) {
+      Files.setLastModifiedTime(Files.writeString(path, "3,4\n"), modificationTime);
+    }
+
+    assertThat(LocalInputFiles.listFiles(path.toString())).isEqualTo(files);
+    assertThatThrownBy(() -> lister.listInput(work, () -> false))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_FOUND);
   }
 
   private String listLocation(String location, long maxListingBytes) {
