@@ -35,6 +35,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [input-listing](input-listing.md) | Which files belong to an input: globs, links and unfinished exports |
 | [input-detection](input-detection.md) | Detecting delimiters, headers and comments without dropping a record |
 | [column-roles](column-roles.md) | Assigning a role to a column only on positive evidence |
+| [reader-comparison](reader-comparison.md) | Sample files read by release 2.0.0 and by the stricter readers |
 | [invalid-rows](invalid-rows.md) | Skipping invalid rows in one filter after the readers |
 | [csv-scanner](csv-scanner.md) | The speed of the CSV scanner, with exact rounding |
 | [input-libraries](input-libraries.md) | Parquet, compression and S3 within a 256 MiB worker |
