@@ -5,10 +5,9 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.driver.cluster.DiskCapacity;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request for disk space, repeated until the leading coordinator grants it. */
@@ -32,27 +31,10 @@ public final class DiskReservation {
       DriverContext context, WorkerTable workers, long requiredBytes, long diskBytes) {
     this.context = context;
     request = new CatalogMessage.ReserveDisk(context.lease, requiredBytes, diskBytes);
-    long capacityBytes = requireCapacity(workers.getRing(), requiredBytes);
+    long capacityBytes = DiskCapacity.requireCapacity(workers.getRing(), requiredBytes);
     if (diskBytes <= capacityBytes / workers.getRing().size() / SMALL_JOB_DIVISOR) {
       lastReply = new Message.Ack();
     }
-  }
-
-  /** Returns the cluster's disk space for jobs, or refuses a job that needs more. */
-  public static long requireCapacity(List<WorkerState> workers, long requiredBytes) {
-    long capacityBytes =
-        workers.stream().mapToLong(worker -> worker.getInfo().getReservableDiskBytes()).sum();
-    if (requiredBytes > capacityBytes) {
-      throw createRefusal(requiredBytes, capacityBytes);
-    }
-    return capacityBytes;
-  }
-
-  private static WinnowException createRefusal(long requiredBytes, long capacityBytes) {
-    return new WinnowException(
-        ErrorCode.INSUFFICIENT_DISK,
-        "Job stores up to %d bytes with replicas, but the workers have %d bytes for jobs; add workers or disk space"
-            .formatted(requiredBytes, capacityBytes));
   }
 
   /** Returns whether the space is reserved, and otherwise asks for it. */
@@ -61,7 +43,7 @@ public final class DiskReservation {
       return true;
     }
     if (lastReply instanceof CatalogMessage.DiskExceeded(long capacityBytes)) {
-      throw createRefusal(request.requiredBytes(), capacityBytes);
+      throw DiskCapacity.createRefusal(request.requiredBytes(), capacityBytes);
     }
     String subject = request.diskBytes() + " bytes of disk space";
     if (lastReply instanceof CatalogMessage.DiskQueued) {

@@ -7,10 +7,10 @@ import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import com.bilwater.winnow.server.driver.cluster.DiskCapacity;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
-import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import java.net.URLEncoder;
@@ -91,7 +91,7 @@ public final class Upload {
     double fraction = capped ? context.assignment.maxInputFraction() : 1;
     // The conversion saturates where a sum of longs would overflow.
     totalBytes = (long) files.stream().mapToDouble(InputFile::sizeBytes).sum();
-    DiskReservation.requireCapacity(workers.getRing(), totalBytes);
+    DiskCapacity.requireCapacity(workers.getRing(), totalBytes);
     double capBytes = fraction * totalBytes;
     long maxChunkBytes = Math.max(DEFAULT_CHUNK_BYTES, totalBytes / MAX_FULL_CHUNK_COUNT);
     if (maxChunkBytes > MAX_CHUNK_BYTES) {

@@ -3,8 +3,8 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.server.driver.cluster.DiskCapacity;
 import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
-import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.Upload;
 import com.bilwater.winnow.server.driver.input.UploadCap;
@@ -86,7 +86,7 @@ final class LoadCapacity {
   /** Refuses a blocked job whose upload and loaded part already need more than all disks. */
   void checkDiskSpace() {
     if (loadedBytes > 0 && job.context.getWaitMillis() > 0) {
-      DiskReservation.requireCapacity(
+      DiskCapacity.requireCapacity(
           job.workers.getRing(),
           loader.getUploadBytes() + ReplicaCounts.MIN_DURABLE_REPLICAS * loadedBytes);
     }
