@@ -3,6 +3,7 @@ package com.bilwater.winnow.cli.node;
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
 import com.bilwater.winnow.protocol.security.CipherCompilerOptions;
+import com.bilwater.winnow.server.worker.CrashRecord;
 import com.bilwater.winnow.server.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,8 @@ public final class NodeCommandLine {
     if (settings.getRole() == NodeRole.WORKER) {
       WorkerConfiguration worker = NodeConfigurations.configureWorker(settings);
       command.addAll(worker.createMemoryBudget().getJvmOptions());
+      command.add(CrashRecord.JVM_OPTION);
+      command.addFirst(CrashRecord.getEnvironmentEntry(worker.dataDirectory()));
     } else {
       var coordinator = NodeConfigurations.configureCoordinator(settings);
       command.addAll(getCoordinatorJvmOptions(coordinator.memoryBytes()));

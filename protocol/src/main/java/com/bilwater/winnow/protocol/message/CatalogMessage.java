@@ -72,6 +72,15 @@ public sealed interface CatalogMessage extends Message {
   /** Acknowledges a request, and asks its driver to store all further manifests in blocks. */
   record InlineManifestsFull() implements CatalogMessage {}
 
+  /** A task or the driver of a job, which {@code labelHash} identifies across its attempts. */
+  record JobWork(long jobId, int labelHash) {}
+
+  /**
+   * The process {@code incarnation} reports that its predecessor ran out of heap during {@code
+   * work}.
+   */
+  record ReportCrash(long incarnation, List<JobWork> work) implements CatalogMessage {}
+
   /** Asks for a published result, in order to serve a download. */
   record GetResult(long jobId) implements CatalogMessage {}
 

@@ -18,6 +18,7 @@ import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskOutput;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.server.node.WorkThreadName;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.time.Duration;
 import java.util.Collections;
@@ -78,7 +79,7 @@ public final class TaskService implements AutoCloseable {
     this.leaseChecker = leaseChecker;
     this.client = client;
     coreCount = budget.coreCount();
-    columnCapacityKib = Math.clamp(budget.heapBytes() / 5 >> 10, 1, Integer.MAX_VALUE);
+    columnCapacityKib = Math.clamp((budget.heapBytes() / 5) >> 10, 1, Integer.MAX_VALUE);
     freeColumnKib = new Semaphore(columnCapacityKib);
     pool = new MemoryPool(budget.taskMemoryBytes() + budget.shortLaneBytes());
     scheduler = new TaskScheduler(pool, budget.taskMemoryBytes(), budget.coreCount());
@@ -286,7 +287,8 @@ public final class TaskService implements AutoCloseable {
       AsyncInterrupter threadInterrupter = new AsyncInterrupter();
       AttemptContext running = markRunning(threadInterrupter);
       LOG.debug("{} Started, with {} input bytes", running, running.getAttempt().workBytes());
-      try (threadInterrupter) {
+      try (threadInterrupter;
+          var _ = new WorkThreadName(running.getLease().jobId(), running.getAttempt().label())) {
         running.checkCancellation();
         TaskOutput output = executor.executeAttempt(running, memory);
         running.checkCancellation();
