@@ -36,7 +36,7 @@ public final class KMeansAlgorithm implements Algorithm {
 
   @Override
   public int getVersion() {
-    return 5;
+    return 6;
   }
 
   @Override

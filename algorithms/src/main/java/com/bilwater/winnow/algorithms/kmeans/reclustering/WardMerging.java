@@ -15,6 +15,11 @@ import com.bilwater.winnow.core.round.TaskMemory;
  * about three searches per point, and O(n) memory.
  */
 final class WardMerging {
+  /** Ordinary inputs stay below this, and keep their large batches. */
+  private static final long UNGUARDED_SEARCHES_PER_POINT = 16;
+
+  private static final int SEARCHES_PER_MERGE = 4;
+
   private final PointSet clusters;
   private final IntArray parents;
   private final IntArray partners;
@@ -27,6 +32,8 @@ final class WardMerging {
   private final double[] point;
   private int heapSize;
   private int pendingCount;
+  private int batchMergeCount;
+  private long searchCount;
 
   private WardMerging(TaskContext context, PointSet points, IntArray parents) {
     this.parents = parents;
@@ -51,19 +58,32 @@ final class WardMerging {
         + MergeSearch.getRequiredBytes(dimensionCount, pointCount);
   }
 
-  /** Labels more than {@code clusterCount} points of positive weight with that many clusters. */
-  static void labelPoints(TaskContext context, PointSet points, int clusterCount, IntArray labels) {
+  /**
+   * Labels more than {@code clusterCount} points of positive weight with that many clusters, and
+   * returns the number of searches.
+   */
+  static long labelPoints(TaskContext context, PointSet points, int clusterCount, IntArray labels) {
     long allocatedBytes = context.getMemory().getAllocatedBytes();
     WardMerging merging = new WardMerging(context, points, labels);
     for (int remainingCount = points.getCount(); remainingCount > clusterCount; ) {
       // A merge is safe while the pending clusters cannot supply all of the remaining merges.
-      if (merging.pendingCount >= remainingCount - clusterCount) {
+      if (merging.pendingCount >= remainingCount - clusterCount || merging.isCascading()) {
         merging.searchPending();
       }
       remainingCount -= merging.processCheapest() ? 1 : 0;
     }
     merging.convertParentsToLabels();
     context.getMemory().releaseTo(allocatedBytes);
+    return merging.searchCount;
+  }
+
+  /**
+   * Returns whether clusters become pending much faster than they merge. A pending partner blocks a
+   * merge, so with equal or ascending distances one merge could make every cluster pending.
+   */
+  private boolean isCascading() {
+    return searchCount > UNGUARDED_SEARCHES_PER_POINT * clusters.getCount()
+        && pendingCount >= SEARCHES_PER_MERGE * (batchMergeCount + 1);
   }
 
   private void requestPartner(int cluster) {
@@ -83,7 +103,9 @@ final class WardMerging {
       partners.set(pending[row], search.getPartner(row));
       heap.pushEntry(heapSize++, search.getCost(row), pending[row]);
     }
+    searchCount += pendingCount;
     pendingCount = 0;
+    batchMergeCount = 0;
   }
 
   /** Processes the top of the heap, and returns whether it was a merge. */
@@ -111,6 +133,7 @@ final class WardMerging {
     clusters.setWeight(removed, 0);
     search.updateCluster(kept);
     search.countRemovedCluster();
+    batchMergeCount++;
     if (kept == cluster) {
       requestPartner(cluster);
     }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.kmeans.reclustering;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.algorithms.kmeans.PointShape;
 import com.bilwater.winnow.algorithms.kmeans.points.IntArray;
@@ -45,6 +46,25 @@ class WardMergingTest {
     double[][] coordinates = PointShape.CITIES.createPoints(2500, dimensionCount, 0);
     Arrays.setAll(coordinates[0], row -> coordinates[0][row] + row % 2 * offset);
     assertArrayEquals(computeLabels(coordinates, 1), computeLabels(coordinates, 4));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"one-hot, 300", "weighted one-hot, 300", "squares, 20000"})
+  void searchesAreLinearInThePointCount(String shape, int pointCount) {
+    double[][] coordinates = new double[shape.equals("squares") ? 1 : pointCount][pointCount];
+    for (int row = 0; row < pointCount; row++) {
+      coordinates[row % coordinates.length][row] = coordinates.length == 1 ? (double) row * row : 1;
+    }
+    try (CheckedTaskContext context = CheckedTaskContext.createWithoutInputs(1 << 25, 1)) {
+      PointSet points = PointShape.copyPoints(context, coordinates);
+      if (shape.startsWith("weighted")) {
+        IntStream.range(0, pointCount)
+            .forEach(row -> points.setWeight(row, Math.ceilDiv(2000, row + 1)));
+      }
+      IntArray labels = IntArray.allocate(context.getMemory(), "labels", pointCount);
+      long searchCount = WardMerging.labelPoints(context, points, pointCount / 5, labels);
+      assertTrue(searchCount <= 40L * pointCount, searchCount + " searches");
+    }
   }
 
   private static int[] computeLabels(double[][] coordinates, int threadCount) {
