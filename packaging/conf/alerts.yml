@@ -24,8 +24,11 @@ groups:
         for: 2m
         annotations:
           summary: The night is expected to finish after its deadline
+      # The metric exists only while a succeeded job is retained.
       - alert: WinnowNightMissing
-        expr: time() - max(winnow_job_last_success_timestamp_seconds) > 26 * 3600
+        expr: >
+          time() - max(last_over_time(winnow_job_last_success_timestamp_seconds[26h])) > 26 * 3600
+          or absent_over_time(winnow_job_last_success_timestamp_seconds[26h]) and on() winnow_coordinator_leader offset 26h
         annotations:
           summary: No job has succeeded for 26 hours
       - alert: WinnowNodeDegraded
@@ -34,7 +37,7 @@ groups:
         annotations:
           summary: "{{ or $labels.worker $labels.instance }} is degraded; 'winnow cluster status' has the reason"
       - alert: WinnowNodeDown
-        expr: winnow_workers{state="DOWN"} > 0 or winnow_coordinator_ready == 0
+        expr: winnow_workers{state="DOWN"} > 0 or winnow_coordinator_ready == 0 or up{job="winnow"} == 0
         for: 15m
         annotations:
           summary: "Nodes are down or not ready; 'winnow cluster status' lists them"

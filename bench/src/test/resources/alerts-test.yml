@@ -5,6 +5,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'winnow_coordinator_leader', values: '1x2000'}
+      - {series: 'winnow_job_last_success_timestamp_seconds{name="a"}', values: '25200x2000'}
       - {series: 'winnow_job_age_seconds{id="1"}', values: '_x1320 0+60x570 stale'}
       - {series: 'winnow_estimated_finish_timestamp_seconds', values: '_x1320 104400x60 111600x479 111660+60x29 stale'}
     promql_expr_test:
@@ -49,3 +50,20 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="WinnowNoLeader"}', value: 1}, {labels: '{alertname="WinnowCertificateExpiring"}', value: 1}]}
+  # A dead coordinator has no metrics of its own.
+  - interval: 1m
+    input_series:
+      - {series: 'winnow_coordinator_leader', values: '1x30'}
+      - {series: 'up{job="winnow",instance="c2"}', values: '1x5 0x25'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="WinnowNodeDown"}', value: 1}]}
+  # The only succeeded job is deleted after an hour.
+  - interval: 1m
+    input_series:
+      - {series: 'winnow_coordinator_leader', values: '1x2000'}
+      - {series: 'winnow_job_last_success_timestamp_seconds{name="a"}', values: '0x60 stale'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25h, exp_samples: []}
+      - {expr: *firing, eval_time: 26h30m, exp_samples: [{labels: '{alertname="WinnowNightMissing"}', value: 1}]}
+      - {expr: *firing, eval_time: 30h, exp_samples: [{labels: '{alertname="WinnowNightMissing"}', value: 1}]}
