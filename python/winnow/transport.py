@@ -7,6 +7,7 @@ import io
 import json
 import socket
 import ssl
+import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
@@ -23,6 +24,8 @@ INITIAL_TIMEOUT_SECONDS = 3.0
 MAX_TIMEOUT_SECONDS = 32.0
 RETRY_DELAY_SECONDS = 0.1
 MAX_REDIRECTS = 4
+MAX_CONCURRENT_UPLOADS = 16
+SEND_BLOCK_BYTES = 128 << 10
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
@@ -130,6 +133,8 @@ class Transport:
         self._url_index = 0
         self._token_file = CredentialFile(credentials_directory / "client.token", single_line=True)
         self._token_accepted = False
+        self._upload_permits = threading.Semaphore(MAX_CONCURRENT_UPLOADS)
+        self._min_upload_timeout = 0.0
         self._authority_file: CredentialFile | None = None
         if urlsplit(urls[0]).scheme == "https":
             self._authority_file = CredentialFile(credentials_directory / "ca.pem")
@@ -155,6 +160,19 @@ class Transport:
                     schedule.require_accepted_token()
                 self._url_index = index = (index + 1) % len(self._urls)
 
+    def upload_chunk(self, url: str, read_chunk: Callable[[], bytes], timeout: float) -> None:
+        """Allows twice the duration of the last upload, for most of which a slow link may show no progress."""
+        with self._upload_permits:
+            body = read_chunk()
+            start = time.monotonic()
+            try:
+                self.send_request("PUT", url, body, read_body, max(timeout, self._min_upload_timeout))
+            except WinnowError as error:
+                # A new driver has replaced the chunk's URL; the next listing has the current one.
+                raise TransientError(str(error)) from error
+            finally:
+                self._min_upload_timeout = min(2 * (time.monotonic() - start), MAX_TIMEOUT_SECONDS)
+
     def send_request(
         self,
         method: str,
@@ -166,12 +184,18 @@ class Transport:
         """Makes one attempt, following redirects."""
         content_type = "application/octet-stream" if method == "PUT" else "application/json"
         headers = {"Authorization": f"Bearer {self._token_file.read_text()}", "Content-Type": content_type}
+        blocks = None
+        if body is not None:
+            # The timeout of a socket limits each block as a whole.
+            view = memoryview(body)
+            blocks = [view[start : start + SEND_BLOCK_BYTES] for start in range(0, len(body), SEND_BLOCK_BYTES)]
+            headers["Content-Length"] = str(len(body))
         for _ in range(MAX_REDIRECTS + 1):
             with closing(self._create_connection(url, timeout)) as connection:
                 connection.response_class = _Response
                 target = urlsplit(url)._replace(scheme="", netloc="").geturl()
                 try:
-                    connection.request(method, target, body, headers)
+                    connection.request(method, target, blocks, headers)
                     response = connection.getresponse()
                 except NETWORK_ERRORS as error:
                     raise TransientError(f"{url}: {error!r}") from error

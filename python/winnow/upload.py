@@ -6,12 +6,13 @@ import os
 import string
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from .listing import has_marker, list_parts
 from .model import WinnowError
-from .transport import TransientError, Transport, read_body
+from .transport import TransientError, Transport
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
 MAX_OFFERED_FILES = 50_000
@@ -37,7 +38,11 @@ class Upload:
         failures: list[TransientError] = []
         executor = ThreadPoolExecutor(MAX_CONCURRENT_CHUNKS)
         try:
-            for future in [executor.submit(self._send_chunk, transport, chunk, timeout) for chunk in chunks]:
+            futures = [
+                executor.submit(transport.upload_chunk, chunk["url"], partial(self._read_chunk, chunk), timeout)
+                for chunk in chunks
+            ]
+            for future in futures:
                 try:
                     future.result()
                 except TransientError as error:
@@ -47,7 +52,7 @@ class Upload:
         if len(failures) == len(chunks):
             raise failures[-1]
 
-    def _send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
+    def _read_chunk(self, chunk: dict[str, Any]) -> bytes:
         location = chunk["location"]
         if location not in self._files or chunk.get("file") not in (None, self._files[location]):
             raise WinnowError(
@@ -63,11 +68,7 @@ class Upload:
             raise WinnowError("INPUT_UNREADABLE", f"Cannot read input file {location}: {error}") from error
         if description != self._files[location]:
             raise WinnowError("INPUT_CHANGED", f"Input file {location} changed during the upload")
-        try:
-            transport.send_request("PUT", chunk["url"], data, read_body, timeout)
-        except WinnowError as error:
-            # A new driver has replaced the chunk's URL; the next listing has the current one.
-            raise TransientError(str(error)) from error
+        return data
 
 
 @dataclass(frozen=True)

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -30,9 +31,17 @@ import org.jspecify.annotations.Nullable;
 /** Sends byte ranges of the offered input files to the workers that the driver chose. */
 final class ChunkUploader {
   private static final int CONCURRENT_UPLOADS = 8;
+  private static final int CONCURRENT_UPLOADS_OF_ALL_JOBS = 16;
   private static final int BUFFER_BYTES = 128 * 1024;
 
   private final HttpTransport transport;
+  private final Semaphore permits = new Semaphore(CONCURRENT_UPLOADS_OF_ALL_JOBS, true);
+
+  /**
+   * Twice the duration of the last request. On a slow link, data can stay in the socket buffers for
+   * most of that time without any sign of progress.
+   */
+  private volatile int minTimeoutMillis;
 
   ChunkUploader(HttpTransport transport) {
     this.transport = transport;
@@ -54,7 +63,7 @@ final class ChunkUploader {
     try {
       while (!pending.isEmpty() || !running.isEmpty()) {
         while (!pending.isEmpty() && running.size() < CONCURRENT_UPLOADS) {
-          UploadChunk chunk = pending.removeFirst();
+          UploadChunk chunk = pending.getFirst();
           InputFile file = offeredFiles.get(chunk.location());
           if (file == null || (chunk.file() != null && !file.equals(chunk.file()))) {
             throw new WinnowException(
@@ -63,7 +72,14 @@ final class ChunkUploader {
                     + chunk.location()
                     + ", but the input has no file of that name, size and version");
           }
-          running.add(new Upload(chunk, file, timeoutMillis));
+          if (running.isEmpty()) {
+            permits.acquire();
+          } else if (!permits.tryAcquire(0, TimeUnit.NANOSECONDS)) {
+            // Unlike tryAcquire(), this does not overtake the jobs that wait.
+            break;
+          }
+          running.add(
+              new Upload(pending.removeFirst(), file, Math.max(timeoutMillis, minTimeoutMillis)));
           Thread.ofPlatform().daemon().start(running.getLast().task);
         }
         try {
@@ -91,7 +107,8 @@ final class ChunkUploader {
     private final int timeoutMillis;
     private final FutureTask<byte[]> task = new FutureTask<>(this::sendChunk);
     private volatile @Nullable HttpURLConnection openConnection;
-    private volatile long lastProgressNanos = System.nanoTime();
+    private final long startNanos = System.nanoTime();
+    private volatile long lastProgressNanos = startNanos;
 
     Upload(UploadChunk chunk, InputFile file, int timeoutMillis) {
       this.chunk = chunk;
@@ -110,12 +127,16 @@ final class ChunkUploader {
             return;
           } catch (TimeoutException e) {
             if (progressNanos == lastProgressNanos) {
+              recordDuration();
               throw new SocketTimeoutException(
                   "PUT " + chunk.url() + " stalled for " + timeoutMillis + " ms");
             }
           }
         }
       } catch (ExecutionException e) {
+        if (e.getCause() instanceof SocketTimeoutException) {
+          recordDuration();
+        }
         if (e.getCause() instanceof WinnowException failure
             && (failure.getCode() == ErrorCode.INPUT_CHANGED
                 || failure.getCode() == ErrorCode.INPUT_UNREADABLE)) {
@@ -127,10 +148,17 @@ final class ChunkUploader {
       }
     }
 
+    private void recordDuration() {
+      long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      minTimeoutMillis = Math.clamp(2 * millis, 0, RetrySchedule.MAX_TIMEOUT_MILLIS);
+    }
+
     /**
-     * Closes the socket of an unfinished request. With TLS that may block, so it takes a thread.
+     * Frees the permit, and closes the socket of an unfinished request. With TLS that may block, so
+     * it takes a thread.
      */
     void cancelRequest() {
+      permits.release();
       boolean unfinished = task.cancel(true);
       HttpURLConnection connection = openConnection;
       if (unfinished && connection != null) {
@@ -163,6 +191,7 @@ final class ChunkUploader {
         }
       }
       try (InputStream response = HttpTransport.openResponse(connection)) {
+        recordDuration();
         return response.readAllBytes();
       }
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetrySchedule {
   private static final int INITIAL_TIMEOUT_MILLIS = 2_000;
-  private static final int MAX_TIMEOUT_MILLIS = 32_000;
+  static final int MAX_TIMEOUT_MILLIS = 32_000;
   private static final long MAX_DELAY_MILLIS = 200;
 
   private long firstFailureNanos;
