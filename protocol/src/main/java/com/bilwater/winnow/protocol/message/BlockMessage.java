@@ -106,4 +106,20 @@ public sealed interface BlockMessage extends Message {
 
   /** The reply to {@link RelayBlock} while the block is still in transit; the caller asks again. */
   record RelayPending() implements BlockMessage {}
+
+  /**
+   * Makes the worker verify the job's durable replicas with ids below {@code blockIdLimit}, in
+   * descending order, for about a second. The reply is {@link ReplicasVerified}.
+   */
+  record VerifyReplicas(long jobId, long blockIdLimit) implements BlockMessage {}
+
+  /**
+   * The reply to {@link VerifyReplicas}.
+   *
+   * @param nextBlockIdLimit the limit for the next request, or 0 if no replica remains
+   * @param damageCount the worker's count of {@link DiskView.Fault} after the verification
+   */
+  record ReplicasVerified(
+      int intactReplicaCount, int damagedReplicaCount, long nextBlockIdLimit, long damageCount)
+      implements BlockMessage {}
 }

@@ -50,6 +50,7 @@ final class BlockRequestHandler {
 
   private static final Duration STORE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration VERIFICATION_DURATION = Duration.ofSeconds(1);
   private static final int MAX_RAW_MESSAGE_BYTES = 8 << 20;
 
   private final StorageEnvironment environment;
@@ -107,6 +108,8 @@ final class BlockRequestHandler {
         verifier.verifyBlock(store.getBlock(new BlockKey(jobId, blockId)));
         yield new Ack();
       }
+      case BlockMessage.VerifyReplicas request ->
+          verifier.verifyReplicas(request, VERIFICATION_DURATION);
       case RelayBlock request -> {
         environment.checkLease(request.lease());
         Future<StoreOutcome> transfer = broadcastCache.cacheBlock(request);

@@ -345,6 +345,16 @@ final class BlockStore {
     return jobs.values().stream().flatMap(job -> job.blocks.values().stream()).toList();
   }
 
+  /** Returns the job's possibly durable replicas with ids below {@code blockIdLimit}, in order. */
+  synchronized List<StoredBlock> getDurableReplicas(long jobId, long blockIdLimit) {
+    JobBlocks job = jobs.get(jobId);
+    return job == null
+        ? List.of()
+        : job.blocks.values().stream()
+            .filter(block -> block.getInfo().blockId() < blockIdLimit && block.isPossiblyDurable())
+            .toList();
+  }
+
   synchronized List<BlockWriter> getWriters() {
     return jobs.values().stream().flatMap(job -> job.writers.values().stream()).toList();
   }

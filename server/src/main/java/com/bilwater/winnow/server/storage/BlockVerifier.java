@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,12 @@ final class BlockVerifier implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(BlockVerifier.class);
   private static final long SCRUB_BYTES_PER_MILLISECOND = 16 << 10;
+
+  private static final int MAX_CONCURRENT_CHECKS = 2;
+  private static final long CHECK_PERMIT_TIMEOUT_SECONDS = 20;
+
+  /** The checks of many jobs would otherwise take all buffers from the requests of tasks. */
+  private final Semaphore checkPermits = new Semaphore(MAX_CONCURRENT_CHECKS, true);
 
   private final BlockStore store;
   private final BufferPool buffers;
@@ -63,6 +71,46 @@ final class BlockVerifier implements AutoCloseable {
           });
     }
     block.markVerified();
+  }
+
+  /** Verifies at least one replica, and starts no further one after {@code duration}. */
+  BlockMessage.ReplicasVerified verifyReplicas(
+      BlockMessage.VerifyReplicas request, Duration duration) throws IOException {
+    long startNanos = System.nanoTime();
+    int intactCount = 0;
+    int damagedCount = 0;
+    for (StoredBlock block :
+        store.getDurableReplicas(request.jobId(), request.blockIdLimit()).reversed()) {
+      long damageCount = store.getDamageCount();
+      try {
+        verifyWithPermit(block);
+        intactCount++;
+      } catch (MissingBlockException e) {
+        // The job's driver may have deleted the block.
+        damagedCount += store.getDamageCount() > damageCount ? 1 : 0;
+      }
+      if (System.nanoTime() - startNanos >= duration.toNanos()) {
+        return new BlockMessage.ReplicasVerified(
+            intactCount, damagedCount, block.getInfo().blockId(), store.getDamageCount());
+      }
+    }
+    return new BlockMessage.ReplicasVerified(intactCount, damagedCount, 0, store.getDamageCount());
+  }
+
+  private void verifyWithPermit(StoredBlock block) throws IOException {
+    try {
+      if (!checkPermits.tryAcquire(CHECK_PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new IOException(
+            "Earlier verifications have taken over " + CHECK_PERMIT_TIMEOUT_SECONDS + " s");
+      }
+    } catch (InterruptedException e) {
+      throw Waits.createCancellation(e);
+    }
+    try {
+      verifyBlock(block);
+    } finally {
+      checkPermits.release();
+    }
   }
 
   /** Discards {@code block} if the pages of {@code range} are unreadable or corrupt. */

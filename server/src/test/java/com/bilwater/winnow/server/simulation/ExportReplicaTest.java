@@ -8,15 +8,13 @@ import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Faults of the holders of a result whose export takes a minute. */
+/** Faults of the holders of a result whose export takes a minute or more. */
 class ExportReplicaTest extends ScriptedScenario {
-  @BeforeEach
-  void startExport() {
-    startCluster(5, 1, LARGE_DISK_BYTES);
-    cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? 60_000 : 0;
+  private void startExport(int machineCount, long partMillis) {
+    startCluster(machineCount, 1, LARGE_DISK_BYTES);
+    cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? partMillis : 0;
     submitJob(new JobShape(1, 4, 4, 10, false, 8), 300_000, 1);
     job.spec = job.spec.toBuilder().output("s3://bucket/result.csv").build();
     waitUntil(
@@ -31,6 +29,7 @@ class ExportReplicaTest extends ScriptedScenario {
 
   @Test
   void rollingReinstallKeepsTheResult() {
+    startExport(5, 60_000);
     reinstallWorkers();
 
     assertThat(job.essentialBlocks).allMatch(block -> block.lostReplicaCount >= 3);
@@ -40,6 +39,7 @@ class ExportReplicaTest extends ScriptedScenario {
 
   @Test
   void replacesAndLogsTheReplicasOfADestroyedWorker() {
+    startExport(5, 60_000);
     SimulatedBlock block = job.essentialBlocks.iterator().next();
     faults.destroyWorker(getHolders(block).getFirst());
     loop.advanceTime(5000);
@@ -49,6 +49,7 @@ class ExportReplicaTest extends ScriptedScenario {
 
   @Test
   void checkFindsAndRepairsACorruptReplica() {
+    startExport(5, 60_000);
     SimulatedBlock block = job.essentialBlocks.iterator().next();
     block.corruptReplica(getHolders(block).getFirst().disk);
 
@@ -57,6 +58,21 @@ class ExportReplicaTest extends ScriptedScenario {
     assertThat(check.underReplicatedJobIds()).isEmpty();
     assertThat(getHolders(block)).hasSize(3);
     assertLoggedReplicasIntact();
+  }
+
+  @Test
+  void checkListsAResultWithTwoReplicasWhileOneOfThreeMachinesIsDown() {
+    startExport(3, 600_000);
+    cluster.getWorkers().stream()
+        .filter(worker -> !worker.equals(getDriverHost()))
+        .findFirst()
+        .orElseThrow()
+        .killProcess();
+    loop.advanceTime(5000);
+
+    assertThat(runCheck().underReplicatedJobIds()).containsExactly("1");
+    assertThat(getEntry().getState()).isEqualTo(JobState.EXPORTING);
+    assertThat(cluster.coordinator.leader.getFleet().countUnderReplicatedBlocks()).isPositive();
   }
 
   private void assertLoggedReplicasIntact() {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -88,6 +89,19 @@ class InputReplicaTest extends ScriptedScenario {
 
     loop.advanceTime(5000);
     assertThat(countDurableMachines()).isEqualTo(2);
+  }
+
+  @Test
+  void checkFindsAndRepairsACorruptReplica() {
+    startJob(4);
+    block.corruptReplica(firstHolder.disk);
+    loop.advanceTime(5000);
+    assertThat(countDurableMachines()).isEqualTo(1);
+
+    ReplicaCheck check = runCheck();
+    assertThat(countDurableMachines()).isEqualTo(2);
+    assertThat(check.damagedReplicaCount()).isEqualTo(1);
+    assertThat(check.underReplicatedJobIds()).isEmpty();
   }
 
   private int countDurableMachines() {

@@ -83,8 +83,25 @@ final class SimulatedStorage {
         SimulatedBlock block = cluster.getJob(verify.jobId()).blocks.get(verify.blockId());
         onReply.accept(verifyReplica(block) ? new Message.Ack() : createUnavailableFailure(block));
       }
+      case BlockMessage.VerifyReplicas verify -> onReply.accept(verifyReplicas(verify));
       default -> throw new AssertionError("The model does not handle " + request);
     }
+  }
+
+  /** Verifies one replica per request. */
+  private Message verifyReplicas(BlockMessage.VerifyReplicas request) {
+    SimulatedBlock block =
+        disk.listBlocks(replica -> replica.durable).stream()
+            .filter(candidate -> candidate.job.id == request.jobId())
+            .filter(candidate -> candidate.info.blockId() < request.blockIdLimit())
+            .max(Comparator.comparingLong(candidate -> candidate.info.blockId()))
+            .orElse(null);
+    if (block == null) {
+      return new BlockMessage.ReplicasVerified(0, 0, 0, damageCount);
+    }
+    int intactCount = verifyReplica(block) ? 1 : 0;
+    return new BlockMessage.ReplicasVerified(
+        intactCount, 1 - intactCount, block.info.blockId(), damageCount);
   }
 
   private BlockRequestOrder getRequestOrder(SimulatedJob job) {

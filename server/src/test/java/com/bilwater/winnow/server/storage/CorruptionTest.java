@@ -187,6 +187,31 @@ class CorruptionTest extends StorageFixture {
     assertReplicaDiscarded();
   }
 
+  @Test
+  void verifiesTheDurableReplicasOfAJobInSeveralRequests() throws IOException {
+    applyDamage(Damage.FLIPPED_PAGE_BIT);
+    BlockInfo laterBlock = writeBlocks(damaged, 10).getFirst();
+    storeBlock(damaged, laterBlock);
+    writeBlocks(damaged, 10);
+
+    var first = new BlockMessage.VerifyReplicas(LEASE.jobId(), laterBlock.blockId());
+    assertThat(damaged.sendRequest(first))
+        .usingRecursiveComparison()
+        .ignoringFields("nextBlockIdLimit")
+        .isEqualTo(new BlockMessage.ReplicasVerified(0, 1, 0, 1));
+    var all = new BlockMessage.VerifyReplicas(LEASE.jobId(), Long.MAX_VALUE);
+    assertThat(((BlockMessage.ReplicasVerified) damaged.sendRequest(all)).intactReplicaCount())
+        .isEqualTo(1);
+
+    var store = new BlockStore(new BlockDirectory(intact.directory, Long.MAX_VALUE), intact);
+    try (var verifier =
+        new BlockVerifier(
+            store, new BufferPool(PageFormat.MAX_PAGE_BYTES, 1), BlockVerifier.SCRUB_INTERVAL)) {
+      assertThat(verifier.verifyReplicas(all, Duration.ZERO))
+          .isEqualTo(new BlockMessage.ReplicasVerified(1, 0, blocks.getFirst().blockId(), 0));
+    }
+  }
+
   private void assertReplicaDiscarded() throws IOException {
     assertThat(damaged.listBlocks()).isEmpty();
     assertThat(damaged.listFiles()).isEmpty();

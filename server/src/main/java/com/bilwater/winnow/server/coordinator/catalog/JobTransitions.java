@@ -325,10 +325,8 @@ final class JobTransitions {
 
   private static JobEntry recordReplicas(JobEntry job, CatalogMessage.RecordReplicas record) {
     JobEntry.Export export = requireExport(job);
-    return resetAttempts(job)
-        .withExport(
-            new JobEntry.Export(
-                export.result().withBlocks(record.blocks()), export.uploadsByTable()));
+    return job.withExport(
+        new JobEntry.Export(export.result().withBlocks(record.blocks()), export.uploadsByTable()));
   }
 
   private static JobEntry finishExport(

@@ -69,7 +69,9 @@ public final class FleetView {
     MembershipMessage.WorkerUsage usage = heartbeat == null ? UNKNOWN_USAGE : heartbeat.usage();
     WorkerInfo info = worker.getInfo();
     boolean drained =
-        info.state() == WorkerInfo.State.DRAINING && heartbeat != null && isUnused(worker, usage);
+        info.state() == WorkerInfo.State.DRAINING
+            && heartbeat != null
+            && isUnused(worker, heartbeat);
     boolean degraded = info.state() == WorkerInfo.State.UP && detector.getHealth().isDegraded(info);
     return new ClusterStatus.Node(
         info.id(),
@@ -93,9 +95,16 @@ public final class FleetView {
 
   /**
    * Returns whether no task, driver, published result or unfinished job depends on {@code worker}.
-   * A job that waits for its input has stored nothing.
+   * A job that waits for its input has stored nothing. One that was submitted after the drain can
+   * have blocks there, if its driver learned of the drain late.
    */
-  private boolean isUnused(WorkerEntry worker, MembershipMessage.WorkerUsage usage) {
+  private boolean isUnused(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
+    MembershipMessage.WorkerUsage usage = heartbeat.usage();
+    Set<Long> storedJobIds =
+        heartbeat.heldJobs().stream()
+            .filter(heldJob -> heldJob.blockCount() > 0)
+            .map(MembershipMessage.HeldJob::jobId)
+            .collect(Collectors.toSet());
     for (JobEntry job : catalog.getJobs()) {
       StoredResult result = job.getResult();
       boolean started = !job.isFinished() && !job.isWaitingForInput();
@@ -104,6 +113,7 @@ public final class FleetView {
           || (result != null
               && usage.storedBytes() > 0
               && repairs.mayDependOn(job, worker.getProcess()))
+          || (started && storedJobIds.contains(job.id()))
           || (started && job.id() <= worker.drainJobId() && usage.storedBytes() > 0)) {
         return false;
       }

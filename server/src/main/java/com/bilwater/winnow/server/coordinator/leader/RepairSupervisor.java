@@ -11,6 +11,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -150,8 +152,18 @@ final class RepairSupervisor {
       scanResults(nowMillis);
     }
     List<JobEntry> waitingJobs =
-        catalog.getJobs().stream().filter(job -> isRepairDue(job, nowMillis)).toList();
+        catalog.getJobs().stream()
+            .filter(job -> isRepairDue(job, nowMillis))
+            .sorted(
+                Comparator.comparing((JobEntry job) -> !job.driver().repairRequested())
+                    .thenComparingLong(this::getLastRepairMillis))
+            .toList();
     throttle.selectRepairs(waitingJobs, runningCount, jobsActive).forEach(this::acquireLease);
+  }
+
+  private long getLastRepairMillis(JobEntry job) {
+    RepairState state = statesByJobId.get(job.id());
+    return state == null ? Long.MIN_VALUE : state.endMillis;
   }
 
   private void scanResults(long nowMillis) {
@@ -246,6 +258,8 @@ final class RepairSupervisor {
     }
     state.retryRequired = false;
     boolean audited = audit.isPending(lease.jobId());
+    Consumer<ResultRepair.Outcome> onCommitted =
+        audited ? audit.createOutcomeConsumer(lease.jobId()) : _ -> {};
     ResultManifest manifest = result.decodeManifest();
     new ResultRepair(
             lease,
@@ -254,7 +268,7 @@ final class RepairSupervisor {
             environment.getTimeMillis() - state.requestMillis >= LOSS_TIMEOUT_MILLIS,
             environment,
             targets,
-            outcome -> commitOutcome(lease, manifest, outcome, state, audited))
+            outcome -> commitOutcome(lease, manifest, outcome, state, onCommitted))
         .startRepair(workerIds);
   }
 
@@ -263,7 +277,7 @@ final class RepairSupervisor {
       ResultManifest manifest,
       ResultRepair.Outcome outcome,
       RepairState state,
-      boolean audited) {
+      Consumer<ResultRepair.Outcome> onCommitted) {
     ResultManifest.Replicas unavailableBlock = outcome.unavailableBlock();
     long nowMillis = environment.getTimeMillis();
     state.lossDeadlineMillis =
@@ -288,9 +302,7 @@ final class RepairSupervisor {
           }
           if (rejection == null) {
             state.listedProcesses = outcome.drainingProcesses();
-          }
-          if (rejection == null && audited) {
-            audit.recordOutcome(lease.jobId(), outcome);
+            onCommitted.accept(outcome);
           }
           endRepair(state);
         });

@@ -1,6 +1,8 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.util.ArrayList;
@@ -8,8 +10,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,7 @@ public final class ReplicaAudit {
   private final Set<Long> pendingJobIds = new HashSet<>();
   private final Map<Long, UnfinishedJobCheck> checksByJobId = new HashMap<>();
   private long checkId;
+  private long startCount;
   private long verifiedReplicaCount;
   private long damagedReplicaCount;
 
@@ -58,12 +63,13 @@ public final class ReplicaAudit {
     catalog.getJobs().stream()
         .filter(ReplicaAudit::mayHaveBlocks)
         .forEach(job -> jobIds.add(job.id()));
+    startCount++;
     pendingJobIds.addAll(jobIds);
+    checksByJobId.values().forEach(UnfinishedJobCheck::cancelCheck);
     for (long jobId : jobIds) {
       JobEntry job = catalog.getJob(jobId);
       if (!job.isFinished()) {
-        checksByJobId.put(
-            jobId, new UnfinishedJobCheck(job, environment, targets, this::countReplica));
+        checksByJobId.put(jobId, new UnfinishedJobCheck(jobId, environment, this::countReplicas));
       }
     }
     return getProgress();
@@ -73,9 +79,12 @@ public final class ReplicaAudit {
   public ReplicaCheck getProgress() {
     jobIds.removeIf(jobId -> !mayHaveBlocks(catalog.findJob(jobId)));
     // A job that finishes while it is pending has its result checked by a repair.
-    checksByJobId
-        .keySet()
-        .removeIf(jobId -> !jobIds.contains(jobId) || catalog.getJob(jobId).isFinished());
+    for (long jobId : List.copyOf(checksByJobId.keySet())) {
+      if (!jobIds.contains(jobId) || catalog.getJob(jobId).isFinished()) {
+        Objects.requireNonNull(checksByJobId.remove(jobId)).cancelCheck();
+      }
+    }
+    List<WorkerInfo> workers = targets.listUpWorkers();
     long oldestHeartbeatMillis = detector.getOldestHeartbeatMillis();
     pendingJobIds.retainAll(jobIds);
     List<String> underReplicatedJobIds = new ArrayList<>();
@@ -85,7 +94,11 @@ public final class ReplicaAudit {
       JobEntry job = catalog.getJob(jobId);
       UnfinishedJobCheck check = checksByJobId.get(jobId);
       if (check != null) {
-        switch (check.updateState(drivers.countUnderReplicatedBlocks(job), oldestHeartbeatMillis)) {
+        switch (check.updateState(
+            drivers.countUnderReplicatedBlocks(job),
+            workers,
+            detector.getDiskView(),
+            oldestHeartbeatMillis)) {
           case REPLICATED -> pendingJobIds.remove(jobId);
           case UNDER_REPLICATED -> {
             underReplicatedJobIds.add(Long.toString(jobId));
@@ -111,17 +124,28 @@ public final class ReplicaAudit {
     return job != null && (job.isFinished() ? job.getResult() != null : !job.isWaitingForInput());
   }
 
-  private void countReplica(boolean intact) {
-    verifiedReplicaCount += intact ? 1 : 0;
-    damagedReplicaCount += intact ? 0 : 1;
+  private void countReplicas(BlockMessage.ReplicasVerified verified) {
+    verifiedReplicaCount += verified.intactReplicaCount();
+    damagedReplicaCount += verified.damagedReplicaCount();
   }
 
   boolean isPending(long jobId) {
     return pendingJobIds.contains(jobId);
   }
 
-  void recordOutcome(long jobId, ResultRepair.Outcome outcome) {
-    pendingJobIds.remove(jobId);
+  /**
+   * Returns the consumer for the committed outcome of a repair that starts now and reads every
+   * replica. That repair does not satisfy a later start of the check.
+   */
+  Consumer<ResultRepair.Outcome> createOutcomeConsumer(long jobId) {
+    long repairStartCount = startCount;
+    return outcome -> recordOutcome(jobId, outcome, repairStartCount);
+  }
+
+  private void recordOutcome(long jobId, ResultRepair.Outcome outcome, long repairStartCount) {
+    if (repairStartCount == startCount) {
+      pendingJobIds.remove(jobId);
+    }
     verifiedReplicaCount += outcome.verifiedReplicaCount();
     damagedReplicaCount += outcome.damagedReplicaCount();
   }

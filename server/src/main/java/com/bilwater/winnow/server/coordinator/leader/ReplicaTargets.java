@@ -57,6 +57,10 @@ final class ReplicaTargets {
     return worker != null && worker.mode() == WorkerEntry.Mode.DRAINING;
   }
 
+  List<WorkerInfo> listUpWorkers() {
+    return getRing().stream().filter(worker -> worker.state() == WorkerInfo.State.UP).toList();
+  }
+
   Set<WorkerProcess> listDrainingProcesses() {
     return getRing().stream()
         .filter(worker -> worker.state() == WorkerInfo.State.DRAINING)

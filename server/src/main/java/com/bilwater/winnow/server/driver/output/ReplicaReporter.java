@@ -29,16 +29,30 @@ public final class ReplicaReporter {
     if (report == null || context.getTimeMillis() >= nextScanMillis) {
       nextScanMillis =
           context.getTimeMillis() + blocks.getBlocks().size() / SCANNED_BLOCKS_PER_MILLI;
+      int machineCount = Math.max(ReplicaCounts.MIN_DURABLE_REPLICAS, countMemberMachines());
       report =
           new DriverProgress.ReplicaReport(
               workers.getFingerprint(),
-              (int) blocks.getBlocks().stream().filter(this::isUnderReplicated).count());
+              (int)
+                  blocks.getBlocks().stream()
+                      .filter(block -> isUnderReplicated(block, machineCount))
+                      .count());
     }
     return report;
   }
 
-  private boolean isUnderReplicated(Block block) {
-    int machineCount = Math.max(ReplicaCounts.MIN_DURABLE_REPLICAS, workers.getUpMachineCount());
+  /** Includes the machines that are down, as the leader does for the results of finished jobs. */
+  private int countMemberMachines() {
+    return (int)
+        workers.getRing().stream()
+            .filter(workers::isMember)
+            .map(worker -> worker.getInfo().machineId())
+            .distinct()
+            .limit(ReplicaCounts.FULL_REPLICAS)
+            .count();
+  }
+
+  private static boolean isUnderReplicated(Block block, int machineCount) {
     return block.minReplicaCount > 0
         && !block.retired
         && block.countConfirmedMachines() < Math.min(block.minReplicaCount, machineCount);

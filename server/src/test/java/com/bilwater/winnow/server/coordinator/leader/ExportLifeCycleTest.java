@@ -105,4 +105,19 @@ class ExportLifeCycleTest {
                     spec, CoordinatorFixtures.ALGORITHMS.getAlgorithm("test"), 1))
         .hasMessageContaining("outside the input");
   }
+
+  @Test
+  void aChangeOfHoldersDoesNotResetTheDriverAttempts() {
+    cluster.startWorker(cluster.getDriverHost(jobId).info.id());
+    cluster.advanceTime(500);
+    assertEquals(2, cluster.catalog.getJob(jobId).driver().attemptCount());
+
+    JobLease lease = cluster.getLease(jobId);
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordReplicas(
+            lease,
+            CoordinatorFixtures.createPublication(lease, "b", "c", "d").manifest().blocks()));
+    assertThat(cluster.catalog.getResult(jobId).holderIds()).containsExactly("b", "c", "d");
+    assertEquals(2, cluster.catalog.getJob(jobId).driver().attemptCount());
+  }
 }

@@ -29,6 +29,7 @@ final class FakeBlockStore {
           readBlock(verify.jobId()) == null
               ? new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"))
               : new Message.Ack();
+      case BlockMessage.VerifyReplicas _ -> new BlockMessage.ReplicasVerified(0, 0, 0, 0);
       case BlockMessage.StoreBlock store -> {
         long jobId = store.lease().jobId();
         store.sourceAddresses().stream()

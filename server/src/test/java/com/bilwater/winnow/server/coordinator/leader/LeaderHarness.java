@@ -89,6 +89,9 @@ final class LeaderHarness implements LeaderEnvironment {
   long wallClockOffsetMillis;
   boolean logUnavailable;
 
+  /** Receives each record before it is applied. */
+  Consumer<CatalogRecord> appendListener = _ -> {};
+
   private final Deque<Runnable> events = new ArrayDeque<>();
   private long lastIncarnation;
 
@@ -238,6 +241,7 @@ final class LeaderHarness implements LeaderEnvironment {
       return;
     }
     records.add(record);
+    appendListener.accept(record);
     CatalogRecord decoded =
         CatalogFormat.decodeValue(
             CatalogRecord.class, CatalogFormat.encodeValue(CatalogRecord.class, record));

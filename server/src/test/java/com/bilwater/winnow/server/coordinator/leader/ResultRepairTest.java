@@ -259,6 +259,56 @@ class ResultRepairTest {
     assertReplicaCount(3);
   }
 
+  @Test
+  void checkRepeatsARepairThatBeganBeforeIt() {
+    ReplicaAudit audit = cluster.leader.getAudit();
+    cluster.appendListener =
+        record -> {
+          if (record instanceof CatalogRecord.FinishRepair) {
+            cluster.appendListener = _ -> {};
+            getStore("a").blocksByJobId.clear();
+            audit.startCheck();
+          }
+        };
+    audit.startCheck();
+    cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+    assertEquals(List.of("b", "c"), listIntactHolders());
+    assertEquals(1, audit.getProgress().pendingResultCount());
+
+    cluster.advanceTime(100);
+    assertEquals(0, audit.getProgress().pendingResultCount());
+    assertReplicaCount(3);
+  }
+
+  @Test
+  void repeatedChecksStarveNoRepair() {
+    List<Long> laterIds =
+        IntStream.range(0, 12).mapToObj(_ -> cluster.runJob("b", "c", "d")).toList();
+    cluster.submitJob("");
+    cluster.leader.getAudit().startCheck();
+    cluster.commitRecord(new CatalogRecord.RequestRepair(List.of(laterIds.getLast())));
+    cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+    assertEquals(2, cluster.getLease(laterIds.getLast()).epoch());
+
+    for (int checkCount = 0; checkCount < 4; checkCount++) {
+      cluster.leader.getAudit().startCheck();
+      cluster.advanceTime(Leader.CHECK_INTERVAL_MILLIS);
+    }
+    assertEquals(0, laterIds.stream().filter(id -> cluster.getLease(id).epoch() == 1).count());
+  }
+
+  @Test
+  void drainWaitsForALaterJobThatStoredABlockOnTheWorker() {
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("d"), WorkerEntry.Mode.DRAINING));
+    long laterId = cluster.submitJob("");
+    cluster.advanceTime(100);
+    assertEquals("DRAINED", cluster.getWorkerStates().getLast());
+
+    getStore("d").blocksByJobId.put(laterId, getStore("a").blocksByJobId.get(jobId));
+    cluster.advanceTime(100);
+    assertEquals("DRAINING", cluster.getWorkerStates().getLast());
+  }
+
   private void killWorkers(String... workerIds) {
     for (String workerId : workerIds) {
       cluster.workers.get(workerId).state = ProcessState.KILLED;
