@@ -107,10 +107,24 @@ public sealed interface TaskWork {
   /**
    * Parses {@code splits} in order into one run of {@code kind}. The summary is the state of an
    * {@code InputStatisticsCollector} with {@code sketch}. The output needs no digest.
+   *
+   * @param skippedRanges records that enter the digest but are not stored, in stream order
    */
   record LoadInput(
-      Inspection inspection, List<SourceSplit> splits, OutputKind kind, SketchOptions sketch)
-      implements TaskWork {}
+      Inspection inspection,
+      List<SourceSplit> splits,
+      OutputKind kind,
+      SketchOptions sketch,
+      List<StreamRange> skippedRanges)
+      implements TaskWork {
+    public LoadInput(
+        Inspection inspection, List<SourceSplit> splits, OutputKind kind, SketchOptions sketch) {
+      this(inspection, splits, kind, sketch, List.of());
+    }
+  }
+
+  /** The records from {@code start} to before {@code end} of a task's stream of {@code kind}. */
+  record StreamRange(OutputKind kind, long start, long end) {}
 
   /** A run and the block ranges that hold it. */
   record LocatedRun(Run run, List<BlockSlice> slices) {}

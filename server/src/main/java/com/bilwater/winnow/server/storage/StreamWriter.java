@@ -8,10 +8,13 @@ import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage.BlockKind;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.output.AttemptQuotas;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,7 @@ final class StreamWriter implements AutoCloseable {
   private final TaskOutputWriter output;
   private final OutputKind kind;
   private final BufferPool.Buffer buffer;
+  private final Queue<TaskWork.StreamRange> pendingSkips = new ArrayDeque<>();
   private final List<BlockInfo> blocks = new ArrayList<>();
   private final IntStream.Builder runPartitions = IntStream.builder();
   private final LongStream.Builder runRecordCounts = LongStream.builder();
@@ -31,7 +35,12 @@ final class StreamWriter implements AutoCloseable {
   private long recordCount;
   private long runOffset;
 
-  StreamWriter(TaskOutputWriter output, OutputKind kind, BufferPool.Buffer buffer) {
+  StreamWriter(
+      TaskOutputWriter output,
+      OutputKind kind,
+      List<TaskWork.StreamRange> skippedRanges,
+      BufferPool.Buffer buffer) {
+    skippedRanges.stream().filter(range -> range.kind() == kind).forEach(pendingSkips::add);
     this.output = output;
     this.kind = kind;
     this.buffer = buffer;
@@ -44,10 +53,21 @@ final class StreamWriter implements AutoCloseable {
   void writeBatch(RecordBatch batch, PageEncoder encoder) {
     int row = 0;
     while (row < batch.getRowCount()) {
+      TaskWork.StreamRange skip = pendingSkips.peek();
+      long offset = recordCount + row;
+      if (skip != null && offset >= skip.start()) {
+        row = (int) Math.min(batch.getRowCount(), skip.end() - recordCount);
+        if (recordCount + row == skip.end()) {
+          pendingSkips.remove();
+        }
+        continue;
+      }
       if (block == null) {
         block = new OpenBlock(output.allocateBlock(kind));
       }
-      row += block.writePage(batch, row, encoder);
+      row +=
+          block.writePage(
+              batch, row, skip == null ? Long.MAX_VALUE : skip.start() - offset, encoder);
       if (block.isFull()) {
         finishBlock();
       }
@@ -108,10 +128,11 @@ final class StreamWriter implements AutoCloseable {
     }
 
     /** Encodes one page and returns its row count. */
-    int writePage(RecordBatch batch, int firstRow, PageEncoder encoder) {
+    int writePage(RecordBatch batch, int firstRow, long maxRowCount, PageEncoder encoder) {
       long maxRows =
           Math.min(allocation.maxPageRecords(), allocation.maxRecords() - writtenRecords);
-      int rowCount = PageEncoder.getPageRowCount(batch, firstRow, Math.max(1, maxRows));
+      int rowCount =
+          PageEncoder.getPageRowCount(batch, firstRow, Math.clamp(maxRows, 1, maxRowCount));
       if (bufferedBytes + PageEncoder.getMaxByteCount(batch, firstRow, rowCount) > BUFFER_BYTES) {
         flushPages();
       }

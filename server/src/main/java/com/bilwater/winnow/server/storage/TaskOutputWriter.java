@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.storage.output.AttemptQuotas;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -26,6 +27,7 @@ public final class TaskOutputWriter implements AutoCloseable {
   private final Runnable cancellationCheck;
   private final PageEncoder encoder = new PageEncoder();
   private final Map<OutputKind, RunWriter> currentRuns = new EnumMap<>(OutputKind.class);
+  private List<TaskWork.StreamRange> skippedRanges = List.of();
   private long recordDigest;
 
   TaskOutputWriter(
@@ -42,12 +44,17 @@ public final class TaskOutputWriter implements AutoCloseable {
     this.cancellationCheck = cancellationCheck;
   }
 
+  /** Omits {@code ranges} from the blocks of new streams, but not from their runs or the digest. */
+  public void setSkippedRanges(List<TaskWork.StreamRange> ranges) {
+    skippedRanges = ranges;
+  }
+
   /** Starts a run, and ends the previous run of the same {@code kind}. */
   public RecordWriter startRun(OutputKind kind, int partition) {
     RunWriter previous = currentRuns.get(kind);
     StreamWriter stream =
         previous == null
-            ? new StreamWriter(this, kind, buffers.acquireBuffer())
+            ? new StreamWriter(this, kind, skippedRanges, buffers.acquireBuffer())
             : previous.endRun();
     RunWriter run = new RunWriter(stream, kind, partition);
     currentRuns.put(kind, run);

@@ -162,7 +162,17 @@ final class SimulatedAttempt {
     }
     TaskResult.OutputStream stream = result.streams().get(finishedStreams.size());
     long writtenCount = streamBlocks.stream().mapToLong(BlockInfo::recordCount).sum();
-    long remainingCount = stream.records().recordCount() - writtenCount;
+    long end = stream.records().recordCount();
+    if (attempt.work() instanceof TaskWork.LoadInput load) {
+      for (TaskWork.StreamRange skipped : load.skippedRanges()) {
+        if (skipped.start() <= writtenCount) {
+          writtenCount += skipped.end() - skipped.start();
+        } else {
+          end = Math.min(end, skipped.start());
+        }
+      }
+    }
+    long remainingCount = end - writtenCount;
     if (remainingCount > 0) {
       RecordRange remaining = stream.records().sliceRange(writtenCount, remainingCount);
       AttemptQuotas.Allocation allocation = quotas.openBlock(stream.kind());

@@ -18,6 +18,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Accepted jobs finish at the input-fraction cap and on full disks. */
 class StorageShortageTest extends ScriptedScenario {
@@ -270,6 +272,35 @@ class StorageShortageTest extends ScriptedScenario {
     assertThat(getEntry().isFinished()).isFalse();
     assertThat(getEntry().execution().rounds()).hasSize(2);
     assertThat(recomputedBlocks.get()).allMatch(block -> getHolders(block).size() == 2);
+    assertJobSucceeds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.22, 0.24, 0.28})
+  void reloadsLostInputAtTheCap(double fraction) {
+    startCluster(12, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 2000);
+    submitJob(new JobShape(3, 12, 2, 1, true, 8), 200_000, fraction);
+    job.input.afterAcceptance = SimulatedInput.AfterAcceptance.KEEP;
+    waitForAcceptance();
+    assertThat(3 * job.input.rows.recordCount())
+        .as("records of the input's replicas and of one complete reload")
+        .isGreaterThan(12 * RecordCap.create(fraction, 200_000, 12).storedRecords());
+
+    // The second loss follows the reload of the first.
+    for (int lossCount = 0; lossCount < 2; lossCount++) {
+      SimulatedBlock block =
+          job.essentialBlocks.stream()
+              .filter(candidate -> !candidate.lost)
+              .findFirst()
+              .orElseThrow();
+      List<SimulatedWorker> holders = getHolders(block);
+      holders.forEach(faults::destroyWorker);
+      holders.forEach(cluster::restartWorker);
+      assertTrue(block.lost);
+      int roundCount = getEntry().execution().rounds().size();
+      waitUntil("a round commits", () -> getEntry().execution().rounds().size() > roundCount);
+    }
     assertJobSucceeds();
   }
 }

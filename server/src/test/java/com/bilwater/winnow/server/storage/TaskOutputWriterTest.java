@@ -16,7 +16,9 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.Message.Failure;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.TaskOutput;
+import com.bilwater.winnow.protocol.message.TaskWork.StreamRange;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -231,5 +233,30 @@ class TaskOutputWriterTest extends StorageFixture {
           batchSize);
       return output.finishOutput(new byte[0]).digest();
     }
+  }
+
+  @Test
+  void digestsSkippedRangesWithoutStoringThem() throws IOException {
+    TestNode node = startNode();
+    maxBlockRecords = 100;
+    List<TaskOutput> results = new ArrayList<>();
+    for (List<StreamRange> skippedRanges :
+        List.of(
+            List.<StreamRange>of(),
+            List.of(
+                new StreamRange(OutputKind.ROUND_STATE, 0, 500),
+                new StreamRange(OutputKind.ROUND_RECORDS, 130, 140),
+                new StreamRange(OutputKind.ROUND_RECORDS, 140, 300),
+                new StreamRange(OutputKind.ROUND_RECORDS, 301, 500)))) {
+      try (TaskOutputWriter output = openOutput(node, node)) {
+        output.setSkippedRanges(skippedRanges);
+        writeRecords(output.startRun(OutputKind.ROUND_RECORDS, 0), 0, 500, 64);
+        results.add(output.finishOutput(new byte[0]));
+      }
+    }
+
+    assertThat(results.getLast().digest()).isEqualTo(results.getFirst().digest());
+    List<BlockInfo> blocks = results.getLast().streams().getFirst().blocks();
+    assertThat(blocks).extracting(BlockInfo::recordCount).containsExactly(100L, 31L);
   }
 }

@@ -2,19 +2,22 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.SketchOptions;
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.ListingPurpose;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.output.Block;
+import com.bilwater.winnow.server.driver.output.BlockRange;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.InputRecovery;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,18 +31,38 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The source is listed again for this, so a successor driver can reload too, and no driver keeps
  * a listing after acceptance. The source may have been deleted or changed since, so a reload counts
- * only if it reproduces the digest of the accepted task. It is a disposable copy: the log still
- * names the accepted blocks, and after any difficulty the job waits for those.
+ * only if it reproduces the digest of the accepted task. It stores only the lost blocks' records,
+ * so the input takes no more space than was planned. The log still names the accepted blocks.
  */
 public final class InputReloader implements InputRecovery {
   /** The source of an accepted load task. */
   private record TaskSource(LoadedSource source, SourceExtent extent) {}
 
+  /** A task that stores the records of {@code lostBlocks} of {@code acceptedTask}, in order. */
+  private record Reload(Task acceptedTask, Task task, List<Block> lostBlocks) {
+    boolean hasFailed() {
+      return task.getFailure() != null
+          || (task.isFinished() && task.getOutput().digest() != acceptedTask.getOutput().digest());
+    }
+
+    boolean isUsable() {
+      return task.isFinished() && !hasFailed() && task.isOutputAvailable();
+    }
+
+    boolean isNeeded() {
+      return !lostBlocks.stream().allMatch(Block::isAvailable);
+    }
+  }
+
+  /** The position of a lost block's records in the output of a reload. */
+  private record Replacement(Reload reload, OutputKind kind, long offset) {}
+
   private final DriverContext context;
   private final WorkerTable workers;
   private final JobStorage storage;
   private final TaskScheduler scheduler;
-  private final Map<Task, Task> reloadsByTask = new LinkedHashMap<>();
+  private final List<Reload> reloads = new ArrayList<>();
+  private final Map<Block, Replacement> replacementsByBlock = new HashMap<>();
 
   /** The tasks that wait for a listing of their source. */
   private final Set<Task> requestedTasks = new LinkedHashSet<>();
@@ -50,7 +73,7 @@ public final class InputReloader implements InputRecovery {
   /** The silent workers that listings skipped. Their return justifies another one. */
   private final Set<WorkerState> unlistedWorkers = new HashSet<>();
 
-  /** By task index; empty until the input is accepted, and once reloads are disabled. */
+  /** By task index; empty until the input is accepted. */
   private List<TaskSource> taskSources = List.of();
 
   private @Nullable SourceLocator locator;
@@ -71,20 +94,19 @@ public final class InputReloader implements InputRecovery {
             .toList();
   }
 
-  /** Deletes all reloaded blocks, and starts no further reload. */
-  public void disableReloads() {
-    reloadsByTask.values().forEach(this::discardReload);
-    reloadsByTask.clear();
-    requestedTasks.clear();
-    taskSources = List.of();
-    stopListing();
+  /** Deletes the reloads whose accepted blocks are all available again. */
+  public void discardUnneededReloads() {
+    List.copyOf(reloads).stream()
+        .filter(Predicate.not(Reload::isNeeded))
+        .forEach(this::discardReload);
   }
 
   @Override
   public void requestReload(Task task) {
     if (!taskSources.isEmpty()
         && getLocation(task) != null
-        && !reloadsByTask.containsKey(task)
+        && reloads.stream()
+            .noneMatch(reload -> reload.acceptedTask().equals(task) && !reload.isUsable())
         && !abandonedTasks.contains(task)
         && requestedTasks.add(task)) {
       context.requestAdvance();
@@ -96,9 +118,25 @@ public final class InputReloader implements InputRecovery {
   }
 
   @Override
-  public Task selectProducer(Task task) {
-    Task reload = reloadsByTask.isEmpty() ? null : reloadsByTask.get(task);
-    return reload != null && isUsable(reload, task) && !task.isOutputAvailable() ? reload : task;
+  public List<BlockRange> replaceLostRanges(List<BlockRange> ranges) {
+    return reloads.isEmpty()
+        ? ranges
+        : ranges.stream().flatMap(range -> replaceLostRange(range).stream()).toList();
+  }
+
+  private List<BlockRange> replaceLostRange(BlockRange range) {
+    Replacement replacement = replacementsByBlock.get(range.block());
+    if (replacement == null || range.block().isAvailable() || !replacement.reload().isUsable()) {
+      return List.of(range);
+    }
+    return BlockRange.sliceStream(
+        replacement.reload().task().getBlocks(replacement.kind()),
+        replacement.offset() + range.firstRecord(),
+        range.recordCount());
+  }
+
+  private boolean needsReload(Block block) {
+    return !block.isAvailable() && !replacementsByBlock.containsKey(block);
   }
 
   /**
@@ -108,26 +146,23 @@ public final class InputReloader implements InputRecovery {
     if (unlistedWorkers.removeIf(WorkerState::isHealthy)) {
       abandonedTasks.clear();
     }
-    requestedTasks.removeIf(Task::isOutputAvailable);
+    requestedTasks.removeIf(
+        task ->
+            task.getStreams().values().stream().flatMap(List::stream).noneMatch(this::needsReload));
     if (requestedTasks.isEmpty()) {
       stopListing();
     } else {
       advanceListing();
     }
-    Iterator<Map.Entry<Task, Task>> entries = reloadsByTask.entrySet().iterator();
-    while (entries.hasNext()) {
-      Map.Entry<Task, Task> entry = entries.next();
-      Task task = entry.getKey();
-      Task reload = entry.getValue();
-      if (hasFailed(reload, task)) {
-        abandonedTasks.add(task);
-      } else if (!reload.isFinished()
-          ? !task.isOutputAvailable() && !hasLostHolders(reload)
-          : reload.isOutputAvailable()) {
-        continue;
+    for (Reload reload : List.copyOf(reloads)) {
+      if (reload.hasFailed()) {
+        abandonedTasks.add(reload.acceptedTask());
+        discardReload(reload);
+      } else if (reload.task().isFinished()
+          ? !reload.isUsable()
+          : !reload.isNeeded() || hasLostHolders(reload.task())) {
+        discardReload(reload);
       }
-      discardReload(reload);
-      entries.remove();
     }
   }
 
@@ -179,8 +214,9 @@ public final class InputReloader implements InputRecovery {
     SourceTask.Source readSource =
         SourceTask.Source.describeRanges(ranges, Long.MAX_VALUE, null, access);
     context.logEvent(task.getLabel() + " is reloaded because its output is unavailable");
-    Stage stage = new Stage("reloading", Stage.Output.RECOMPUTABLE);
-    Task reload =
+    Stage stage = Stage.createReload();
+    List<TaskWork.StreamRange> skippedRanges = new ArrayList<>();
+    Task reloadTask =
         new SourceTask(
             stage,
             readSource,
@@ -190,12 +226,36 @@ public final class InputReloader implements InputRecovery {
                     source.inspection(),
                     SourceSet.locateSplits(ranges, worker, null),
                     source.kind(),
-                    new SketchOptions(context.assignment.spec().seed(), false)),
+                    new SketchOptions(context.assignment.spec().seed(), false),
+                    skippedRanges),
             _ -> {});
-    reload.setBaseOffset(task.getBaseOffset());
-    stage.tasks.add(reload);
-    reloadsByTask.put(task, reload);
-    scheduler.submitRepetition(reload);
+    stage.tasks.add(reloadTask);
+    Reload reload = new Reload(task, reloadTask, new ArrayList<>());
+    task.getStreams()
+        .keySet()
+        .forEach(kind -> skippedRanges.addAll(assignLostBlocks(reload, kind)));
+    reloads.add(reload);
+    scheduler.submitRepetition(reloadTask);
+  }
+
+  /** Assigns the lost blocks of one stream to {@code reload}, and returns the others' ranges. */
+  private List<TaskWork.StreamRange> assignLostBlocks(Reload reload, OutputKind kind) {
+    List<TaskWork.StreamRange> skippedRanges = new ArrayList<>();
+    long acceptedOffset = 0;
+    long reloadOffset = 0;
+    for (Block block : reload.acceptedTask().getBlocks(kind)) {
+      long recordCount = block.getInfo().recordCount();
+      if (needsReload(block)) {
+        reload.lostBlocks().add(block);
+        replacementsByBlock.put(block, new Replacement(reload, kind, reloadOffset));
+        reloadOffset += recordCount;
+      } else {
+        skippedRanges.add(
+            new TaskWork.StreamRange(kind, acceptedOffset, acceptedOffset + recordCount));
+      }
+      acceptedOffset += recordCount;
+    }
+    return skippedRanges;
   }
 
   private void stopListing() {
@@ -206,17 +266,10 @@ public final class InputReloader implements InputRecovery {
     }
   }
 
-  private static boolean hasFailed(Task reload, Task task) {
-    return reload.getFailure() != null
-        || (reload.isFinished() && reload.getOutput().digest() != task.getOutput().digest());
-  }
-
-  private static boolean isUsable(Task reload, Task task) {
-    return reload.isFinished() && !hasFailed(reload, task) && reload.isOutputAvailable();
-  }
-
-  private void discardReload(Task reload) {
-    scheduler.withdrawTask(reload);
-    reload.stage.getBlocks(_ -> true).forEach(storage.blocks::retireBlock);
+  private void discardReload(Reload reload) {
+    reloads.remove(reload);
+    reload.lostBlocks().forEach(replacementsByBlock::remove);
+    scheduler.withdrawTask(reload.task());
+    reload.task().stage.getBlocks(_ -> true).forEach(storage.blocks::retireBlock);
   }
 }

@@ -115,7 +115,7 @@ public final class CapacityReclaimer {
    * its shuffle is retired.
    */
   private void reduceReplication() {
-    job.reloader.disableReloads();
+    job.reloader.discardUnneededReloads();
     boolean shuffleRetained =
         !job.commits.isEmpty()
             || job.scheduler.getActiveTasks().stream()

@@ -1,10 +1,13 @@
 package com.bilwater.winnow.server.driver.schedule;
 
+import com.bilwater.winnow.server.driver.output.BlockRange;
+import java.util.List;
+
 /** Replaces the output of accepted load tasks, which cannot simply be rerun. */
 public interface InputRecovery {
-  /** Starts a reload of {@code task}, unless one is running, has a usable output or has failed. */
+  /** Starts a reload of the lost blocks of {@code task}, unless one is running or has failed. */
   void requestReload(Task task);
 
-  /** Returns the task whose blocks readers of {@code task} should use. */
-  Task selectProducer(Task task);
+  /** Returns {@code ranges} with reloaded blocks instead of the unavailable ones that have some. */
+  List<BlockRange> replaceLostRanges(List<BlockRange> ranges);
 }

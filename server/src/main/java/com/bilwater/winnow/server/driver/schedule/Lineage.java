@@ -125,29 +125,14 @@ public final class Lineage {
         run.stage() < stages.size()
             ? stages.get(run.stage())
             : Objects.requireNonNull(runningStage);
-    return reloader.selectProducer(stage.tasks.get(run.task()));
+    return stage.tasks.get(run.task());
   }
 
   public List<BlockRange> getRanges(Run run) {
     Task producer = getProducer(run);
-    List<BlockRange> ranges = new ArrayList<>(1);
-    long start = run.offset() - producer.baseOffset;
-    long remainingCount = run.recordCount();
-    for (Block block : producer.getBlocks(run.kind())) {
-      if (remainingCount == 0) {
-        break;
-      }
-      long count = Math.min(remainingCount, block.getInfo().recordCount() - start);
-      if (count > 0) {
-        ranges.add(new BlockRange(block, start, count));
-        remainingCount -= count;
-      }
-      start = Math.max(0, start - block.getInfo().recordCount());
-    }
-    if (remainingCount > 0) {
-      throw new IllegalStateException(run + " extends past the end of its stream");
-    }
-    return ranges;
+    return reloader.replaceLostRanges(
+        BlockRange.sliceStream(
+            producer.getBlocks(run.kind()), run.offset() - producer.baseOffset, run.recordCount()));
   }
 
   public Set<Block> getBlocks(List<Run> runs) {

@@ -59,6 +59,13 @@ public final class Stage {
     durable = output == Output.DURABLE;
   }
 
+  /** Returns a stage that repeats part of the load, and so precedes every round. */
+  public static Stage createReload() {
+    Stage stage = new Stage("reloading", Output.RECOMPUTABLE);
+    stage.index = 0;
+    return stage;
+  }
+
   /**
    * Returns whether every task has an output.
    *

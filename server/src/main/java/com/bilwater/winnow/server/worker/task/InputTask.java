@@ -133,6 +133,7 @@ final class InputTask {
   }
 
   byte[] loadInput(TaskWork.LoadInput work, TaskOutputWriter output) {
+    output.setSkippedRanges(work.skippedRanges());
     InputStatisticsCollector statistics =
         new InputStatisticsCollector(work.inspection().schema(), work.sketch());
     LoadWriter writer =
