@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerTable;
 import com.bilwater.winnow.server.coordinator.health.FleetHealth;
+import com.bilwater.winnow.server.driver.cluster.ClusterView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +49,7 @@ final class FailureDetector {
   private static final long MIN_MISSED_HEARTBEATS = 8;
   private static final int MAX_FAILED_HOST_PROBES = 2;
   private static final int MAX_CONCURRENT_PROBES = 32;
-  private static final int MAX_REPORTED_SUSPECTS = 256;
+  private static final int MAX_REPORTED_SUSPECTS = ClusterView.MAX_SUSPECT_COUNT;
   private static final int MAX_IDLE_IDS = 32;
   private static final int MAX_CHANGES_PER_EVENT = 3;
 

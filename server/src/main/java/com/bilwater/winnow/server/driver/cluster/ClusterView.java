@@ -26,6 +26,9 @@ public record ClusterView(
     List<String> idleWorkerIds,
     int activeJobCount,
     DiskView disks) {
+  /** The leader truncates the suspects to this many. */
+  public static final int MAX_SUSPECT_COUNT = 256;
+
   /** Returns false if the leader knows that the two workers cannot reach each other. */
   public boolean isReachable(WorkerInfo worker, WorkerInfo other) {
     return BrokenPath.isReachable(brokenPaths, worker, other);

@@ -113,7 +113,10 @@ public final class WorkerTable {
    */
   private boolean isLate(ClusterView view, WorkerState worker) {
     int maxSuspectCount =
-        Math.max(MIN_CREDIBLE_SUSPECTS, ring.size() / WORKERS_PER_CREDIBLE_SUSPECT);
+        Math.clamp(
+            ring.size() / WORKERS_PER_CREDIBLE_SUSPECT,
+            MIN_CREDIBLE_SUSPECTS,
+            ClusterView.MAX_SUSPECT_COUNT - 1);
     return (view.suspectWorkerIds().size() <= maxSuspectCount
             && view.suspectWorkerIds().contains(worker.getInfo().id()))
         || !view.isReachable(context.environment.getHost(), worker.getInfo());

@@ -1,0 +1,70 @@
+package com.bilwater.winnow.server.driver.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.message.DiskView;
+import com.bilwater.winnow.protocol.message.JobAssignment;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A driver ignores a list of suspects that is so long that the leader has truncated it. */
+class MassSuspicionTest {
+  private static final int WORKER_COUNT = 2048;
+
+  @ParameterizedTest
+  @CsvSource({"255, 255", "256, 0"})
+  void ignoresATruncatedListOfSuspects(int suspectCount, int expectedLateCount) {
+    WorkerTable workers = new WorkerTable(createContext(createView(suspectCount)));
+
+    workers.refreshWorkers();
+
+    assertThat(workers.getRing())
+        .hasSize(WORKER_COUNT)
+        .filteredOn(worker -> worker.getHealth() == WorkerHealth.LATE)
+        .hasSize(expectedLateCount);
+  }
+
+  private static ClusterView createView(int suspectCount) {
+    List<String> ids = IntStream.range(0, WORKER_COUNT).mapToObj(index -> "w" + index).toList();
+    return new ClusterView(
+        ids.stream().collect(Collectors.toMap(id -> id, MassSuspicionTest::createInfo)),
+        Set.copyOf(ids.subList(0, suspectCount)),
+        Set.of(),
+        Set.of(),
+        List.of(),
+        1,
+        DiskView.EMPTY);
+  }
+
+  private static WorkerInfo createInfo(String id) {
+    return new WorkerInfo(id, 1, id + ":1", "", id, "", 1, 1, 1, WorkerInfo.State.UP);
+  }
+
+  private static DriverContext createContext(ClusterView view) {
+    DriverEnvironment environment =
+        (DriverEnvironment)
+            Proxy.newProxyInstance(
+                DriverEnvironment.class.getClassLoader(),
+                new Class<?>[] {DriverEnvironment.class},
+                (_, method, _) ->
+                    switch (method.getName()) {
+                      case "getClusterView" -> view;
+                      case "getHost" -> createInfo("w0");
+                      case "getTimeMillis" -> 0L;
+                      default -> throw new AssertionError("Unexpected call of " + method);
+                    });
+    JobAssignment assignment =
+        new JobAssignment(
+            new JobLease(1, 1), null, 1, 1, null, List.of(), JobCounters.ZERO, Map.of(), null);
+    return new DriverContext(assignment, environment, DriverSettings.DEFAULTS, () -> {});
+  }
+}
