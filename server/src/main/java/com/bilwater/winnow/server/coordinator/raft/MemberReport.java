@@ -32,7 +32,7 @@ record MemberReport(
       LogPosition entryFloor,
       List<Long> lossAcceptedProcessIds,
       LogIdentity identity,
-      @Nullable Omission omission) {
+      OmissionTracker.State omissions) {
     /**
      * Returns whether the member keeps its identity instead of adopting a leader's. Entry 0 holds
      * no command, and a leader appends commands only after a majority has adopted its identity.
@@ -41,14 +41,6 @@ record MemberReport(
       return lastEntry.index() > 0 || !lossAcceptedProcessIds.isEmpty();
     }
   }
-
-  /**
-   * A member that was missing when another took its floors from restarted peers, and has not
-   * rejoined.
-   *
-   * @param latestEntry the most recent entry of the members that were present
-   */
-  record Omission(int memberIndex, LogPosition latestEntry) {}
 
   boolean isIdentityFixed() {
     return gate.isIdentityFixed(lastEntry);

@@ -29,6 +29,9 @@ final class PeerChannel {
 
   byte[] callMember(int memberIndex, RaftEnvelope.Kind kind, byte[] payload, Duration timeout)
       throws IOException {
+    if (kind != RaftEnvelope.Kind.PROBE) {
+ gate.requireNotOmitted(memberIndex);
+}
     byte[] replyBytes =
         network.callMember(memberIndex, encodeEnvelope(kind, memberIndex, payload), timeout);
     RaftEnvelope reply = RecordCodec.decode(RaftEnvelope.class, replyBytes);
@@ -49,6 +52,9 @@ final class PeerChannel {
                   configuration.memberCount()));
     }
     incarnations.mergeIncarnations(request.incarnations());
+    if (request.kind() != RaftEnvelope.Kind.PROBE) {
+ gate.requireNotOmitted(request.senderIndex());
+}
     return encodeEnvelope(request.kind(), request.targetIndex(), handler.handlePayload(request));
   }
 
@@ -57,6 +63,7 @@ final class PeerChannel {
         RaftEnvelope.class,
         new RaftEnvelope(
             kind,
+ configuration.memberIndex(),
             targetIndex,
             configuration.memberCount(),
             incarnations.getRecentIncarnations(),

@@ -58,9 +58,9 @@ final class PeerMonitor implements AutoCloseable {
                         .start(() -> probeUntilClosed(index))));
   }
 
-  /** Returns the {@link #getReplies} of the peers that are not foreign. */
+  /** Returns the {@link #getReplies} of the peers that the gate admits. */
   List<MemberReport> getReports() {
-    return getReplies().stream().filter(report -> !gate.isForeign(report)).toList();
+    return getReplies().stream().filter(gate::isAdmitted).toList();
   }
 
   /** Returns the latest report of each peer that is reachable now. */
@@ -92,7 +92,7 @@ final class PeerMonitor implements AutoCloseable {
     return observations.values().stream()
         .filter(observation -> observation.round() >= round)
         .map(Observation::report)
-        .filter(report -> !gate.isForeign(report))
+        .filter(gate::isAdmitted)
         .filter(report -> report.gate().hasFloor() && report.term() <= term)
         .count();
   }

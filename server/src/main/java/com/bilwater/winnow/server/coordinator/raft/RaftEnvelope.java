@@ -12,6 +12,7 @@ import java.util.List;
  */
 record RaftEnvelope(
     Kind kind,
+    int senderIndex,
     int targetIndex,
     int memberCount,
     List<IncarnationTracker.Incarnation> incarnations,

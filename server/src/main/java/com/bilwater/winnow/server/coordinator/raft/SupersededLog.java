@@ -31,9 +31,10 @@ final class SupersededLog {
       return;
     }
     long logId = LogIdentity.readFile(directory).orElse(LogIdentity.LEGACY).id();
+    OmissionTracker.State state = OmissionTracker.readFile(directory);
     if (IntStream.range(0, configuration.memberCount())
         .filter(index -> index != configuration.memberIndex())
-        .anyMatch(index -> hasOmitted(channel, index, configuration.memberIndex(), logId))) {
+        .anyMatch(index -> hasOmitted(channel, index, configuration.memberIndex(), logId, state))) {
       Path archive =
           directory.resolveSibling(
               directory.getFileName() + ".superseded-" + System.currentTimeMillis());
@@ -47,14 +48,13 @@ final class SupersededLog {
   }
 
   private static boolean hasOmitted(
-      PeerChannel channel, int peerIndex, int memberIndex, long logId) {
+      PeerChannel channel, int peerIndex, int memberIndex, long logId, OmissionTracker.State state) {
     try {
       byte[] reply =
           channel.callMember(peerIndex, RaftEnvelope.Kind.PROBE, new byte[0], PROBE_TIMEOUT);
       MemberReport.GateStatus gate = RecordCodec.decode(MemberReport.class, reply).gate();
       return gate.identity().id() == logId
-          && gate.omission() != null
-          && gate.omission().memberIndex() == memberIndex;
+&& gate.omissions().isAwaiting(memberIndex, state);
     } catch (IOException | RuntimeException _) {
       // The VoteGate checks the peers that become reachable later.
       return false;

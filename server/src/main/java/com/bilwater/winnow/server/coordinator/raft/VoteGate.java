@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * operator accepts that loss.
  *
  * <p>Terms and entries are comparable only within one {@link LogIdentity}. A member with another
- * one is foreign, and counts as unreachable.
+ * one is foreign, and counts as unreachable. So does one that the {@link OmissionTracker} separates.
  */
 final class VoteGate {
   static final Duration MISSING_PEER_TIMEOUT = Duration.ofSeconds(10);
@@ -43,6 +43,7 @@ final class VoteGate {
   private static final Logger LOG = LoggerFactory.getLogger(VoteGate.class);
 
   private final RaftConfiguration configuration;
+  private final OmissionTracker omissions;
   private boolean hasFloor;
   private boolean caughtUp;
   private long termFloor;
@@ -50,15 +51,16 @@ final class VoteGate {
   private List<Long> lossAcceptedProcessIds = List.of();
   private LogIdentity identity = LogIdentity.LEGACY;
   private LogPosition lastEntry = LogPosition.EMPTY;
-  private MemberReport.@Nullable Omission omission;
 
   VoteGate(RaftConfiguration configuration) {
     this.configuration = configuration;
+    omissions = new OmissionTracker(configuration);
   }
 
   /** Reads or creates the identity of the log, which ends with {@code storedEntry}. */
   synchronized void loadIdentity(LogPosition storedEntry) throws IOException {
     lastEntry = storedEntry;
+    omissions.loadState();
     Optional<LogIdentity> stored = LogIdentity.readFile(configuration.directory());
     if (stored.isPresent()) {
       identity = stored.get();
@@ -97,36 +99,41 @@ final class VoteGate {
         && getStatus().isIdentityFixed(lastEntry);
   }
 
+  /** Returns whether the report of {@code peer} counts. */
+  synchronized boolean isAdmitted(MemberReport peer) {
+    return !isForeign(peer) && !omissions.isSeparated(peer.memberIndex(), peer.gate().omissions());
+  }
+
+  /** Throws if a peer must acknowledge its omission before it exchanges votes or entries. */
+  synchronized void requireNotOmitted(int peerIndex) throws IOException {
+    if (omissions.getState().isAwaiting(peerIndex, OmissionTracker.State.EMPTY)) {
+      throw new IOException("Coordinator %d has not rejoined after a restart without it".formatted(peerIndex));
+    }
+  }
+
   /** Updates the floors from {@code replies}, those of all reachable peers, foreign or not. */
   synchronized void updateFloors(MemberReport local, List<MemberReport> replies, Duration uptime) {
     lastEntry = local.lastEntry();
     for (MemberReport peer : replies) {
-      if (omission != null
-          && omission.memberIndex() == peer.memberIndex()
-          && peer.gate().hasFloor()) {
-        omission = null;
-      }
       // A process that started later is not covered, so the next loss stops the cluster again.
       if (peer.gate().identity().recoveryCount() > identity.recoveryCount()
           && peer.gate().lossAcceptedProcessIds().contains(local.processId())) {
         recordAcceptance(peer.gate().identity(), peer.gate().lossAcceptedProcessIds());
       }
     }
+    omissions.observePeers(local, replies.stream().filter(peer -> !isForeign(peer)).toList());
     if (caughtUp || (identity.restoring() && !acceptBackup(local, replies))) {
       return;
     }
     requireNoForeignMajority(replies);
-    List<MemberReport> peers = replies.stream().filter(peer -> !isForeign(peer)).toList();
-    if (!hasFloor) {
-      requireNoOmittedEntries(local, peers);
-    }
+    List<MemberReport> peers = replies.stream().filter(this::isAdmitted).toList();
     if (isSufficient(local, peers, uptime)) {
       LogPosition latestEntry = getLatestEntry(peers);
       if (!hasFloor) {
         termFloor = peers.stream().mapToLong(MemberReport::term).max().orElse(0);
         entryFloor = latestEntry;
+        omissions.recordOmission(local, peers);
         hasFloor = true;
-        omission = findOmission(local, peers);
       }
       // Every sufficient set gives a valid floor, so the lowest is kept. An earlier one may name an
       // entry that was never flushed, and later ones would recede while the leader appends.
@@ -140,39 +147,6 @@ final class VoteGate {
           configuration.memberIndex(),
           termFloor,
           local.lastEntry());
-    }
-  }
-
-  private MemberReport.@Nullable Omission findOmission(
-      MemberReport local, List<MemberReport> peers) {
-    if (peers.stream().filter(peer -> peer.gate().caughtUp()).count()
-        >= configuration.getMajorityCount()) {
-      // Inherited, so that a rolling restart does not forget it.
-      return peers.stream()
-          .map(peer -> peer.gate().omission())
-          .filter(Objects::nonNull)
-          .findFirst()
-          .orElse(null);
-    }
-    List<MemberReport> members = Stream.concat(Stream.of(local), peers.stream()).toList();
-    return IntStream.range(0, configuration.memberCount())
-        .filter(index -> members.stream().noneMatch(member -> member.memberIndex() == index))
-        .mapToObj(index -> new MemberReport.Omission(index, getLatestEntry(members)))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Stops a running member that must become a {@link SupersededLog}. */
-  private static void requireNoOmittedEntries(MemberReport local, List<MemberReport> peers) {
-    for (MemberReport peer : peers) {
-      MemberReport.Omission omitted = peer.gate().omission();
-      if (omitted != null
-          && omitted.memberIndex() == local.memberIndex()
-          && local.lastEntry().compareTo(omitted.latestEntry()) > 0) {
-        throw new IllegalStateException(
-            "The other coordinators restarted without the entries of this one after %s; restart it"
-                .formatted(omitted.latestEntry()));
-      }
     }
   }
 
@@ -222,7 +196,7 @@ final class VoteGate {
         .toList();
   }
 
-  private static LogPosition getLatestEntry(List<MemberReport> reports) {
+  static LogPosition getLatestEntry(List<MemberReport> reports) {
     return reports.stream()
         .map(MemberReport::lastEntry)
         .max(Comparator.naturalOrder())
@@ -289,7 +263,7 @@ final class VoteGate {
 
   synchronized MemberReport.GateStatus getStatus() {
     return new MemberReport.GateStatus(
-        hasFloor, caughtUp, entryFloor, lossAcceptedProcessIds, identity, omission);
+        hasFloor, caughtUp, entryFloor, lossAcceptedProcessIds, identity, omissions.getState());
   }
 
   synchronized long getTermFloor() {

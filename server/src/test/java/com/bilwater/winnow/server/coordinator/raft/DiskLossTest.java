@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,8 +90,17 @@ class DiskLossTest {
     }
   }
 
-  @Test
-  void preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries() throws Exception {
+  /** How a member that the others omitted meets them again. */
+  enum Reunion {
+    AFTER_ITS_RESTART,
+    AFTER_A_PARTITION,
+    AFTER_A_RESTART_OF_ALL
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries(Reunion reunion)
+      throws Exception {
     try (var cluster = new RaftCluster(directory, 5, 1_000)) {
       cluster.commitValues(0, 20);
       cluster.waitForValueCount(20);
@@ -98,12 +109,26 @@ class DiskLossTest {
       cluster.stopMembers(3, 4);
       cluster.commitValues(20, 25);
       cluster.waitForValueCount(25);
-      cluster.stopMembers(0, 1, 2);
+      cluster.stopMembers(0, 1);
+      if (reunion == Reunion.AFTER_A_PARTITION) {
+        cluster.isolateMember(2);
+      } else {
+        cluster.stopMembers(2);
+      }
       cluster.replaceDisk(0);
       cluster.replaceDisk(1);
       cluster.startMembers(0, 1, 3, 4);
       cluster.waitForLeader();
 
+      if (reunion == Reunion.AFTER_A_RESTART_OF_ALL) {
+        cluster.stopMembers(0, 1, 3, 4);
+        cluster.startMembers(2, 0, 1, 3, 4);
+      }
+      if (reunion != Reunion.AFTER_ITS_RESTART) {
+        cluster.healNetwork();
+        assertThat(cluster.takeFailure()).hasMessageContaining("restarted without the entries");
+        cluster.stopMembers(2);
+      }
       cluster.startMembers(2);
 
       RaftCluster.waitUntil(
@@ -122,6 +147,34 @@ class DiskLossTest {
       cluster.startMembers(0, 1, 2, 3, 4);
       RaftCluster.waitUntil("the loss is accepted", () -> cluster.getLog(0).acceptLoss());
       cluster.waitForValueCount(25);
+    }
+  }
+
+  @Test
+  void readmitsARunningMemberWithoutOmittedEntriesAndKeepsItsLogAfterwards() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.isolateMember(4);
+      cluster.commitValues(20, 21);
+      cluster.stopMembers(0, 1, 2, 3);
+      cluster.startMembers(0, 1, 2, 3);
+      RaftCluster.waitUntil(
+          "member 0 has omitted member 4",
+          () -> cluster.getReport(0).gate().omissions().pending() != null);
+      cluster.commitValues(21, 22);
+      // Member 0 misses the acknowledgement, so it returns with the omission still pending.
+      cluster.stopMembers(0);
+
+      cluster.healNetwork();
+      cluster.waitForValueCount(22);
+      cluster.startMembers(0);
+      cluster.stopMembers(4);
+      cluster.startMembers(4);
+
+      cluster.commitValues(22, 23);
+      cluster.waitForValueCount(23);
+      assertThat(directory).isDirectoryNotContaining("glob:**.superseded-*");
     }
   }
 

@@ -241,6 +241,12 @@ final class RaftCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until a member has stopped itself, and returns the cause. */
+  Throwable takeFailure() throws InterruptedException {
+    waitUntil("a member fails", () -> !failures.isEmpty());
+    return failures.removeFirst();
+  }
+
   int getValueCount(int index) {
     return states.get(index).values.size();
   }

@@ -62,7 +62,7 @@ final class ScriptedMember implements AutoCloseable {
           RaftEnvelope request = RecordCodec.decode(RaftEnvelope.class, message);
           var gate =
               new MemberReport.GateStatus(
-                  true, true, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, null);
+                  true, true, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, OmissionTracker.State.EMPTY);
           var report =
               new MemberReport(
                   target, 1, 0, LogPosition.EMPTY, gate, false, false, peersHaveLeader);
@@ -203,7 +203,7 @@ final class ScriptedMember implements AutoCloseable {
     var incarnations = List.of(new IncarnationTracker.Incarnation(1, 1));
     return RecordCodec.encode(
         RaftEnvelope.class,
-        new RaftEnvelope(kind, 0, 3, incarnations, LogIdentity.LEGACY, payload));
+        new RaftEnvelope(kind, 1, 0, 3, incarnations, LogIdentity.LEGACY, payload));
   }
 
   @Override

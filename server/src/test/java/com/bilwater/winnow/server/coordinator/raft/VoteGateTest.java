@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.BeforeEach;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,12 +18,17 @@ class VoteGateTest {
   private static final LogPosition OLD_ENTRY = new LogPosition(1, 100);
   private static final LogPosition NEW_ENTRY = new LogPosition(3, 200);
 
-  private final VoteGate gate = new VoteGate(new RaftConfiguration(0, 5, Path.of("unused"), 1));
+  private VoteGate gate;
+
+  @BeforeEach
+  void createGate(@TempDir Path directory) {
+    gate = new VoteGate(new RaftConfiguration(0, 5, directory, 1));
+  }
 
   private static MemberReport createReport(int index, LogPosition entry, boolean caughtUp) {
     var status =
         new MemberReport.GateStatus(
-            caughtUp, caughtUp, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, null);
+            caughtUp, caughtUp, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, OmissionTracker.State.EMPTY);
     return new MemberReport(index, index, entry.term(), entry, status, false, false, false);
   }
 
