@@ -89,7 +89,8 @@ final class SimulatedFleet implements AutoCloseable {
                   0,
                   "/var/lib/winnow",
                   0,
-                  joinedCatalogId),
+                  joinedCatalogId,
+                  0),
           this);
     }
 
@@ -221,7 +222,8 @@ final class SimulatedFleet implements AutoCloseable {
   }
 
   private Message handleRequest(Message request) {
-    if (request instanceof DriverMessage.StartDriver(JobAssignment assignment, long incarnation)) {
+    if (request
+        instanceof DriverMessage.StartDriver(JobAssignment assignment, long incarnation, long _)) {
       Worker worker = workers.get((int) incarnation);
       if (worker.leases.add(assignment.lease())) {
         workers.forEach(holder -> holder.activeJobIds.add(assignment.lease().jobId()));

@@ -8,7 +8,8 @@ import java.util.Set;
 /** Requests to the worker that hosts a job's driver, and their replies. */
 public sealed interface DriverMessage extends Message {
   /** From the coordinator, as soon as the lease is logged. A lease starts at most one driver. */
-  record StartDriver(JobAssignment assignment, long workerIncarnation) implements DriverMessage {}
+  record StartDriver(JobAssignment assignment, long workerIncarnation, long catalogId)
+      implements DriverMessage {}
 
   /** A request that the host passes to the driver, or rejects if it runs none with this lease. */
   sealed interface Request extends DriverMessage {

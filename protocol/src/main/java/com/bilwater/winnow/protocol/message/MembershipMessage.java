@@ -12,6 +12,12 @@ public sealed interface MembershipMessage extends Message {
   /** Asks a coordinator whether it leads. The reply is {@link Message.Ack} or {@link NotLeader}. */
   record FindLeader() implements MembershipMessage {}
 
+  /** Asks the leader which credentials it accepts. */
+  record GetCredentialsId() implements MembershipMessage {}
+
+  /** The reply to {@link GetCredentialsId}: a public fingerprint. */
+  record CredentialsId(String id) implements MembershipMessage {}
+
   /** Asks a follower to forward an encoded request to the leader, and to return its reply. */
   record Relay(byte[] request) implements MembershipMessage {}
 
@@ -20,6 +26,7 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param highestJobId the highest id of a job with blocks on the worker, or 0
    * @param catalogId the catalog that issued the ids of those jobs
+   * @param catalogVersion the highest {@link HeartbeatReply#catalogVersion} from that catalog
    */
   record RegisterWorker(
       WorkerInfo worker,
@@ -28,7 +35,8 @@ public sealed interface MembershipMessage extends Message {
       long pid,
       String dataDirectory,
       long highestJobId,
-      long catalogId)
+      long catalogId,
+      long catalogVersion)
       implements MembershipMessage {}
 
   /**
@@ -98,6 +106,7 @@ public sealed interface MembershipMessage extends Message {
    *     {@code collectedEpoch}, and that no repair is using
    * @param intervalMillis the delay before the next heartbeat: about 100 in a small cluster
    * @param generationId changes whenever the catalog may have been replaced or rolled back
+   * @param catalogVersion identifies the latest committed change of a job or setting
    */
   record HeartbeatReply(
       @Nullable ViewUpdate view,
@@ -109,7 +118,8 @@ public sealed interface MembershipMessage extends Message {
       List<RetiredJob> retiredJobs,
       int intervalMillis,
       ProbePlan probePlan,
-      long generationId)
+      long generationId,
+      long catalogVersion)
       implements MembershipMessage {}
 
   /**

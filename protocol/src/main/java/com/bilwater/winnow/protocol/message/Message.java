@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 public sealed interface Message
     permits Message.Ack,
         Message.Failure,
+        Message.ForCatalog,
         Message.ForProcess,
         Message.Forward,
         Message.Probe,
@@ -46,6 +47,21 @@ public sealed interface Message
   record ForProcess(long incarnation, byte[] request) implements Message {
     public static ForProcess wrapRequest(WorkerInfo worker, Message request) {
       return new ForProcess(worker.incarnation(), encodeMessage(request));
+    }
+  }
+
+  /**
+   * Carries an encoded {@code request} whose job ids are those of one catalog. A node of another
+   * catalog does not carry it out, because the same ids name other jobs there.
+   */
+  record ForCatalog(long catalogId, byte[] request) implements Message {
+    public static ForCatalog wrapRequest(long catalogId, Message request) {
+      return new ForCatalog(catalogId, encodeMessage(request));
+    }
+
+    /** Returns the request that {@code message} carries, or {@code message} if it carries none. */
+    public static Message unwrapRequest(Message message) {
+      return message instanceof ForCatalog bound ? decodeMessage(bound.request()) : message;
     }
   }
 

@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a node needs to join a cluster: the node secret, the client token and, for TLS, the
@@ -23,9 +25,12 @@ import org.jspecify.annotations.Nullable;
  * only the files that {@link ClientCredentials} reads.
  */
 public final class ClusterCredentials {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterCredentials.class);
+
   private final @Nullable Path directory;
   private final String clusterId;
   private volatile Generations generations;
+  private volatile String filesId;
   private volatile boolean filesValid = true;
   private @Nullable NodeKeyManager keyManager;
   private @Nullable SSLContext sslContext;
@@ -48,6 +53,7 @@ public final class ClusterCredentials {
     this.directory = directory;
     this.clusterId = clusterId;
     generations = Generations.create(sets);
+    filesId = generations.id();
   }
 
   /** Generates secrets that exist only in this process and cannot be used with TLS. */
@@ -113,6 +119,45 @@ public final class ClusterCredentials {
 
   /** Replaces the credentials, or throws and keeps them if {@code sets} cannot serve this node. */
   synchronized void replaceSets(List<CredentialSet> sets) throws GeneralSecurityException {
+    applySets(sets);
+    filesId = generations.id();
+  }
+
+  /** Returns whether this node accepts two generations. */
+  public boolean isRotating() {
+    return generations.sets().size() > 1;
+  }
+
+  /**
+   * Stops accepting the older of two generations if a coordinator has promoted the newer one. This
+   * covers a node whose files missed the last step of a rotation.
+   *
+   * @param coordinatorId the {@link #getAcceptedId} or {@link #getCredentialsId} of a coordinator
+   */
+  public synchronized void followPromotion(String coordinatorId) {
+    CredentialSet next = generations.sets().getLast();
+    if (!isRotating() || !coordinatorId.startsWith(next.computeId())) {
+      return;
+    }
+    try {
+      applySets(List.of(next));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Invalid certificate in " + directory + "/next: " + e, e);
+    }
+    LOG.warn(
+        "The coordinators have promoted the credentials {}, so only those are accepted; update {}",
+        generations.id(),
+        directory);
+  }
+
+  /**
+   * Returns a fingerprint of the accepted generations, in the form of {@link #getCredentialsId}.
+   */
+  public String getAcceptedId() {
+    return generations.id();
+  }
+
+  private void applySets(List<CredentialSet> sets) throws GeneralSecurityException {
     Generations replacement = Generations.create(sets);
     if (keyManager != null) {
       if (replacement.tlsKeys().isEmpty()) {
@@ -148,11 +193,11 @@ public final class ClusterCredentials {
   }
 
   /**
-   * Returns a public fingerprint of the credentials; {@code CURRENT+NEXT} during a rotation. It
+   * Returns a public fingerprint of the loaded files; {@code CURRENT+NEXT} during a rotation. It
    * ends with {@code +invalid} while this node could not restart from its files.
    */
   public String getCredentialsId() {
-    return generations.id() + (filesValid ? "" : "+invalid");
+    return filesId + (filesValid ? "" : "+invalid");
   }
 
   /** Returns the bearer token of the HTTP API. */

@@ -4,7 +4,6 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.memory.ProcessMemory;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.ManifestEntryParser;
-import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -224,7 +223,7 @@ public final class CoordinatorNode implements AutoCloseable {
         : describeNode();
   }
 
-  private Message handleWorkerRequest(Message request) throws InterruptedException {
+  private Message handleWorkerRequest(Message request) {
     if (request instanceof Message.Forward forward) {
       return relay.forwardToWorker(forward);
     }
@@ -238,14 +237,15 @@ public final class CoordinatorNode implements AutoCloseable {
         : reply;
   }
 
-  private Message handleLocally(Message request) throws InterruptedException {
+  private Message handleLocally(Message request) {
     if (request instanceof MembershipMessage.FindLeader) {
       return service.isLeading() ? new Message.Ack() : createRedirect();
     }
+    if (request instanceof MembershipMessage.GetCredentialsId && service.isLeading()) {
+      return new MembershipMessage.CredentialsId(configuration.credentials().getAcceptedId());
+    }
     try {
-      if (request instanceof CatalogMessage.GetResult
-          ? log.confirmLeadership()
-          : service.isLeading()) {
+      if (service.isLeading()) {
         return service.handleWorkerRequest(request);
       }
     } catch (WinnowException exception) {
@@ -278,6 +278,7 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private void observePeer(PeerMessage.NodeDescription peer, int peerIndex) {
+    configuration.credentials().followPromotion(peer.credentialsId());
     checkCoordinatorCount(peer);
     announcer.recordProblem(peerIndex, peer.diskProblem());
     announcer.recordProblem(configuration.memberIndex(), log.findDiskProblem().orElse(null));

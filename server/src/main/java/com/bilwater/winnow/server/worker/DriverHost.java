@@ -88,7 +88,8 @@ final class DriverHost implements AutoCloseable {
     }
     fences.checkLease(lease);
     if (fences.claimDriverEpoch(lease)) {
-      HostedDriver driver = new HostedDriver(request.assignment().withoutUpload());
+      HostedDriver driver =
+          new HostedDriver(request.assignment().withoutUpload(), request.catalogId());
       drivers.put(lease, driver);
       membership.runWithFreshView(
           () -> driver.postEvent(() -> driver.createDriver(request.assignment())));
@@ -154,12 +155,14 @@ final class DriverHost implements AutoCloseable {
   /** One driver's environment. Apart from {@code progress}, only the event loop uses its state. */
   private final class HostedDriver implements DriverEnvironment {
     private final JobAssignment assignment;
+    private final long catalogId;
     private final Map<Object, Future<?>> timers = new HashMap<>();
     private volatile DriverProgress progress;
     private @Nullable JobDriver driver;
     private boolean stopped;
 
-    HostedDriver(JobAssignment assignment) {
+    HostedDriver(JobAssignment assignment, long catalogId) {
+      this.catalogId = catalogId;
       this.assignment = assignment;
       progress =
           new DriverProgress(
@@ -223,7 +226,8 @@ final class DriverHost implements AutoCloseable {
     public void callCoordinator(Message request, Consumer<Message> onReply) {
       Thread.startVirtualThread(
           () -> {
-            Message reply = coordinators.callLeader(request);
+            Message reply =
+                coordinators.callLeader(Message.ForCatalog.wrapRequest(catalogId, request));
             postEvent(() -> onReply.accept(reply));
           });
     }

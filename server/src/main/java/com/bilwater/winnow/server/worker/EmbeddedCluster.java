@@ -84,7 +84,9 @@ public final class EmbeddedCluster implements AutoCloseable {
     try {
       RpcServer<Message> server =
           cluster.resources.add(RpcServer.bind(HOST + ":0", Message.class, credentials, options));
-      server.start((request, _) -> Reply.of(cluster.handleRequest(request)));
+      server.start(
+          (request, _) ->
+              Reply.of(cluster.handleRequest(Message.ForCatalog.unwrapRequest(request))));
       for (int index = 0; index < WORKER_COUNT; index++) {
         String id = "embedded-" + index;
         WorkerConfiguration configuration =
@@ -141,7 +143,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     JobAssignment assignment =
         new JobAssignment(
             lease, spec, algorithmVersion, 1, upload, List.of(), JobCounters.ZERO, Map.of(), null);
-    Message request = new DriverMessage.StartDriver(assignment, host.incarnation());
+    Message request = new DriverMessage.StartDriver(assignment, host.incarnation(), 0);
     CoordinatorClient.requireReply(
         client.call(host.address(), request, TIMEOUT), Message.Ack.class);
     return result;
@@ -192,6 +194,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             List.of(),
             HEARTBEAT_INTERVAL_MILLIS,
             ProbePlan.WITHOUT_PEERS,
+            0,
             0);
       }
       case CatalogMessage.GetResult(long jobId) -> {

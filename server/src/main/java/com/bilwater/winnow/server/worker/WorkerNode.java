@@ -34,7 +34,7 @@ import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
-import com.bilwater.winnow.server.worker.membership.CatalogIdFile;
+import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
@@ -78,7 +78,7 @@ public final class WorkerNode implements AutoCloseable {
   private final PartLister partLister;
   private final MarkerChecker markerChecker;
   private final WorkerReporter reporter;
-  private final CatalogIdFile catalogIdFile;
+  private final CatalogPositionFile catalogPosition;
 
   private WorkerNode(
       WorkerConfiguration configuration,
@@ -92,7 +92,7 @@ public final class WorkerNode implements AutoCloseable {
     ClusterCredentials credentials = ClusterCredentials.load(configuration.credentialsDirectory());
     Path directory = configuration.dataDirectory();
     resources.add(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
-    catalogIdFile = new CatalogIdFile(directory);
+    catalogPosition = resources.add(new CatalogPositionFile(directory));
 
     TransportOptions options =
         TransportOptions.createDefault(configuration.tlsEnabled()).scaleToHeap(budget.heapBytes());
@@ -100,7 +100,10 @@ public final class WorkerNode implements AutoCloseable {
     String httpAddress =
         Addresses.formatAddress(configuration.bindHost(), configuration.httpPort());
     RpcClient<Message> transport =
-        resources.add(RpcClient.create(Message.class, credentials, options));
+        resources.add(
+            new CatalogBoundClient(
+                RpcClient.create(Message.class, credentials, options),
+                catalogPosition::getCatalogId));
     server = resources.add(RpcServer.bind(nodeAddress, Message.class, credentials, options));
     endpoint = resources.add(HttpEndpoint.bind(httpAddress, credentials, options.tlsEnabled()));
     resources.add(credentials.watchFiles());
@@ -170,8 +173,13 @@ public final class WorkerNode implements AutoCloseable {
     JobCollector collector = resources.add(new JobCollector(fences, storage));
     reporter =
         new WorkerReporter(
-            workerInfo, storage, tasks, drivers, collector, health, credentials, catalogIdFile);
+            workerInfo, storage, tasks, drivers, collector, health, credentials, catalogPosition);
 
+    addTransferRoutes(client, coordinators, coreCount);
+  }
+
+  private void addTransferRoutes(
+      RpcClient<Message> client, CoordinatorClient coordinators, int coreCount) {
     endpoint.addRoute(
         "PUT",
         UploadHandler.PATH,
@@ -179,7 +187,14 @@ public final class WorkerNode implements AutoCloseable {
     endpoint.addRoute(
         "GET",
         DownloadHandler.PATH,
-        guardAgainstRejection(new DownloadHandler(coordinators, membership, storage, coreCount)));
+        guardAgainstRejection(
+            new DownloadHandler(
+                request ->
+                    coordinators.callLeader(
+                        Message.ForCatalog.wrapRequest(catalogPosition.getCatalogId(), request)),
+                membership,
+                storage,
+                coreCount)));
   }
 
   /** Starts a worker. It registers in the background, and keeps trying until a leader answers. */
@@ -269,7 +284,8 @@ public final class WorkerNode implements AutoCloseable {
                 ProcessHandle.current().pid(),
                 configuration.dataDirectory().toAbsolutePath().toString(),
                 storage.getJobIds().stream().max(Long::compare).orElse(0L),
-                catalogIdFile.getCatalogId()),
+                catalogPosition.getCatalogId(),
+                catalogPosition.getVersion()),
         reporter);
   }
 
@@ -308,6 +324,8 @@ public final class WorkerNode implements AutoCloseable {
   private Reply<Message> handleRequest(Message request, BodyReader body) throws Exception {
     try {
       return switch (request) {
+        case Message.ForCatalog(long catalogId, byte[] encodedRequest) ->
+            handleCatalogRequest(catalogId, Message.decodeMessage(encodedRequest), body);
         case Message.ForProcess(long incarnation, byte[] encodedRequest) ->
             incarnation == workerInfo.incarnation()
                 ? handleRequest(Message.decodeMessage(encodedRequest), body)
@@ -338,7 +356,11 @@ public final class WorkerNode implements AutoCloseable {
             Reply.of(dispatch.handleRequest(request, inner -> startRequest(inner, body)));
         case Message.Forward forward -> health.forwardRequest(forward, body);
         case Message.Probe probe -> HealthAgent.answerProbe(probe);
-        case DriverMessage.StartDriver start -> Reply.of(drivers.startDriver(start));
+        case DriverMessage.StartDriver start ->
+            Reply.of(
+                start.catalogId() == catalogPosition.getCatalogId()
+                    ? drivers.startDriver(start)
+                    : new Message.Unreachable(false));
         default ->
             throw new WinnowException(
                 ErrorCode.INVALID_PARAMETER,
@@ -348,6 +370,20 @@ public final class WorkerNode implements AutoCloseable {
     } catch (WinnowException e) {
       return Reply.of(new Message.Failure(e.getReason()));
     }
+  }
+
+  /** Fails a request of another catalog in a way that no caller takes for an answer about a job. */
+  private Reply<Message> handleCatalogRequest(long catalogId, Message request, BodyReader body)
+      throws Exception {
+    if (catalogId == catalogPosition.getCatalogId()) {
+      return handleRequest(request, body);
+    }
+    if (request instanceof Message.ForProcess) {
+      return Reply.of(new Message.Unreachable(false));
+    }
+    throw new IOException(
+        "Worker %s has catalog %x, but the request is for catalog %x"
+            .formatted(workerInfo.id(), catalogPosition.getCatalogId(), catalogId));
   }
 
   private record WorkerStorageEnvironment(

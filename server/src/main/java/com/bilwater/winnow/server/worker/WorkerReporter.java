@@ -3,12 +3,14 @@ package com.bilwater.winnow.server.worker;
 import com.bilwater.winnow.core.memory.ProcessMemory;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.bilwater.winnow.server.http.MetricsPage;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.health.HealthAgent;
-import com.bilwater.winnow.server.worker.membership.CatalogIdFile;
+import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
+import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.task.TaskLoad;
 import com.bilwater.winnow.server.worker.task.TaskService;
@@ -24,7 +26,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   private final JobCollector collector;
   private final HealthAgent health;
   private final ClusterCredentials credentials;
-  private final CatalogIdFile catalogIdFile;
+  private final CatalogPositionFile catalogPosition;
 
   WorkerReporter(
       WorkerInfo worker,
@@ -34,8 +36,8 @@ final class WorkerReporter implements MembershipAgent.Participant {
       JobCollector collector,
       HealthAgent health,
       ClusterCredentials credentials,
-      CatalogIdFile catalogIdFile) {
-    this.catalogIdFile = catalogIdFile;
+      CatalogPositionFile catalogPosition) {
+    this.catalogPosition = catalogPosition;
     this.credentials = credentials;
     this.health = health;
     this.worker = worker;
@@ -72,6 +74,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   @Override
   public void applyReply(
       MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply) {
+    catalogPosition.advanceVersion(reply.catalogVersion());
     health.applyReply(reply);
     storage.clearDamagedJobIds(heartbeat.damagedJobIds());
     for (JobLease lease : reply.revokedLeases()) {
@@ -80,10 +83,24 @@ final class WorkerReporter implements MembershipAgent.Participant {
     reply.retiredJobs().forEach(collector::scheduleCollection);
   }
 
+  /** A worker that was down may have missed the revocation of its older credentials. */
+  @Override
+  public boolean prepareRegistration(CoordinatorClient coordinators) {
+    if (!credentials.isRotating()) {
+      return true;
+    }
+    Message reply = coordinators.callLeader(new MembershipMessage.GetCredentialsId());
+    if (reply instanceof MembershipMessage.CredentialsId(String id)) {
+      credentials.followPromotion(id);
+      return true;
+    }
+    return false;
+  }
+
   @Override
   public void joinCatalog(long catalogId) throws IOException, InterruptedException {
     collector.discardJobs();
-    catalogIdFile.writeCatalogId(catalogId);
+    catalogPosition.writeCatalogId(catalogId);
   }
 
   MetricsPage createMetricsPage(long memoryBudgetBytes, int connectionCount) {

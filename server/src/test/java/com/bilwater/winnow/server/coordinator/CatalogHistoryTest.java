@@ -3,17 +3,31 @@ package com.bilwater.winnow.server.coordinator;
 import static com.bilwater.winnow.server.coordinator.CatalogRecoveryTest.getJob;
 import static com.bilwater.winnow.server.coordinator.CatalogRecoveryTest.submitJob;
 import static com.bilwater.winnow.server.coordinator.CoordinatorCluster.SETTINGS;
+import static com.bilwater.winnow.server.coordinator.CoordinatorCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportOptions;
+import com.bilwater.winnow.server.coordinator.leader.Leader;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
+import com.bilwater.winnow.server.worker.WorkerNode;
+import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -130,6 +144,110 @@ class CatalogHistoryTest {
     }
   }
 
+  @ParameterizedTest(name = "lossAccepted={0}")
+  @CsvSource({"false", "true"})
+  void stopsForARollbackThatLostNoSubmission(boolean lossAccepted) throws Exception {
+    Path currentDisk = directory.resolve("current");
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      long jobId = submitJob(cluster);
+      cluster.stopNodes();
+      cluster.saveDisk(0);
+      cluster.startNode(0, SETTINGS, null);
+      cluster.callApi("POST", "/v1/jobs/" + jobId + "/cancel", "", 200);
+      try (var _ = startWorker(cluster)) {
+        waitUntil(() -> readStoredVersion() > 0);
+      }
+      cluster.stopNodes();
+      Files.move(cluster.getDataDirectory(0), currentDisk);
+      cluster.startWithSavedDisk(0);
+
+      try (var worker = startWorker(cluster)) {
+        cluster.waitForResponse(0, "GET", "/v1/cluster/check", "has seen change");
+        assertThat(worker.isReady()).isFalse();
+        assertThat(getJob(cluster, jobId).state()).isEqualTo(JobState.LOADING);
+        cluster.callApi("POST", "/v1/jobs/" + jobId + "/cancel", "", 503);
+        if (lossAccepted) {
+          recoverCluster(cluster);
+        }
+      }
+
+      if (!lossAccepted) {
+        cluster.stopNodes();
+        FileUtils.deleteFully(cluster.getDataDirectory(0));
+        Files.move(currentDisk, cluster.getDataDirectory(0));
+        cluster.startNode(0, SETTINGS, null);
+      }
+      try (var worker = startWorker(cluster)) {
+        waitUntil(worker::isReady);
+      }
+      assertThat(getJob(cluster, jobId).reason().code())
+          .isEqualTo(lossAccepted ? ErrorCode.CATALOG_RECOVERED : ErrorCode.CANCELLED);
+    }
+  }
+
+  @Test
+  void assignsNoDriverWhileAWorkerShowsARollback() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      long jobId = submitJob(cluster);
+      String eventsPath = "/v1/jobs/" + jobId + "/events";
+      String events = cluster.callApi("GET", eventsPath, "", 200).body();
+      var rejected = createRegistration(cluster, jobId + 1);
+      var admitted = CoordinatorFixtures.createRegistration("b", 1, cluster.workerAddress);
+
+      for (int count = 0; count < 10; count++) {
+        assertThat(cluster.callNodePort(0, rejected)).isInstanceOf(Message.Failure.class);
+        cluster.sendAcknowledged(admitted);
+        cluster.callNodePort(
+            0, CoordinatorFixtures.createHeartbeat(admitted.worker(), null, List.of()));
+        Thread.sleep(Leader.CHECK_INTERVAL_MILLIS);
+      }
+
+      assertThat(cluster.callApi("GET", eventsPath, "", 200).body()).isEqualTo(events);
+      assertThat(cluster.callNodePort(0, createFailure(jobId)))
+          .isInstanceOf(MembershipMessage.NotLeader.class);
+    }
+  }
+
+  @Test
+  void rejectsACommitOfAnotherCatalogWithTheSameLease() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      cluster.sendAcknowledged(createRegistration(cluster, 0));
+      long jobId = submitJob(cluster);
+      long catalogId = getCatalogId(cluster);
+      Message commit = createFailure(jobId);
+
+      assertThat(cluster.callNodePort(0, Message.ForCatalog.wrapRequest(catalogId + 1, commit)))
+          .hasFieldOrPropertyWithValue("reason.code", ErrorCode.STALE_EPOCH);
+
+      assertThat(getJob(cluster, jobId).state()).isEqualTo(JobState.LOADING);
+      cluster.sendAcknowledged(Message.ForCatalog.wrapRequest(catalogId, commit));
+      assertThat(getJob(cluster, jobId).state()).isEqualTo(JobState.REFUSED);
+    }
+  }
+
+  @Test
+  void aWorkerCarriesOutNoRequestOfAnotherCatalog() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false);
+        var worker = startWorker(cluster);
+        var client =
+            RpcClient.create(
+                Message.class, cluster.credentials, TransportOptions.createDefault(false))) {
+      waitUntil(worker::isReady);
+      long catalogId = getCatalogId(cluster);
+      String address = worker.getWorkerInfo().address();
+      Message listing = new BlockMessage.ListBlocks(new JobLease(1, 1));
+
+      assertThat(client.call(address, Message.ForCatalog.wrapRequest(catalogId, listing), TIMEOUT))
+          .isInstanceOf(BlockMessage.BlockList.class);
+      assertThatThrownBy(
+              () -> client.call(address, Message.ForCatalog.wrapRequest(0, listing), TIMEOUT))
+          .hasMessageContaining("the request is for catalog 0");
+      Message processCall = Message.ForProcess.wrapRequest(worker.getWorkerInfo(), listing);
+      assertThat(client.call(address, Message.ForCatalog.wrapRequest(0, processCall), TIMEOUT))
+          .isEqualTo(new Message.Unreachable(false));
+    }
+  }
+
   @Test
   void keepsTheBackupOfAnotherCatalog() throws Exception {
     Path previous = directory.resolve("previous");
@@ -148,6 +266,27 @@ class CatalogHistoryTest {
     BackupReplacement.checkReplacement(empty, directory.resolve("absent"));
     assertThatThrownBy(() -> BackupReplacement.checkReplacement(empty, current))
         .hasMessageContaining("is a backup of catalog");
+  }
+
+  private WorkerNode startWorker(CoordinatorCluster cluster) throws Exception {
+    return cluster.startWorker(directory.resolve("credentials"));
+  }
+
+  private long readStoredVersion() throws IOException {
+    try (var file = new CatalogPositionFile(directory.resolve("worker"))) {
+      return file.getVersion();
+    }
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+
+  private static Message createFailure(long jobId) {
+    return new CatalogMessage.FailJob(
+        new JobLease(jobId, 1), new Reason(ErrorCode.INPUT_MALFORMED, ""), JobCounters.ZERO);
   }
 
   static long getCatalogId(CoordinatorCluster cluster) throws Exception {

@@ -15,6 +15,8 @@ import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.RpcServer;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.node.ResourceStack;
+import com.bilwater.winnow.server.worker.WorkerConfiguration;
+import com.bilwater.winnow.server.worker.WorkerNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -107,6 +109,12 @@ final class CoordinatorCluster implements AutoCloseable {
   }
 
   void startNode(int index, SettingsOverrides settings, Path backupFile) throws IOException {
+    startNode(index, settings, backupFile, credentials);
+  }
+
+  void startNode(
+      int index, SettingsOverrides settings, Path backupFile, ClusterCredentials nodeCredentials)
+      throws IOException {
     var configuration =
         new CoordinatorConfiguration(
             index,
@@ -115,7 +123,7 @@ final class CoordinatorCluster implements AutoCloseable {
             0,
             0,
             getDataDirectory(index),
-            credentials,
+            nodeCredentials,
             tlsEnabled,
             256 << 20,
             settings,
@@ -127,6 +135,32 @@ final class CoordinatorCluster implements AutoCloseable {
                 configuration,
                 CoordinatorFixtures.ALGORITHMS,
                 (entry, _) -> ApiJson.GSON.fromJson(entry, JobSpec.class))));
+  }
+
+  /** Starts a real worker, which knows only the current process of the leader. */
+  WorkerNode startWorker(Path credentialsDirectory) throws Exception {
+    return WorkerNode.start(
+        new WorkerConfiguration(
+            "worker",
+            directory.resolve("worker"),
+            credentialsDirectory,
+            List.of(nodes.get(waitForLeader()).getNodeAddress()),
+            "127.0.0.1",
+            "127.0.0.1",
+            0,
+            0,
+            false,
+            "machine",
+            "",
+            256L << 20,
+            1,
+            Long.MAX_VALUE,
+            List.of(),
+            List.of(),
+            Map.of(),
+            false,
+            TIMEOUT),
+        CoordinatorFixtures.ALGORITHMS);
   }
 
   /** Returns the index of the leader, once every running coordinator is ready. */
@@ -234,7 +268,8 @@ final class CoordinatorCluster implements AutoCloseable {
         original.pid(),
         original.dataDirectory(),
         highestJobId,
-        catalogId);
+        catalogId,
+        original.catalogVersion());
   }
 
   /** Copies the data directory of a stopped coordinator. */

@@ -69,7 +69,7 @@ public final class CoordinatorFixtures {
             1 << 30,
             WorkerInfo.State.UP);
     return new MembershipMessage.RegisterWorker(
-        info, ProcessInfo.getVersion(), 1 << 28, 1, "/data/" + address, 0, 0);
+        info, ProcessInfo.getVersion(), 1 << 28, 1, "/data/" + address, 0, 0, 0);
   }
 
   public static MembershipMessage.Heartbeat createHeartbeat(

@@ -161,7 +161,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
   private void registerWorker() {
     callCoordinator(
         new MembershipMessage.RegisterWorker(
-            info, SimulatedLeader.SETTINGS.version(), 1 << 28, 1, "/data", 0, 0),
+            info, SimulatedLeader.SETTINGS.version(), 1 << 28, 1, "/data", 0, 0, 0),
         reply -> {
           if (reply instanceof Message.Ack) {
             sendHeartbeat();

@@ -73,9 +73,9 @@ public final class CoordinatorApi {
     addLeaderRoute("GET", "/v1/jobs", jobs::listJobs);
     addLeaderRoute("GET", "/v1/batches", jobs::listBatches);
     addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
-    addLeaderRoute("DELETE", "/v1/jobs/{job}", jobs::deleteJob);
-    addLeaderRoute("POST", "/v1/jobs/{job}/cancel", jobs::cancelJob);
-    addLeaderRoute("POST", "/v1/jobs/{job}/detach", jobs::detachJob);
+    addLeaderRoute("DELETE", "/v1/jobs/{job}", guardAgainstLoss(jobs::deleteJob));
+    addLeaderRoute("POST", "/v1/jobs/{job}/cancel", guardAgainstLoss(jobs::cancelJob));
+    addLeaderRoute("POST", "/v1/jobs/{job}/detach", guardAgainstLoss(jobs::detachJob));
     addLeaderRoute("GET", "/v1/jobs/{job}/events", jobs::listEvents);
     addLeaderRoute("GET", "/v1/jobs/{job}/uploads", jobs::listUploads);
 
@@ -125,7 +125,7 @@ public final class CoordinatorApi {
     endpoint.addPublicRoute("GET", "/", call -> sendStaticFile(call, "index.html"));
   }
 
-  /** Wraps a handler whose answer would be wrong if the catalog had lost jobs. */
+  /** Wraps a handler whose answer or effect would be wrong if the catalog had lost jobs. */
   private HttpEndpoint.Handler guardAgainstLoss(HttpEndpoint.Handler handler) {
     return call -> {
       service.requireNoLoss();

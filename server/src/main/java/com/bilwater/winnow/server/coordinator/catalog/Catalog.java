@@ -49,7 +49,8 @@ public final class Catalog {
       @Nullable ReplicatedSettings settings,
       @Nullable CatalogLineage lineage,
       @Nullable CatalogHistory history,
-      boolean workersUnconfirmed) {}
+      boolean workersUnconfirmed,
+      @Nullable CatalogVersions versions) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -62,6 +63,7 @@ public final class Catalog {
   private @Nullable ReplicatedSettings settings;
   private @Nullable CatalogLineage lineage;
   private CatalogHistory history = CatalogHistory.LEGACY;
+  private CatalogVersions versions = CatalogVersions.NONE;
 
   /**
    * Whether a recovery may have forgotten workers, so that no listing of their parts is complete.
@@ -78,6 +80,7 @@ public final class Catalog {
     clusterMillis = Math.max(clusterMillis, time.clusterMillis());
     try {
       dispatchRecord(record, time);
+      versions = versions.countRecord(record);
       return null;
     } catch (WinnowException rejection) {
       return rejection.getReason();
@@ -189,12 +192,15 @@ public final class Catalog {
       boolean lossAccepted = resumption.cause() == CatalogRecord.ResumeCatalog.Cause.RECOVERY;
       var skipped = new CatalogHistory.IdRange(firstSkippedId, lastJobId);
       setHistory(history.applyUpdate(update, lossAccepted, skipped, time));
+      versions =
+          versions.skipVersions(
+              Math.max(history.getMinVersion(), update.highestVersion() + 1), lossAccepted);
     }
   }
 
   private void setHistory(CatalogHistory newHistory) {
     history = newHistory;
-    workers.setMinVersion(history.getMinMembershipVersion());
+    workers.setMinVersion(history.getMinVersion());
   }
 
   /** Returns whether an absent job was deleted, or an operator has accepted its loss. */
@@ -432,6 +438,10 @@ public final class Catalog {
     return history;
   }
 
+  public CatalogVersions getVersions() {
+    return versions;
+  }
+
   public long countSubmissions() {
     return lastJobId - (lineage == null ? 0 : lineage.skippedIdCount());
   }
@@ -460,7 +470,8 @@ public final class Catalog {
         settings,
         lineage,
         history,
-        workersUnconfirmed);
+        workersUnconfirmed,
+        versions);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -470,6 +481,7 @@ public final class Catalog {
     lineage = header.lineage();
     workersUnconfirmed = header.workersUnconfirmed();
     setHistory(Objects.requireNonNullElse(header.history(), CatalogHistory.LEGACY));
+    versions = Objects.requireNonNullElse(header.versions(), CatalogVersions.NONE);
     lastJobId = header.lastJobId();
     clusterMillis = header.clusterMillis();
     workers.clear();

@@ -28,35 +28,44 @@ public record CatalogHistory(
   /** Leaves half of the epochs for consecutive use. */
   private static final int MAX_EPOCH_FLOOR = 1 << 30;
 
-  /** The job ids from {@code firstId} to {@code lastId}, inclusive. */
-  public record IdRange(long firstId, long lastId) {}
+  /** The ids from {@code firstId} to {@code lastId}, inclusive. */
+  public record IdRange(long firstId, long lastId) {
+    boolean containsId(long id) {
+      return firstId <= id && id <= lastId;
+    }
+
+    /** Returns a list of {@code earlierRanges} and this one, which it merges if adjacent. */
+    List<IdRange> appendTo(List<IdRange> earlierRanges) {
+      List<IdRange> ranges = new ArrayList<>(earlierRanges);
+      if (!ranges.isEmpty() && ranges.getLast().lastId() + 1 == firstId) {
+        ranges.add(new IdRange(ranges.removeLast().firstId(), lastId));
+      } else if (firstId <= lastId) {
+        ranges.add(this);
+      }
+      return List.copyOf(ranges);
+    }
+  }
 
   /**
    * The leader's input to a change of the history.
    *
    * @param catalogId the id that the catalog takes, if this is its first update
    * @param abandonedCatalogIds the catalogs whose loss this change accepts
+   * @param highestVersion a catalog version that is known to have been assigned
    */
-  public record Update(long catalogId, long recoveryId, List<Long> abandonedCatalogIds) {}
+  public record Update(
+      long catalogId, long recoveryId, List<Long> abandonedCatalogIds, long highestVersion) {}
 
   /**
    * Returns the history after a possible rollback, at which the ids in {@code skipped} were
    * skipped.
    */
   CatalogHistory applyUpdate(Update update, boolean lossAccepted, IdRange skipped, LogTime time) {
-    List<IdRange> ranges = new ArrayList<>(skippedRanges);
-    if (lossAccepted) {
-      ranges.clear();
-    } else if (!ranges.isEmpty() && ranges.getLast().lastId() + 1 == skipped.firstId()) {
-      ranges.add(new IdRange(ranges.removeLast().firstId(), skipped.lastId()));
-    } else if (skipped.firstId() <= skipped.lastId()) {
-      ranges.add(skipped);
-    }
     return new CatalogHistory(
         resumedMillis == 0 ? update.catalogId() : catalogId,
         update.recoveryId(),
         Math.max(resumedMillis + 1, time.wallMillis()),
-        List.copyOf(ranges),
+        lossAccepted ? List.of() : skipped.appendTo(skippedRanges),
         Stream.concat(abandonedCatalogIds.stream(), update.abandonedCatalogIds().stream())
             .distinct()
             .toList());
@@ -67,14 +76,13 @@ public record CatalogHistory(
     return catalogId ^ resumedMillis;
   }
 
-  /** Returns a membership version above those that workers may have from lost entries. */
-  long getMinMembershipVersion() {
+  /** Returns a membership or catalog version above those that lost entries may have assigned. */
+  long getMinVersion() {
     return resumedMillis * VERSIONS_PER_MILLI;
   }
 
   public boolean isSkipped(long jobId) {
-    return skippedRanges.stream()
-        .anyMatch(range -> range.firstId() <= jobId && jobId <= range.lastId());
+    return skippedRanges.stream().anyMatch(range -> range.containsId(jobId));
   }
 
   /**

@@ -241,7 +241,8 @@ final class DriverSupervisor {
       state.nextStartMillis = Long.MAX_VALUE;
       environment.callWorker(
           worker.getInfo(),
-          new DriverMessage.StartDriver(job.createAssignment(), host.incarnation()),
+          new DriverMessage.StartDriver(
+              job.createAssignment(), host.incarnation(), catalog.getHistory().catalogId()),
           START_TIMEOUT_MILLIS,
           reply -> handleStartReply(host, state, reply));
     }

@@ -83,15 +83,20 @@ public final class Leader {
 
   /** Performs the periodic work, in O(workers + jobs) time plus as much for each new driver. */
   public void runChecks() {
-    initializeCluster();
-    detector.checkWorkers(supervisor::isDriverHost);
-    detector.checkHealth(supervisor.getActiveJobCount() > 0);
+    checkWorkers();
     inputs.checkInputs();
     supervisor.checkDrivers();
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
     if (catalog.isInitialized()) {
       expiry.checkJobs();
     }
+  }
+
+  /** Performs the part of {@link #runChecks} that changes no job and deletes no block. */
+  public void checkWorkers() {
+    initializeCluster();
+    detector.checkWorkers(supervisor::isDriverHost);
+    detector.checkHealth(supervisor.getActiveJobCount() > 0);
   }
 
   private void initializeCluster() {

@@ -159,7 +159,8 @@ final class WorkerRequestHandler {
             .toList(),
         detector.getIntervalMillis(heartbeat),
         detector.getHealth().getProbePlan(worker.getInfo()),
-        catalog.getHistory().getGenerationId());
+        catalog.getHistory().getGenerationId(),
+        catalog.getVersions().lastVersion());
   }
 
   private MembershipMessage.ViewUpdate createViewUpdate(long membershipVersion) {

@@ -1,7 +1,6 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A member's reply to a probe.

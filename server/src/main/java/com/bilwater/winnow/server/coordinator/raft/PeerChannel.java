@@ -30,8 +30,8 @@ final class PeerChannel {
   byte[] callMember(int memberIndex, RaftEnvelope.Kind kind, byte[] payload, Duration timeout)
       throws IOException {
     if (kind != RaftEnvelope.Kind.PROBE) {
- gate.requireNotOmitted(memberIndex);
-}
+      gate.requireNotOmitted(memberIndex);
+    }
     byte[] replyBytes =
         network.callMember(memberIndex, encodeEnvelope(kind, memberIndex, payload), timeout);
     RaftEnvelope reply = RecordCodec.decode(RaftEnvelope.class, replyBytes);
@@ -53,8 +53,8 @@ final class PeerChannel {
     }
     incarnations.mergeIncarnations(request.incarnations());
     if (request.kind() != RaftEnvelope.Kind.PROBE) {
- gate.requireNotOmitted(request.senderIndex());
-}
+      gate.requireNotOmitted(request.senderIndex());
+    }
     return encodeEnvelope(request.kind(), request.targetIndex(), handler.handlePayload(request));
   }
 
@@ -63,7 +63,7 @@ final class PeerChannel {
         RaftEnvelope.class,
         new RaftEnvelope(
             kind,
- configuration.memberIndex(),
+            configuration.memberIndex(),
             targetIndex,
             configuration.memberCount(),
             incarnations.getRecentIncarnations(),

@@ -48,13 +48,16 @@ final class SupersededLog {
   }
 
   private static boolean hasOmitted(
-      PeerChannel channel, int peerIndex, int memberIndex, long logId, OmissionTracker.State state) {
+      PeerChannel channel,
+      int peerIndex,
+      int memberIndex,
+      long logId,
+      OmissionTracker.State state) {
     try {
       byte[] reply =
           channel.callMember(peerIndex, RaftEnvelope.Kind.PROBE, new byte[0], PROBE_TIMEOUT);
       MemberReport.GateStatus gate = RecordCodec.decode(MemberReport.class, reply).gate();
-      return gate.identity().id() == logId
-&& gate.omissions().isAwaiting(memberIndex, state);
+      return gate.identity().id() == logId && gate.omissions().isAwaiting(memberIndex, state);
     } catch (IOException | RuntimeException _) {
       // The VoteGate checks the peers that become reachable later.
       return false;

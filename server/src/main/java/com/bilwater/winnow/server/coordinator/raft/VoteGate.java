@@ -8,12 +8,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * operator accepts that loss.
  *
  * <p>Terms and entries are comparable only within one {@link LogIdentity}. A member with another
- * one is foreign, and counts as unreachable. So does one that the {@link OmissionTracker} separates.
+ * one is foreign, and counts as unreachable. So does one that the {@link OmissionTracker}
+ * separates.
  */
 final class VoteGate {
   static final Duration MISSING_PEER_TIMEOUT = Duration.ofSeconds(10);
@@ -107,7 +105,8 @@ final class VoteGate {
   /** Throws if a peer must acknowledge its omission before it exchanges votes or entries. */
   synchronized void requireNotOmitted(int peerIndex) throws IOException {
     if (omissions.getState().isAwaiting(peerIndex, OmissionTracker.State.EMPTY)) {
-      throw new IOException("Coordinator %d has not rejoined after a restart without it".formatted(peerIndex));
+      throw new IOException(
+          "Coordinator %d has not rejoined after a restart without it".formatted(peerIndex));
     }
   }
 

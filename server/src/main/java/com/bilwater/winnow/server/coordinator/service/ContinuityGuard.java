@@ -1,7 +1,9 @@
 package com.bilwater.winnow.server.coordinator.service;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -9,6 +11,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogLineage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog.Cause;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -20,18 +23,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a leader from serving a catalog that may have lost jobs as if it had not; see {@link
- * CatalogLineage} and {@link CatalogHistory}. The caller holds the catalog's monitor.
+ * CatalogLineage}, {@link CatalogHistory} and {@link CatalogVersions}. The caller holds the
+ * catalog's monitor.
  */
 final class ContinuityGuard {
   /** Exceeds the interval at which a rejected worker registers again. */
   private static final Duration EVIDENCE_LIFETIME = Duration.ofSeconds(10);
 
+  private static final String REMEDY =
+      ", which the catalog does not know, so the coordinators have lost data. Stop them all and"
+          + " start them on their data directories, or restore a backup. Otherwise run 'winnow"
+          + " cluster recover --accept-data-loss', after which the workers delete the blocks of"
+          + " unknown jobs";
+
   /**
    * What rejected workers have shown. {@code message} and {@code receivedNanos} are the latest
    * one's.
+   *
+   * @param catalogIds the catalogs of those workers
    */
   private record Evidence(
-      String message, long highestJobId, Set<Long> catalogIds, long receivedNanos) {}
+      String message,
+      long highestJobId,
+      long highestVersion,
+      Set<Long> catalogIds,
+      long receivedNanos) {}
 
   private final Catalog catalog;
   private final ReplicatedLog log;
@@ -71,35 +87,56 @@ final class ContinuityGuard {
         new CatalogHistory.Update(
             empty ? new SecureRandom().nextLong(1, Long.MAX_VALUE) : history.catalogId(),
             recovering ? log.getRecoveryId() : history.recoveryId(),
-            List.of());
+            List.of(),
+            0);
     return Optional.of(
         new CatalogRecord.ResumeCatalog(
             processIds, recovering ? Cause.RECOVERY : restart, 0, update));
   }
 
   /**
-   * Throws if {@code request} shows that its worker stores blocks of jobs which the catalog has
-   * lost. Returns the reply to a worker that must join this catalog before it registers.
+   * Returns the reply to a worker's request that the leader must not handle. A {@link
+   * Message.Failure} to a membership request means that its worker shows a loss.
    */
   Optional<Message> checkRequest(Message request) {
     CatalogHistory history = catalog.getHistory();
-    if (request instanceof MembershipMessage.RegisterWorker registration) {
-      if (hasLostJobs(registration)) {
-        rejectWorker(
-            registration.worker().id(), registration.highestJobId(), registration.catalogId());
-      }
-      if (registration.catalogId() != history.catalogId()) {
-        return Optional.of(new MembershipMessage.JoinCatalog(history.catalogId()));
-      }
-    } else if (request instanceof MembershipMessage.Heartbeat heartbeat) {
+    return switch (request) {
+      case MembershipMessage.RegisterWorker registration -> checkRegistration(registration);
       // A worker that kept running during a rollback is still registered.
-      for (MembershipMessage.HeldJob job : heartbeat.heldJobs()) {
-        if (job.blockCount() > 0 && history.isSkipped(job.jobId())) {
-          rejectWorker(heartbeat.workerId(), job.jobId(), history.catalogId());
-        }
-      }
+      case MembershipMessage.Heartbeat heartbeat ->
+          heartbeat.heldJobs().stream()
+              .filter(job -> job.blockCount() > 0 && history.isSkipped(job.jobId()))
+              .findFirst()
+              .map(job -> rejectWorker(heartbeat.workerId(), job.jobId(), 0, history.catalogId()));
+      case CatalogMessage.DriverRequest _ when isRolledBack() ->
+          Optional.of(new MembershipMessage.NotLeader(null));
+      default -> Optional.empty();
+    };
+  }
+
+  /** Returns the reply to a request whose job ids are those of another catalog. */
+  Optional<Message> checkCatalogId(Message request) {
+    long catalogId = catalog.getHistory().catalogId();
+    if (!(request instanceof Message.ForCatalog bound) || bound.catalogId() == catalogId) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    String message =
+        "The worker has catalog %x, but the coordinators have catalog %x"
+            .formatted(bound.catalogId(), catalogId);
+    return Optional.of(new Message.Failure(new Reason(ErrorCode.STALE_EPOCH, message)));
+  }
+
+  private Optional<Message> checkRegistration(MembershipMessage.RegisterWorker registration) {
+    long catalogId = catalog.getHistory().catalogId();
+    boolean foreign = registration.catalogId() != catalogId;
+    long version = foreign ? 0 : registration.catalogVersion();
+    boolean jobsLost = hasLostJobs(registration);
+    if (jobsLost || catalog.getVersions().isLost(version)) {
+      long jobId = jobsLost ? registration.highestJobId() : 0;
+      return Optional.of(
+          rejectWorker(registration.worker().id(), jobId, version, registration.catalogId()));
+    }
+    return foreign ? Optional.of(new MembershipMessage.JoinCatalog(catalogId)) : Optional.empty();
   }
 
   private boolean hasLostJobs(MembershipMessage.RegisterWorker registration) {
@@ -119,25 +156,39 @@ final class ContinuityGuard {
     return forgotten || jobId > catalog.getLastJobId() || history.isSkipped(jobId);
   }
 
-  private void rejectWorker(String workerId, long jobId, long catalogId) {
+  /** Records a loss. {@code jobId} is 0 if only {@code version} shows it. */
+  private Message rejectWorker(String workerId, long jobId, long version, long catalogId) {
     String message =
-        ("Worker %s stores blocks of job %d, which the catalog does not know, so the coordinators"
-             + " have lost data. Stop them all and start them on their data directories, or restore"
-             + " a backup. Otherwise run 'winnow cluster recover --accept-data-loss', after which"
-             + " the workers delete the blocks of unknown jobs")
-            .formatted(workerId, jobId);
-    Optional<Evidence> previous = findEvidence();
-    Set<Long> catalogIds = new HashSet<>(previous.map(Evidence::catalogIds).orElse(Set.of()));
+        jobId == 0
+            ? "Worker %s has seen change %d%s".formatted(workerId, version, REMEDY)
+            : "Worker %s stores blocks of job %d%s".formatted(workerId, jobId, REMEDY);
     if (catalogId != catalog.getHistory().catalogId()) {
-      catalogIds.add(catalogId);
       message +=
           (". The worker's job is of catalog %x, and the coordinators have catalog %x; if it is"
                   + " the worker that has the wrong data directory, stop it instead")
               .formatted(catalogId, catalog.getHistory().catalogId());
     }
-    long highestJobId = Math.max(jobId, previous.map(Evidence::highestJobId).orElse(0L));
-    evidence = new Evidence(message, highestJobId, catalogIds, System.nanoTime());
-    requireNoLoss();
+    Evidence previous = findEvidence().orElse(new Evidence("", 0, 0, Set.of(), 0));
+    Set<Long> catalogIds = new HashSet<>(previous.catalogIds());
+    catalogIds.add(catalogId);
+    evidence =
+        new Evidence(
+            message,
+            Math.max(jobId, previous.highestJobId()),
+            Math.max(version, previous.highestVersion()),
+            catalogIds,
+            System.nanoTime());
+    return new Message.Failure(new Reason(ErrorCode.CLUSTER_UNAVAILABLE, message));
+  }
+
+  /**
+   * Returns whether workers show that this is an older copy of their catalog. Its jobs may have
+   * advanced in the current copy, so running, repairing or expiring them could delete its blocks.
+   */
+  boolean isRolledBack() {
+    return findEvidence()
+        .filter(loss -> loss.catalogIds().contains(catalog.getHistory().catalogId()))
+        .isPresent();
   }
 
   /** Throws while {@link #checkRequest} is rejecting a worker. */
@@ -152,6 +203,7 @@ final class ContinuityGuard {
   Optional<CatalogRecord> acceptLoss() {
     Optional<Evidence> accepted = findEvidence();
     evidence = null;
+    CatalogHistory history = catalog.getHistory();
     return accepted.map(
         loss ->
             new CatalogRecord.ResumeCatalog(
@@ -159,9 +211,9 @@ final class ContinuityGuard {
                 Cause.RECOVERY,
                 loss.highestJobId(),
                 new CatalogHistory.Update(
-                    catalog.getHistory().catalogId(),
-                    catalog.getHistory().recoveryId(),
-                    List.copyOf(loss.catalogIds()))));
+                    history.catalogId(), history.recoveryId(),
+                    loss.catalogIds().stream().filter(id -> id != history.catalogId()).toList(),
+                        loss.highestVersion())));
   }
 
   private Optional<Evidence> findEvidence() {

@@ -6,7 +6,9 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.RpcClient;
@@ -225,17 +227,22 @@ public final class CoordinatorService implements AutoCloseable {
   }
 
   /** Passes a worker's request to the leader, and waits for the reply. */
-  public Message handleWorkerRequest(Message request) {
-    return runOperation(
-        (current, onReply) -> {
-          Optional<Message> reply;
-          try {
-            reply = continuity.checkRequest(request);
-          } catch (WinnowException rejection) {
-            reply = Optional.of(new Message.Failure(rejection.getReason()));
-          }
-          reply.ifPresentOrElse(onReply, () -> current.handleRequest(request, onReply));
-        });
+  public Message handleWorkerRequest(Message message) {
+    Message request = Message.ForCatalog.unwrapRequest(message);
+    if (request instanceof CatalogMessage.GetResult) {
+      readLinearizable(_ -> true);
+    }
+    Message reply =
+        runOperation(
+            (current, onReply) ->
+                continuity
+                    .checkCatalogId(message)
+                    .or(() -> continuity.checkRequest(request))
+                    .ifPresentOrElse(onReply, () -> current.handleRequest(request, onReply)));
+    // A deposed leader lacks the changes of its successor, so it would reject healthy workers.
+    return request instanceof MembershipMessage.RegisterWorker && reply instanceof Message.Failure
+        ? readLinearizable(_ -> reply)
+        : reply;
   }
 
   /** Throws while workers show that the catalog has lost jobs. */
@@ -272,7 +279,9 @@ public final class CoordinatorService implements AutoCloseable {
 
   private void runChecks() {
     Leader current = updateLeader();
-    if (current != null) {
+    if (current != null && continuity.isRolledBack()) {
+      current.checkWorkers();
+    } else if (current != null) {
       current.runChecks();
     }
     if (wasLeading && !resuming) {
@@ -372,11 +381,13 @@ public final class CoordinatorService implements AutoCloseable {
     @Override
     public void callWorker(
         WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
-      // StartDriver has its own incarnation, and its upload offer is too large for another copy.
+      // StartDriver names its catalog and process, and its upload offer is too large for a copy.
       Message call =
           request instanceof DriverMessage.StartDriver
               ? request
-              : Message.ForProcess.wrapRequest(worker, request);
+              : Message.ForCatalog.wrapRequest(
+                  catalog.getHistory().catalogId(),
+                  Message.ForProcess.wrapRequest(worker, request));
       var _ =
           workerClient
               .callAsync(worker.address(), call, Duration.ofMillis(timeoutMillis))

@@ -32,13 +32,18 @@ public final class MembershipAgent implements AutoCloseable {
   private static final long VIEW_TIMEOUT_SECONDS = 10;
 
   /**
-   * The rest of the worker. Its methods run on the heartbeat thread, and only {@link #joinCatalog}
-   * may block.
+   * The rest of the worker. Its methods run on the heartbeat thread, and only {@link
+   * #prepareRegistration} and {@link #joinCatalog} may block.
    */
   public interface Participant {
     MembershipMessage.Heartbeat createHeartbeat(@Nullable Long membershipVersion);
 
     void applyReply(MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply);
+
+    /** Returns whether the worker may register now. Otherwise it is asked again shortly. */
+    default boolean prepareRegistration(CoordinatorClient coordinators) {
+      return true;
+    }
 
     /** Carries out a {@link MembershipMessage.JoinCatalog}. */
     void joinCatalog(long catalogId) throws IOException, InterruptedException;
@@ -163,6 +168,9 @@ public final class MembershipAgent implements AutoCloseable {
   /** Returns the delay before the next request, in milliseconds. */
   private int registerWorker(MembershipMessage.RegisterWorker registration, Participant participant)
       throws IOException, InterruptedException {
+    if (!participant.prepareRegistration(coordinators)) {
+      return RETRY_DELAY_MILLIS;
+    }
     Message reply = coordinators.callLeader(registration);
     if (reply instanceof Message.Failure(Reason reason)) {
       LOG.warn("Registration was rejected with {}: {}", reason.code(), reason.message());

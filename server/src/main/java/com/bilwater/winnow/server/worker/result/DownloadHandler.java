@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the tables of published results. */
@@ -44,7 +45,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   private static final int MAX_BUFFERED_RANGES =
       (int) Math.min(12, Runtime.getRuntime().maxMemory() / 8 / MAX_RANGE_BUFFER_BYTES);
 
-  private final CoordinatorClient coordinators;
+  private final UnaryOperator<Message> leaderCall;
   private final MembershipAgent membership;
   private final StorageService storage;
   private final DownloadSlots slots;
@@ -57,11 +58,11 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   private final Semaphore rowGroupPermits = new Semaphore(MAX_BUFFERED_ROW_GROUPS);
 
   public DownloadHandler(
-      CoordinatorClient coordinators,
+      UnaryOperator<Message> leaderCall,
       MembershipAgent membership,
       StorageService storage,
       int coreCount) {
-    this.coordinators = coordinators;
+    this.leaderCall = leaderCall;
     this.membership = membership;
     this.storage = storage;
     slots = new DownloadSlots(3 + coreCount, TIME_SLICE);
@@ -128,7 +129,7 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
   }
 
   private CatalogMessage.PublishedResult requestResult(long jobId) {
-    Message reply = coordinators.callLeader(new CatalogMessage.GetResult(jobId));
+    Message reply = leaderCall.apply(new CatalogMessage.GetResult(jobId));
     return CoordinatorClient.requireReply(reply, CatalogMessage.PublishedResult.class);
   }
 

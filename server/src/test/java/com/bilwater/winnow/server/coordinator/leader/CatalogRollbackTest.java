@@ -74,7 +74,7 @@ class CatalogRollbackTest {
     cluster.wallClockOffsetMillis = wallClockOffsetMillis;
     cluster.commitRecord(
         new CatalogRecord.ResumeCatalog(
-            List.of(1L), Cause.MAJORITY_RESTART, 0, new CatalogHistory.Update(0, 0, List.of())));
+            List.of(1L), Cause.MAJORITY_RESTART, 0, new CatalogHistory.Update(0, 0, List.of(), 0)));
     cluster.failOver();
   }
 }

@@ -165,7 +165,8 @@ class MembershipTest {
     assertEquals(
         ErrorCode.INCOMPATIBLE_VERSION,
         cluster.sendRejected(
-            new MembershipMessage.RegisterWorker(duplicate.worker(), "999.0.0", 1, 1, "", 0, 0)));
+            new MembershipMessage.RegisterWorker(
+                duplicate.worker(), "999.0.0", 1, 1, "", 0, 0, 0)));
   }
 
   @Test
@@ -174,7 +175,7 @@ class MembershipTest {
     var moved = CoordinatorFixtures.createRegistration("a", 99, "a:2");
     var clone =
         new MembershipMessage.RegisterWorker(
-            moved.worker(), moved.version(), 1, 1, original.dataDirectory(), 0, 0);
+            moved.worker(), moved.version(), 1, 1, original.dataDirectory(), 0, 0, 0);
     assertEquals(ErrorCode.CLUSTER_UNAVAILABLE, cluster.sendRejected(clone));
 
     cluster.workers.get("a").state = ProcessState.KILLED;

@@ -62,7 +62,12 @@ final class ScriptedMember implements AutoCloseable {
           RaftEnvelope request = RecordCodec.decode(RaftEnvelope.class, message);
           var gate =
               new MemberReport.GateStatus(
-                  true, true, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, OmissionTracker.State.EMPTY);
+                  true,
+                  true,
+                  LogPosition.EMPTY,
+                  List.of(),
+                  LogIdentity.LEGACY,
+                  OmissionTracker.State.EMPTY);
           var report =
               new MemberReport(
                   target, 1, 0, LogPosition.EMPTY, gate, false, false, peersHaveLeader);

@@ -1,7 +1,5 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,7 +8,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,7 +28,12 @@ class VoteGateTest {
   private static MemberReport createReport(int index, LogPosition entry, boolean caughtUp) {
     var status =
         new MemberReport.GateStatus(
-            caughtUp, caughtUp, LogPosition.EMPTY, List.of(), LogIdentity.LEGACY, OmissionTracker.State.EMPTY);
+            caughtUp,
+            caughtUp,
+            LogPosition.EMPTY,
+            List.of(),
+            LogIdentity.LEGACY,
+            OmissionTracker.State.EMPTY);
     return new MemberReport(index, index, entry.term(), entry, status, false, false, false);
   }
 

@@ -100,7 +100,8 @@ class MembershipAgentTest implements MembershipAgent.Participant {
         List.of(),
         INTERVAL_MILLIS,
         ProbePlan.WITHOUT_PEERS,
-        generationId);
+        generationId,
+        0);
   }
 
   @Override

@@ -1,0 +1,61 @@
+package com.bilwater.winnow.server.coordinator.catalog;
+
+import java.util.List;
+
+/**
+ * Numbers the changes of a catalog that clients or drivers depend on. Workers store the latest
+ * version that they have seen, so they show a rollback even if it has lost no submission.
+ *
+ * <p>Versions skip ahead at every possible rollback, so two histories never assign the same one.
+ *
+ * @param lastVersion the version of the latest change, or 0. A restart does not alter it, so a
+ *     worker can return from an older copy that has changed nothing.
+ * @param nextVersion 0 until release 3.0.0 resumes the catalog, because earlier snapshots have no
+ *     count
+ * @param skippedRanges the versions that were skipped since the latest accepted loss
+ */
+public record CatalogVersions(
+    long lastVersion, long nextVersion, List<CatalogHistory.IdRange> skippedRanges) {
+  static final CatalogVersions NONE = new CatalogVersions(0, 0, List.of());
+
+  /**
+   * Returns the versions after {@code record}. Membership, leases and repairs get no version,
+   * because every leader derives them again from the workers' state.
+   */
+  CatalogVersions countRecord(CatalogRecord record) {
+    return switch (record) {
+      case CatalogRecord.InitializeCluster _,
+          CatalogRecord.ResumeCatalog _,
+          CatalogRecord.AdvanceClock _,
+          CatalogRecord.AddWorkers _,
+          CatalogRecord.MarkWorkerDown _,
+          CatalogRecord.ReleaseJob _,
+          CatalogRecord.AssignDriver _,
+          CatalogRecord.MarkJobRunning _,
+          CatalogRecord.RequestRepair _,
+          CatalogRecord.StartRepair _,
+          CatalogRecord.FinishRepair _,
+          CatalogRecord.AnnounceHealthChange _ ->
+          this;
+      default ->
+          nextVersion == 0
+              ? this
+              : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges);
+    };
+  }
+
+  /** Returns the versions after a possible rollback, which continue from {@code minVersion}. */
+  CatalogVersions skipVersions(long minVersion, boolean lossAccepted) {
+    long version = Math.max(nextVersion, minVersion);
+    var skipped = new CatalogHistory.IdRange(nextVersion, version - 1);
+    return new CatalogVersions(
+        lastVersion, version, lossAccepted ? List.of() : skipped.appendTo(skippedRanges));
+  }
+
+  /** Returns whether another history assigned {@code version}, and its loss is not accepted. */
+  public boolean isLost(long version) {
+    return version > 0
+        && (version >= nextVersion
+            || skippedRanges.stream().anyMatch(range -> range.containsId(version)));
+  }
+}

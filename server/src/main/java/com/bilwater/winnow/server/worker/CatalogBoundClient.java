@@ -1,0 +1,41 @@
+package com.bilwater.winnow.server.worker;
+
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.protocol.transport.Body;
+import com.bilwater.winnow.protocol.transport.DelegatingRpcClient;
+import com.bilwater.winnow.protocol.transport.Response;
+import com.bilwater.winnow.protocol.transport.RpcClient;
+import com.bilwater.winnow.protocol.transport.TransportException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** Sends every request as a {@link Message.ForCatalog}, so only workers of that catalog obey it. */
+final class CatalogBoundClient extends DelegatingRpcClient<Message> {
+  private final LongSupplier catalogId;
+
+  CatalogBoundClient(RpcClient<Message> client, LongSupplier catalogId) {
+    super(client);
+    this.catalogId = catalogId;
+  }
+
+  @Override
+  public Response<Message> exchange(String address, Message request, Body body, Duration timeout)
+      throws TransportException {
+    return client.exchange(address, wrapRequest(request), body, timeout);
+  }
+
+  @Override
+  public Message call(String address, Message request, Duration timeout) throws TransportException {
+    return client.call(address, wrapRequest(request), timeout);
+  }
+
+  @Override
+  public CompletableFuture<Message> callAsync(String address, Message request, Duration timeout) {
+    return client.callAsync(address, wrapRequest(request), timeout);
+  }
+
+  private Message wrapRequest(Message request) {
+    return Message.ForCatalog.wrapRequest(catalogId.getAsLong(), request);
+  }
+}

@@ -1,0 +1,117 @@
+package com.bilwater.winnow.server.worker.membership;
+
+import com.bilwater.winnow.core.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Names the catalog that issued the job ids of all blocks in a worker's data directory, and the
+ * latest version of that catalog which the worker has seen. Only the heartbeat thread changes them.
+ */
+public final class CatalogPositionFile implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogPositionFile.class);
+  private static final String FILE_NAME = "catalog-id";
+  private static final Duration MIN_WRITE_INTERVAL = Duration.ofMillis(500);
+
+  private final Path file;
+  private final Semaphore writeRequests = new Semaphore(0);
+  private final Thread writer;
+  private volatile long catalogId;
+  private volatile long version;
+  private volatile boolean closed;
+
+  /** Reads the file. Without one the id is 0, that of the catalogs from before release 3.0.0. */
+  public CatalogPositionFile(Path directory) throws IOException {
+    file = directory.resolve(FILE_NAME);
+    try {
+      String[] fields = Files.readString(file).strip().split(" ", 2);
+      catalogId = Long.parseLong(fields[0], 16);
+      version = Long.parseLong(fields.length == 2 ? fields[1] : "");
+    } catch (NoSuchFileException _) {
+      catalogId = 0;
+    } catch (NumberFormatException exception) {
+      throw new IOException(file + " is corrupt; copy it from another worker", exception);
+    }
+    writer = Thread.ofPlatform().daemon().name("catalog-position").start(this::writeUntilClosed);
+  }
+
+  public long getCatalogId() {
+    return catalogId;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Raises the version, and stores it in the background, so that a slow disk delays no caller. */
+  public void advanceVersion(long newVersion) {
+    if (newVersion > version) {
+      version = newVersion;
+      writeRequests.release();
+    }
+  }
+
+  /** Durably replaces the id. The directory must have no blocks. */
+  public synchronized void writeCatalogId(long newCatalogId) throws IOException {
+    writeFile(newCatalogId, 0);
+    catalogId = newCatalogId;
+    version = 0;
+  }
+
+  private void writeUntilClosed() {
+    boolean failureLogged = false;
+    try {
+      while (!closed) {
+        writeRequests.acquire();
+        writeRequests.drainPermits();
+        try {
+          writeVersion();
+          failureLogged = false;
+        } catch (IOException exception) {
+          if (!failureLogged && !closed) {
+            LOG.warn("Cannot write {}, and will retry: {}", file, exception.toString());
+          }
+          failureLogged = true;
+          writeRequests.release();
+        }
+        Thread.sleep(MIN_WRITE_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void writeVersion() throws IOException {
+    if (!closed) {
+      writeFile(catalogId, version);
+    }
+  }
+
+  /** Creates no directory, because the data directory may be absent during a remount. */
+  private void writeFile(long storedCatalogId, long storedVersion) throws IOException {
+    Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
+    Files.writeString(temporaryFile, "%x %d\n".formatted(storedCatalogId, storedVersion));
+    DurableFiles.syncPath(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncPath(file.resolveSibling("."));
+  }
+
+  /** Waits briefly for a write in progress, so that none follows the release of the directory. */
+  @Override
+  public void close() {
+    closed = true;
+    writer.interrupt();
+    try {
+      var _ = writer.join(MIN_WRITE_INTERVAL);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
