@@ -125,6 +125,16 @@ class MainTest {
         .containsPattern("\"planned_rounds\": ?[1-6],");
   }
 
+  @ParameterizedTest
+  @CsvSource({"msf, 4000000, 5200000", "matching --maximize-pairs, 2000000, 2600000"})
+  void planAddsTheMarginOfTheVertexSketch(String job, long acceptedCount, long refusedCount) {
+    String plan =
+        "plan %s --records 3900000 --sparse-ids --workers 4 --memory 256m --cores 1 --vertices "
+            .formatted(job);
+    runCommand(0, plan + acceptedCount);
+    assertThat(runCommand(3, plan + refusedCount)).contains("MEMORY_LIMIT_EXCEEDED");
+  }
+
   @Test
   void planNamesTheInputFractionThatAnUploadNeeds() {
     String plan =

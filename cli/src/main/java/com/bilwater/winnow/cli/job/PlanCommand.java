@@ -12,6 +12,7 @@ import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.DistinctCountSketch;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
@@ -179,13 +180,18 @@ public final class PlanCommand implements Callable<Integer> {
             new Column("source", idType),
             new Column("target", idType),
             new Column("weight", ColumnType.FLOAT64));
+    // Loading counts consecutive ids exactly, and bounds others with a sketch.
+    long maxVertexCount =
+        sparseIds || idType == ColumnType.STRING
+            ? DistinctCountSketch.predictUpperBound(vertices)
+            : vertices;
     return new InputStatistics(
         new InputSchema(columns, true, false, 0),
         recordCount,
         recordCount * columns.size() * Long.BYTES,
         0,
         sparseIds ? Long.MAX_VALUE : Math.max(0, vertices - 1),
-        Math.min(vertices, 2 * recordCount),
+        Math.min(maxVertexCount, 2 * recordCount),
         List.of(0.0),
         List.of(1.0),
         0,

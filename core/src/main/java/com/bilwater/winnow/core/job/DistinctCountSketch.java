@@ -16,7 +16,7 @@ import java.util.zip.Inflater;
  * approximation, for values that are independent of the seed, the bound fails with probability
  * below 1e-11. The additive margin covers register collisions in small sets.
  */
-final class DistinctCountSketch {
+public final class DistinctCountSketch {
   private static final int INDEX_BITS = 14;
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
   private static final int MAX_SPARSE_REGISTERS = 512;
@@ -25,6 +25,9 @@ final class DistinctCountSketch {
   private static final int HASH_GROUP_SIZE = 512;
   private static final double RELATIVE_MARGIN = 1.06;
   private static final int ADDITIVE_MARGIN = 16;
+
+  /** Four standard errors, which an estimate exceeds for 1 in 30,000 seeds. */
+  private static final double MAX_OVERESTIMATE = 1.033;
 
   private final byte[] registers = new byte[REGISTER_COUNT];
   private final long[] hashes = new long[HASH_GROUP_SIZE];
@@ -157,6 +160,17 @@ final class DistinctCountSketch {
     harmonicSum += REGISTER_COUNT * computeSigma((double) emptyCount / REGISTER_COUNT);
     double estimate =
         (double) REGISTER_COUNT * REGISTER_COUNT / (2 * StrictMath.log(2) * harmonicSum);
+    return addMargin(estimate);
+  }
+
+  /**
+   * Returns the highest bound that a sketch of {@code distinctCount} values is expected to give.
+   */
+  public static long predictUpperBound(long distinctCount) {
+    return addMargin((double) distinctCount * MAX_OVERESTIMATE);
+  }
+
+  private static long addMargin(double estimate) {
     return (long) (estimate * RELATIVE_MARGIN + ADDITIVE_MARGIN);
   }
 
