@@ -43,3 +43,7 @@ of 2 MiB; its successor in `CatalogBudgetTest` asserts the same behavior against
 ## Scripts
 
 `stress/catalog_column_names` and `security/retained_columns_coordinator_crash` pass.
+
+In an adapted copy, release 2.0.0 ran until two coordinators had crashed, after 183 results. This release opened those directories with 186 jobs,
+and the 183 had the same columns and results. It then ran such jobs up to the 1,050th. Jobs with random column names got 413 after the 1,134th.
+No node exited, and the largest coordinator peaked at 198 MiB.

@@ -24,3 +24,4 @@ The rejections in `BoundedJsonReaderTest` and `BatchManifestTest` failed without
 ## Scripts
 
 All three variants of `security/request_coordinator_crash` pass: two get 413, and one 400.
+Ten kinds of request near the limits, sent at once to coordinators of 256 MiB with 4,150 jobs and again with a full catalog, ended no node.

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.parquet;
 
+import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
@@ -41,7 +42,7 @@ final class FieldDescriptions {
   private void addRowGroup(ParquetFooter.RowGroupMetadata group) {
     for (int field = 0; field < columns.size(); field++) {
       largeIntegers[field] |= columns.get(field).exceedsSignedRange(group.chunks().get(field));
-      long valueCount = group.chunks().get(field).getNum_values();
+      long valueCount = group.chunks().get(field).valueCount();
       if (!hasRecords && columns.get(field).isList()) {
         valueCounts[field] =
             valueCount % group.rowCount() == 0
@@ -73,7 +74,7 @@ final class FieldDescriptions {
     for (json.beginObject(); json.hasNext(); json.skipValue()) {
       if (json.nextName().equals("index_columns")) {
         for (json.beginArray(); json.hasNext(); ) {
-          if (json.peek() == JsonToken.STRING) {
+          if (json.peek() == JsonToken.STRING && indexNames.size() < InputLimits.MAX_FIELD_COUNT) {
             indexNames.add(json.nextString());
           } else {
             json.skipValue();

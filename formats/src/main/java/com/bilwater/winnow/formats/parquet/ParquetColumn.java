@@ -3,11 +3,9 @@ package com.bilwater.winnow.formats.parquet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
 /**
@@ -63,10 +61,9 @@ record ParquetColumn(String name, SchemaElement element, int maxDefinitionLevel,
   /**
    * Returns whether the statistics of {@code chunk} show a value beyond the signed 64-bit range.
    */
-  boolean exceedsSignedRange(ColumnMetaData chunk) {
-    Statistics statistics = chunk.getStatistics();
-    byte[] max = statistics == null ? null : statistics.getMax_value();
-    return max != null && max.length == Long.BYTES && max[Long.BYTES - 1] < 0 && isUnsigned();
+  boolean exceedsSignedRange(ChunkMetadata chunk) {
+    byte[] max = chunk.maxValue();
+    return max.length == Long.BYTES && max[Long.BYTES - 1] < 0 && isUnsigned();
   }
 
   boolean isFloatingPoint() {

@@ -13,15 +13,11 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +123,7 @@ final class ParquetFooter {
               parent.maxDefinitionLevel() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
               nesting);
       boolean leaf = element.isSetType() && element.getNum_children() == 0;
-      nameLength += child.name().length();
+      nameLength += Math.max(child.name().length(), String.valueOf(element.getName()).length());
       if (columns.size() == InputLimits.MAX_FIELD_COUNT || nameLength > MAX_SCHEMA_BYTES) {
         throw InputErrors.createLimitExceeded(
             file.getLocation(),
@@ -182,7 +178,7 @@ final class ParquetFooter {
   private void readRowGroups(ThriftReader thrift, Consumer<RowGroupMetadata> consumer) {
     long firstRow = 0;
     for (int count = thrift.openList(ROW_GROUPS_FIELD_ID); count > 0; count--) {
-      RowGroupMetadata group = readRowGroup(thrift, firstRow);
+      RowGroupMetadata group = thrift.readRowGroup(firstRow, columns.size());
       // Arrow writes an empty table as one empty row group, and may not know its column types.
       if (group.rowCount() > 0) {
         consumer.accept(group);
@@ -195,20 +191,5 @@ final class ParquetFooter {
    * The rows of a row group, from the 0-based {@code firstRow} of the file, and each column's
    * chunk.
    */
-  record RowGroupMetadata(long firstRow, long rowCount, List<ColumnMetaData> chunks) {}
-
-  private RowGroupMetadata readRowGroup(ThriftReader thrift, long firstRow) {
-    RowGroup group = thrift.readRowGroup();
-    checkFormat(
-        group.getColumnsSize() == columns.size() && group.getNum_rows() >= 0,
-        "a row group does not match the schema");
-    List<ColumnMetaData> chunks = new ArrayList<>();
-    for (ColumnChunk chunk : Objects.requireNonNull(group.getColumns())) {
-      if (chunk.getMeta_data() == null || !Objects.toString(chunk.getFile_path(), "").isEmpty()) {
-        throw new ParquetException("a column is encrypted or in another file");
-      }
-      chunks.add(chunk.getMeta_data());
-    }
-    return new RowGroupMetadata(firstRow, group.getNum_rows(), chunks);
-  }
+  record RowGroupMetadata(long firstRow, long rowCount, List<ChunkMetadata> chunks) {}
 }

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.parquet.format.ColumnMetaData;
 
 /**
  * Reads Parquet in an off-heap workspace whose size is independent of the row groups. The heap
@@ -117,10 +116,7 @@ public final class ParquetReader {
           group -> {
             // Clamping gives a row group with a corrupt offset an owner, which reports it.
             long groupStart =
-                Math.clamp(
-                    SelectedChunk.getStartByte(group.chunks().getFirst()),
-                    0,
-                    file.getSizeBytes() - 1);
+                Math.clamp(group.chunks().getFirst().startByte(), 0, file.getSizeBytes() - 1);
             if (groupStart >= startByte && groupStart < endByte) {
               consumer.accept(group);
               recordCount.add(group.rowCount());
@@ -181,8 +177,7 @@ public final class ParquetReader {
     return chunks.stream()
             .mapToLong(chunk -> chunk.range().endByte() - chunk.range().startByte())
             .sum()
-        >= 0.9
-            * group.chunks().stream().mapToDouble(ColumnMetaData::getTotal_compressed_size).sum();
+        >= 0.9 * group.chunks().stream().mapToDouble(ChunkMetadata::compressedBytes).sum();
   }
 
   private void checkColumns(

@@ -9,8 +9,6 @@ import com.bilwater.winnow.formats.source.OpenFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 
 /**
@@ -46,18 +44,18 @@ record SelectedChunk(
         endColumn++;
       }
       if (selection.isStored(batchColumn)) {
-        ColumnMetaData metadata = group.chunks().get(field);
+        ChunkMetadata metadata = group.chunks().get(field);
         SelectedChunk chunk =
             new SelectedChunk(
                 columns.get(field),
-                Objects.requireNonNull(metadata.getCodec()),
+                metadata.codec(),
                 getRange(file, metadata),
-                metadata.getTotal_uncompressed_size(),
+                metadata.uncompressedBytes(),
                 group.firstRow(),
                 endColumn - batchColumn,
                 batchColumn,
                 selection.hasLegacyRules());
-        chunk.checkValueCount(file, group.rowCount(), metadata.getNum_values());
+        chunk.checkValueCount(file, group.rowCount(), metadata.valueCount());
         chunks.add(chunk);
       }
     }
@@ -65,16 +63,9 @@ record SelectedChunk(
     return chunks;
   }
 
-  static long getStartByte(ColumnMetaData chunk) {
-    long dictionaryOffset = chunk.getDictionary_page_offset();
-    return dictionaryOffset > 0
-        ? Math.min(dictionaryOffset, chunk.getData_page_offset())
-        : chunk.getData_page_offset();
-  }
-
-  private static ByteRange getRange(OpenFile file, ColumnMetaData chunk) {
-    long startByte = getStartByte(chunk);
-    long byteCount = chunk.getTotal_compressed_size();
+  private static ByteRange getRange(OpenFile file, ChunkMetadata chunk) {
+    long startByte = chunk.startByte();
+    long byteCount = chunk.compressedBytes();
     checkFormat(
         startByte > 0 && byteCount >= 0 && byteCount <= file.getSizeBytes() - startByte,
         "a column chunk exceeds the file");

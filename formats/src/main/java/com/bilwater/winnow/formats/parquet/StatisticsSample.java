@@ -6,8 +6,6 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
 /** The minimum and the maximum of each column in one row group, where the footer has them. */
@@ -27,17 +25,15 @@ final class StatisticsSample implements RoleChecks.ValueSample {
             .toList();
   }
 
-  private static List<Long> readBounds(ParquetColumn column, ColumnMetaData chunk) {
-    Statistics statistics = chunk.getStatistics();
-    if (statistics == null
-        || !List.of(Type.INT32, Type.INT64, Type.DOUBLE).contains(column.getType())
+  private static List<Long> readBounds(ParquetColumn column, ChunkMetadata chunk) {
+    if (!List.of(Type.INT32, Type.INT64, Type.DOUBLE).contains(column.getType())
         || column.getScale() != 0
         || column.isList()) {
       return List.of();
     }
     List<Long> values =
-        Stream.of(statistics.getMin_value(), statistics.getMax_value())
-            .filter(bytes -> bytes != null && bytes.length == column.getValueBytes())
+        Stream.of(chunk.minValue(), chunk.maxValue())
+            .filter(bytes -> bytes.length == column.getValueBytes())
             .map(bytes -> ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN))
             .map(
                 buffer ->

@@ -1,11 +1,21 @@
 package com.bilwater.winnow.formats.parquet;
 
+import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import org.apache.parquet.format.ColumnMetaData._Fields;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
@@ -20,9 +30,16 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
  */
 final class ThriftReader {
   private static final int MAX_BINARY_BYTES = 1 << 20;
-  private static final int MAX_LIST_SIZE = 1 << 17;
+  private static final int MAX_SKIP_DEPTH = 64;
+
+  /** No list is held on the heap. */
+  private static final int MAX_LIST_SIZE = Integer.MAX_VALUE;
+
   private static final byte STOP_TYPE = 0;
+  private static final byte INT_TYPE = 8;
+  private static final byte LONG_TYPE = 10;
   private static final byte BINARY_TYPE = 11;
+  private static final byte STRUCT_TYPE = 12;
   private static final byte LIST_TYPE = 15;
 
   private final InputStream input;
@@ -64,18 +81,126 @@ final class ThriftReader {
             if (field.id == fieldId && field.type == LIST_TYPE) {
               return OptionalInt.of(protocol.readListBegin().size);
             }
-            TProtocolUtil.skip(protocol, field.type);
+            skipField(field);
           }
           return OptionalInt.empty();
         });
   }
 
   SchemaElement readSchemaElement() {
-    return readStructure(new SchemaElement());
+    SchemaElement element = readStructure(new SchemaElement());
+    // A coordinate reference system is free text, which would be held for each column.
+    LogicalType type = element.getLogicalType();
+    if (type != null && type.isSetGEOMETRY()) {
+      type.getGEOMETRY().unsetCrs();
+    } else if (type != null && type.isSetGEOGRAPHY()) {
+      type.getGEOGRAPHY().unsetCrs();
+    }
+    return element;
   }
 
-  RowGroup readRowGroup() {
-    return readStructure(new RowGroup());
+  /** Reads a {@code RowGroup} of {@code columnCount} columns, and skips what no reader needs. */
+  ParquetFooter.RowGroupMetadata readRowGroup(long firstRow, int columnCount) {
+    return callThrift(
+        () -> {
+          List<ChunkMetadata> chunks = new ArrayList<>();
+          long rowCount = -1;
+          protocol.readStructBegin();
+          for (TField field = protocol.readFieldBegin();
+              field.type != STOP_TYPE;
+              field = protocol.readFieldBegin()) {
+            if (field.id == 1 && field.type == LIST_TYPE) {
+              checkFormat(
+                  chunks.isEmpty() && protocol.readListBegin().size == columnCount,
+                  "a row group does not match the schema");
+              while (chunks.size() < columnCount) {
+                chunks.add(readColumnChunk());
+              }
+            } else if (field.id == 3 && field.type == LONG_TYPE) {
+              rowCount = protocol.readI64();
+            } else {
+              skipField(field);
+            }
+          }
+          protocol.readStructEnd();
+          checkFormat(
+              chunks.size() == columnCount && rowCount >= 0,
+              "a row group does not match the schema");
+          return new ParquetFooter.RowGroupMetadata(firstRow, rowCount, chunks);
+        });
+  }
+
+  private ChunkMetadata readColumnChunk() throws TException {
+    ChunkMetadata metadata = null;
+    String filePath = "";
+    protocol.readStructBegin();
+    for (TField field = protocol.readFieldBegin();
+        field.type != STOP_TYPE;
+        field = protocol.readFieldBegin()) {
+      if (field.id == 1 && field.type == BINARY_TYPE) {
+        filePath = protocol.readString();
+      } else if (field.id == 3 && field.type == STRUCT_TYPE) {
+        metadata = readColumnMetadata();
+      } else {
+        skipField(field);
+      }
+    }
+    protocol.readStructEnd();
+    if (metadata == null || !filePath.isEmpty()) {
+      throw new ParquetException("a column is encrypted or in another file");
+    }
+    return metadata;
+  }
+
+  private ChunkMetadata readColumnMetadata() throws TException {
+    CompressionCodec codec = null;
+    Map<_Fields, Long> numbers = new EnumMap<>(_Fields.class);
+    Statistics statistics = new Statistics();
+    protocol.readStructBegin();
+    for (TField field = protocol.readFieldBegin();
+        field.type != STOP_TYPE;
+        field = protocol.readFieldBegin()) {
+      _Fields name = _Fields.findByThriftId(field.id);
+      if (name == _Fields.CODEC && field.type == INT_TYPE) {
+        codec = CompressionCodec.findByValue(protocol.readI32());
+      } else if (name == _Fields.STATISTICS && field.type == STRUCT_TYPE) {
+        statistics = readStructure(new Statistics());
+      } else if (name != null && field.type == LONG_TYPE) {
+        numbers.put(name, protocol.readI64());
+      } else {
+        skipField(field);
+      }
+    }
+    protocol.readStructEnd();
+    if (codec == null) {
+      throw new ParquetException("a column chunk has no known codec");
+    }
+    long dataOffset = requireNumber(numbers, _Fields.DATA_PAGE_OFFSET);
+    long dictionaryOffset = numbers.getOrDefault(_Fields.DICTIONARY_PAGE_OFFSET, 0L);
+    return new ChunkMetadata(
+        codec,
+        requireNumber(numbers, _Fields.NUM_VALUES),
+        requireNumber(numbers, _Fields.TOTAL_UNCOMPRESSED_SIZE),
+        requireNumber(numbers, _Fields.TOTAL_COMPRESSED_SIZE),
+        dictionaryOffset > 0 ? Math.min(dictionaryOffset, dataOffset) : dataOffset,
+        retainIfShort(statistics.getMin_value()),
+        retainIfShort(statistics.getMax_value()));
+  }
+
+  private static byte[] retainIfShort(byte @Nullable [] value) {
+    return value == null || value.length > Long.BYTES ? new byte[0] : value;
+  }
+
+  private static long requireNumber(Map<_Fields, Long> numbers, _Fields name) {
+    Long number = numbers.get(name);
+    if (number == null) {
+      throw new ParquetException("a column chunk lacks " + name.getFieldName());
+    }
+    return number;
+  }
+
+  private void skipField(TField field) throws TException {
+    TProtocolUtil.skip(protocol, field.type, MAX_SKIP_DEPTH);
   }
 
   /** Reads a {@code KeyValue} without holding its value, which may have any size. */
@@ -89,7 +214,7 @@ final class ThriftReader {
                   field.type != STOP_TYPE;
                   field = protocol.readFieldBegin()) {
                 if (field.type != BINARY_TYPE) {
-                  TProtocolUtil.skip(protocol, field.type);
+                  skipField(field);
                 } else if (field.id == 1) {
                   key = protocol.readString();
                 } else {
