@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalInputTest {
   @TempDir Path directory;
@@ -267,6 +268,21 @@ class LocalInputTest {
     InputLayout layout = reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS);
 
     Files.move(copy, path, StandardCopyOption.REPLACE_EXISTING);
+
+    MemoryInput.assertRefused(
+        () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_CHANGED, "a.csv");
+  }
+
+  @Test
+  @ExpectedToFail("A version consists of the size and the modification time")
+  void detectsAChangeThatKeepsTheSizeAndModificationTime() throws IOException {
+    Path path = root.resolve("a.csv");
+    List<InputFile> files = store.listFiles(path.toString());
+    FileTime listedTime = Files.getLastModifiedTime(path);
+    InputReader reader = new InputReader(store);
+    InputLayout layout = reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS);
+
+    Files.setLastModifiedTime(Files.writeString(path, "3,4\n"), listedTime);
 
     MemoryInput.assertRefused(
         () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_CHANGED, "a.csv");
