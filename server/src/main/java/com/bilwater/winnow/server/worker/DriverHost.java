@@ -19,6 +19,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import com.bilwater.winnow.server.driver.cluster.ListingBudget;
 import com.bilwater.winnow.server.node.CallFailures;
 import com.bilwater.winnow.server.node.MonotonicClock;
+import com.bilwater.winnow.server.node.WorkThreadName;
 import com.bilwater.winnow.server.worker.dispatch.DispatchService;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
@@ -269,7 +270,7 @@ final class DriverHost implements AutoCloseable {
     }
 
     private void runEvent(Runnable event) {
-      try {
+      try (var _ = new WorkThreadName(assignment.lease().jobId(), "driver")) {
         if (!stopped) {
           event.run();
         }

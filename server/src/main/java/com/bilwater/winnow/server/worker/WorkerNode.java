@@ -69,6 +69,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerInfo workerInfo;
   private final RpcServer<Message> server;
   private final HttpEndpoint endpoint;
+  private final CoordinatorClient coordinators;
   private final MembershipAgent membership;
   private final HealthAgent health;
   private final DispatchService dispatch;
@@ -109,7 +110,7 @@ public final class WorkerNode implements AutoCloseable {
     resources.add(credentials.watchFiles());
     String address = Addresses.formatAddress(configuration.advertisedHost(), server.getPort());
 
-    var coordinators =
+    coordinators =
         resources.add(
             new CoordinatorClient(
                 () -> RpcClient.create(Message.class, credentials, options),
@@ -214,6 +215,7 @@ public final class WorkerNode implements AutoCloseable {
     try {
       WorkerNode node = new WorkerNode(configuration, algorithms, requestLimits, resources);
       node.startServices(configuration);
+      node.startCrashReport(configuration.dataDirectory());
       return node;
     } catch (IOException | RuntimeException e) {
       resources.close();
@@ -250,6 +252,16 @@ public final class WorkerNode implements AutoCloseable {
     server.close();
     resources.close();
     termination.countDown();
+  }
+
+  private void startCrashReport(Path dataDirectory) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("crash-report")
+        .start(
+            () ->
+                CrashRecord.reportCrash(
+                    dataDirectory, workerInfo.incarnation(), coordinators::callLeader));
   }
 
   private void startServices(WorkerConfiguration configuration) {

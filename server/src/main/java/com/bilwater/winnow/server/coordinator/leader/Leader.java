@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -37,6 +38,7 @@ public final class Leader {
   private final DriverSupervisor supervisor;
   private final RepairSupervisor repairs;
   private final JobExpiry expiry;
+  private final CrashCounter crashes;
   private final InputMonitor inputs;
   private final WorkerRequestHandler requestHandler;
   private final JobReporter reporter;
@@ -65,6 +67,7 @@ public final class Leader {
         new DriverSupervisor(catalog, environment, appender, detector, placement, diskQueue);
     repairs = new RepairSupervisor(catalog, environment, appender, supervisor, detector);
     expiry = new JobExpiry(catalog, appender, supervisor);
+    crashes = new CrashCounter(catalog, appender);
     inputs = new InputMonitor(catalog, environment, appender);
     requestHandler =
         new WorkerRequestHandler(
@@ -85,6 +88,7 @@ public final class Leader {
   public void runChecks() {
     checkWorkers();
     inputs.checkInputs();
+    crashes.checkJobs();
     supervisor.checkDrivers();
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
     if (catalog.isInitialized()) {
@@ -111,6 +115,11 @@ public final class Leader {
    * Handles a worker's request. {@code onReply} runs at most once, possibly before this returns.
    */
   public void handleRequest(Message request, Consumer<Message> onReply) {
+    if (request instanceof CatalogMessage.ReportCrash report) {
+      crashes.recordCrash(report);
+      onReply.accept(new Message.Ack());
+      return;
+    }
     try {
       requestHandler.handleRequest(request, onReply);
     } catch (WinnowException rejection) {
