@@ -24,7 +24,7 @@ While one job's mount did not respond, other jobs stalled or failed and download
 
 ## Tests
 
-With the fix disabled, both tests of `HungInputTest` timed out, and `TaskServiceTest.cancelsAnAttemptWhoseChannelBlocksTheInterrupt` and two tests of `HungMountTest` failed. `IsolatedSourceTest` and `BlockedInputCallsTest` cover the new classes. The order of the roots has no test. All four scripts exit with 0. They model the mount with a preloaded library; no real NFS mount was used.
+With the fix disabled, both tests of `HungInputTest` timed out, and `TaskServiceTest.cancelsAnAttemptWhoseChannelBlocksTheInterrupt` and two tests of `HungMountTest` failed. `IsolatedSourceTest` and `BlockedInputCallsTest` cover the new classes. The order of the roots has no test. In one run of a real cluster with a hung first root, a job under the second root succeeded, the hung job reported its wait and was refused, and a later one succeeded once the mount responded. All four scripts exit with 0. They model the mount with a preloaded library; no real NFS mount was used.
 
 ## Cost
 

@@ -19,14 +19,8 @@ public sealed interface DispatchMessage extends Message {
   record StartCall(long callId, String address, long timeoutMillis, DispatchedCall call)
       implements DispatchMessage {}
 
-  /**
-   * A driver's request. Its receiver sends its own requests back along {@code route}.
-   *
-   * @param expiryEpochMillis a later arrival is rejected. A dispatcher that was paused could
-   *     otherwise start an attempt again after the worker has forgotten it.
-   */
-  record DispatchedCall(Route route, long expiryEpochMillis, byte[] request)
-      implements DispatchMessage {}
+  /** A driver's request. Its receiver sends its own requests back along {@code route}. */
+  record DispatchedCall(Route route, byte[] request) implements DispatchMessage {}
 
   /** In a batch to a host: the outcome of a {@link StartCall}. */
   record EndCall(long callId, byte[] reply) implements DispatchMessage {}

@@ -37,9 +37,6 @@ public final class DispatchService implements AutoCloseable {
 
   private static final long DIRECT_CALL_INTERVAL_MILLIS = 250;
 
-  /** Well below the time for which a worker remembers an attempt, and above usual clock errors. */
-  private static final long CALL_LIFETIME_MILLIS = 60_000;
-
   private final String address;
   private final RpcClient<Message> client;
   private final CallBatcher batcher;
@@ -96,9 +93,7 @@ public final class DispatchService implements AutoCloseable {
             worker.address(),
             timeout.toMillis(),
             new DispatchMessage.DispatchedCall(
-                new DispatchMessage.Route(address, dispatcher),
-                System.currentTimeMillis() + CALL_LIFETIME_MILLIS,
-                bytes));
+                new DispatchMessage.Route(address, dispatcher), bytes));
     CompletableFuture<Message> acknowledgement =
         batcher.sendRequest(dispatcher, Message.encodeMessage(start));
     var _ = acknowledgement.exceptionally(failure -> failCall(dispatchedCall, failure));
@@ -191,9 +186,6 @@ public final class DispatchService implements AutoCloseable {
                   .sendRequest(call.hostAddress(), call.request())
                   .exceptionally(_ -> new Message.Unreachable(false)));
       case DispatchMessage.DispatchedCall call -> {
-        if (System.currentTimeMillis() > call.expiryEpochMillis()) {
-          yield new Message.Unreachable(true);
-        }
         driverClient.addRoute(call.route());
         yield awaitReply(localHandler.apply(Message.decodeMessage(call.request())));
       }

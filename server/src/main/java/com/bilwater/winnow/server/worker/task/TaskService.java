@@ -66,6 +66,13 @@ public final class TaskService implements AutoCloseable {
   private final MemoryPool pool;
   private final TaskScheduler scheduler;
   private final Map<JobLease, Map<Long, TrackedAttempt>> attemptsByLease = new HashMap<>();
+
+  /**
+   * A driver's attempt ids ascend, so a start up to this id is minutes late, as after a pause of
+   * its dispatcher, and may repeat a finished attempt.
+   */
+  private final Map<JobLease, Long> maxForgottenIdsByLease = new HashMap<>();
+
   private final Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
   private final Thread expiryThread;
 
@@ -113,6 +120,9 @@ public final class TaskService implements AutoCloseable {
       }
       for (Attempt attempt : request.started()) {
         TrackedAttempt tracked = attempts.computeIfAbsent(attempt.attemptId(), TrackedAttempt::new);
+        if (attempt.attemptId() <= maxForgottenIdsByLease.getOrDefault(request.lease(), -1L)) {
+          tracked.rejectUnlessKnown();
+        }
         tracked.enqueueOnce(
             new AttemptContext(
                 request.lease(),
@@ -160,9 +170,15 @@ public final class TaskService implements AutoCloseable {
 
   /** Cancels the attempts that their driver has stopped asking about, and later forgets them. */
   synchronized void expireAttempts(long nowNanos) {
-    for (Map<Long, TrackedAttempt> attempts : attemptsByLease.values()) {
-      attempts.values().removeIf(tracked -> tracked.expireAttempt(nowNanos));
-    }
+    attemptsByLease.forEach(
+        (lease, attempts) -> {
+          for (TrackedAttempt tracked : List.copyOf(attempts.values())) {
+            if (tracked.expireAttempt(nowNanos)) {
+              attempts.remove(tracked.attemptId);
+              maxForgottenIdsByLease.merge(lease, tracked.attemptId, Math::max);
+            }
+          }
+        });
     attemptsByLease.values().removeIf(Map::isEmpty);
   }
 
@@ -181,6 +197,7 @@ public final class TaskService implements AutoCloseable {
           }
         });
     attemptsByLease.keySet().removeIf(selector);
+    maxForgottenIdsByLease.keySet().removeIf(selector);
   }
 
   private void runExpiryLoop() {
@@ -250,6 +267,12 @@ public final class TaskService implements AutoCloseable {
         }
       }
       dequeueAttempt();
+    }
+
+    synchronized void rejectUnlessKnown() {
+      if (state == AttemptStatus.State.UNKNOWN) {
+        recordOutcome(null, AttemptContext.CANCELLATION);
+      }
     }
 
     /** Ends the attempt unless it has started. */

@@ -193,16 +193,6 @@ class DispatchServiceTest {
   }
 
   @Test
-  void rejectsACallThatAPausedDispatcherHasDelayed() throws Exception {
-    DispatchMessage.Route route = new DispatchMessage.Route("host:1", "dispatcher:1");
-    Message call =
-        new DispatchMessage.DispatchedCall(
-            route, System.currentTimeMillis() - 1, Message.encodeMessage(WORKER_REQUEST));
-    assertThat(host.service.handleRequest(call, CompletableFuture::completedFuture))
-        .isInstanceOf(Message.Unreachable.class);
-  }
-
-  @Test
   void batchesConcurrentRequestsToABusyHostOverOneConnection() {
     host.pauseServer();
     Node worker = workers.getFirst();

@@ -205,6 +205,21 @@ class TaskServiceTest {
     assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
   }
 
+  @Test
+  void rejectsALateStartOfAForgottenAttempt() throws InterruptedException {
+    finishPermits.release(3);
+    startAttempt(1, 64);
+    notifications.take();
+    service.expireAttempts(System.nanoTime() + Duration.ofMinutes(10).toNanos());
+    assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
+
+    assertThat(startAttempt(1, 64).failure()).isEqualTo(AttemptContext.CANCELLATION);
+
+    startAttempt(2, 64);
+    assertThat(notifications.take().attemptId()).isEqualTo(2);
+    assertThat(startedIds).containsExactly(1L, 2L);
+  }
+
   private AttemptStatus startAttempt(long attemptId, long memoryBytes) {
     return startAttempt(attemptId, memoryBytes, new TaskWork.ListInput("unused", 0, false));
   }
