@@ -34,8 +34,8 @@ Counting every death was rejected: a rolling restart or three kills would fail a
 ## Tests
 
 All five cases of `InputHeapTest` failed before the fix. Without the fix of uploads, a run of two cases of `LargeUploadTest` ended the test's JVM
-with `OutOfMemoryError`. `CrashRecordTest` lets a JVM run out of heap, and `CrashCounterTest` covers the leader; they test new classes, so they
-have no run without the fix.
+with `OutOfMemoryError`. `CrashRecordTest` lets a JVM run out of heap, and has no run without the fix. The two cases of `CrashCounterTest`
+that end a job failed when the leader ignored the counts.
 
 ## Scripts
 
