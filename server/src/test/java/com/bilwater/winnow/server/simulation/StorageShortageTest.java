@@ -303,4 +303,21 @@ class StorageShortageTest extends ScriptedScenario {
     }
     assertJobSucceeds();
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 100_000})
+  void publishesTwoReplicasWhileTheThirdDiskIsFull(int summaryBytes) {
+    startCluster(3, 1, LARGE_DISK_BYTES);
+    SimulatedWorker fullWorker = cluster.getWorker("worker-0");
+    fullWorker.disk.fullFaultCount++;
+    cluster.checker.recordUsableMachines(List.of(fullWorker.info.id()));
+    submitJob(new JobShape(2, 4, 2, 50, false, summaryBytes), 300_000, 1);
+    waitForAcceptance();
+    waitUntil("the job ends", () -> getEntry().isFinished());
+    assertTrue(haveReplicaCount(job.essentialBlocks, 2));
+
+    fullWorker.disk.fullFaultCount--;
+    assertJobSucceeds();
+    assertTrue(haveReplicaCount(job.essentialBlocks, 3));
+  }
 }

@@ -343,6 +343,22 @@ public final class DriverContext {
     return getWaitSubject() == null ? 0 : getTimeMillis() - waitStartMillis;
   }
 
+  /**
+   * Returns whether the job has waited with {@code code} for {@code maxMillis}, or for half of the
+   * wait timeout if that is shorter.
+   */
+  public boolean hasWaitedFor(ErrorCode code, long maxMillis) {
+    return waitReason != null
+        && waitReason.code() == code
+        && getWaitMillis() > Math.min(maxMillis, settings.waitTimeoutMillis() / 2);
+  }
+
+  /** Like {@link #hasWaitedFor}, for a lack of workers or of disk space. */
+  public boolean hasWaitedForCapacity(long maxMillis) {
+    return hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, maxMillis)
+        || hasWaitedFor(ErrorCode.INSUFFICIENT_DISK, maxMillis);
+  }
+
   /** Records progress other than a copy, which may belong to an attempt that fails later. */
   public void recordProgress() {
     restartWaitTimeout();

@@ -41,6 +41,9 @@ public final class Replicator {
   private static final int MAX_UNPLACEABLE_BLOCKS = 256;
   private static final long COPY_RETRY_MILLIS = 100;
 
+  /** Allows for the deletions and moves that make room for a third replica. */
+  private static final long MAX_THIRD_REPLICA_WAIT_MILLIS = 10_000;
+
   /** The order in which blocks get requests. */
   private enum Priority {
     /** A commit waits for the replica. */
@@ -95,7 +98,19 @@ public final class Replicator {
 
   private int getRequiredCount(Block block) {
     int minCount = Math.min(block.targetReplicaCount, ReplicaCounts.MIN_DURABLE_REPLICAS);
-    return Math.max(minCount, Math.min(block.targetReplicaCount, workers.getUpMachineCount()));
+    return Math.max(minCount, Math.min(block.targetReplicaCount, getReachableReplicaCount()));
+  }
+
+  /**
+   * A job that is stalled for lack of capacity does without third replicas. That ends its wait, and
+   * they are tried again, so they never make it fail.
+   */
+  private int getReachableReplicaCount() {
+    return Math.min(
+        context.hasWaitedForCapacity(MAX_THIRD_REPLICA_WAIT_MILLIS)
+            ? ReplicaCounts.MIN_DURABLE_REPLICAS
+            : ReplicaCounts.FULL_REPLICAS,
+        workers.getUpMachineCount());
   }
 
   /** Deletes {@code surplusReplicas} of {@code block} once its other replicas prove intact. */
@@ -135,7 +150,7 @@ public final class Replicator {
       retainingWorkers.set(worker.index, worker.isRetainingReplicas());
     }
     int previousReplicaCount = reachableReplicaCount;
-    reachableReplicaCount = Math.min(ReplicaCounts.FULL_REPLICAS, workers.getUpMachineCount());
+    reachableReplicaCount = getReachableReplicaCount();
     if (workerLost || reachableReplicaCount > previousReplicaCount) {
       changedBlocks.addAll(blocks.getBlocks());
     }
