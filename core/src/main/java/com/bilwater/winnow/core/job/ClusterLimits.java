@@ -46,6 +46,17 @@ public record ClusterLimits(
         maxInputFraction);
   }
 
+  /** Returns these limits with at most {@code count} machines. */
+  public ClusterLimits withMaxMachineCount(int count) {
+    return new ClusterLimits(
+        workerCount,
+        Math.min(machineCount, count),
+        slotCount,
+        taskMemoryBytes,
+        slotMemoryBytes,
+        maxInputFraction);
+  }
+
   /** Returns these limits with another input fraction. */
   public ClusterLimits withInputFraction(double fraction) {
     return new ClusterLimits(

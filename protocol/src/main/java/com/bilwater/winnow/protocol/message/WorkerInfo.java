@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.hash.Hashing;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A registered worker.
@@ -15,6 +16,8 @@ import java.util.Comparator;
  * @param rack empty if not configured
  * @param taskMemoryBytes the largest reservation that a task can get
  * @param diskBytes the space for blocks at registration, used or free
+ * @param drainJobId set during a drain, also while the worker is down: the last job submitted
+ *     before it
  */
 public record WorkerInfo(
     String id,
@@ -26,10 +29,37 @@ public record WorkerInfo(
     int slotCount,
     long taskMemoryBytes,
     long diskBytes,
-    State state) {
+    State state,
+    @Nullable Long drainJobId) {
   /** The order of the ring along which further replicas are placed, which defines the copysets. */
   public static final Comparator<WorkerInfo> RING_ORDER =
       Comparator.comparingLong(worker -> Hashing.mixBits(worker.id().hashCode()));
+
+  /** Describes a worker that is not draining. */
+  public WorkerInfo(
+      String id,
+      long incarnation,
+      String address,
+      String httpUrl,
+      String machineId,
+      String rack,
+      int slotCount,
+      long taskMemoryBytes,
+      long diskBytes,
+      State state) {
+    this(
+        id,
+        incarnation,
+        address,
+        httpUrl,
+        machineId,
+        rack,
+        slotCount,
+        taskMemoryBytes,
+        diskBytes,
+        state,
+        null);
+  }
 
   /** Returns the space that jobs can reserve. The rest is for small jobs and for reruns. */
   public long getReservableDiskBytes() {
@@ -66,8 +96,12 @@ public record WorkerInfo(
     }
   }
 
-  /** Returns this worker in another state. */
+  /** Returns this worker in another state, and without a drain. */
   public WorkerInfo withState(State newState) {
+    return withState(newState, null);
+  }
+
+  public WorkerInfo withState(State newState, @Nullable Long newDrainJobId) {
     return new WorkerInfo(
         id,
         incarnation,
@@ -78,10 +112,11 @@ public record WorkerInfo(
         slotCount,
         taskMemoryBytes,
         diskBytes,
-        newState);
+        newState,
+        newDrainJobId);
   }
 
-  /** A draining worker serves its blocks but gets no new task, block or driver. */
+  /** A draining worker serves its blocks but gets new work only from jobs that need it. */
   public enum State {
     UP,
     DRAINING,

@@ -42,6 +42,8 @@ public record WorkerEntry(
   /** Returns the registered description with the current state. */
   public WorkerInfo getInfo() {
     WorkerInfo info = registration.worker();
-    return info.state() == getState() ? info : info.withState(getState());
+    return info.state() == getState()
+        ? info
+        : info.withState(getState(), mode == Mode.DRAINING ? drainJobId : null);
   }
 }

@@ -110,12 +110,17 @@ final class DriverPlacement {
     }
     List<WorkerEntry> candidates = new ArrayList<>();
     long minCost = Long.MAX_VALUE;
+    // A drain of all workers waits for the accepted jobs.
+    WorkerInfo.State hostState =
+        accepted && !catalog.getWorkers().hasWorkerUp()
+            ? WorkerInfo.State.DRAINING
+            : WorkerInfo.State.UP;
     for (WorkerEntry worker : catalog.getWorkers().getEntries()) {
       boolean previous = worker.getProcess().equals(previousHost);
       int driverCount = driverCounts.getOrDefault(worker.getId(), 0) - (previous ? 1 : 0);
       long otherOfferBytes =
           heldOfferBytes.getOrDefault(worker.getProcess(), 0L) - (previous ? offerBytes : 0);
-      if (worker.getState() != WorkerInfo.State.UP
+      if (worker.getState() != hostState
           || detector.isLate(worker)
           || detector.isUnreachable(worker)
           || problemFinder.apply(worker.getInfo()) != null

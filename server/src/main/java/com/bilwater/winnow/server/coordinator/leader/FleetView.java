@@ -95,8 +95,10 @@ public final class FleetView {
 
   /**
    * Returns whether no task, driver, published result or unfinished job depends on {@code worker}.
-   * A job that waits for its input has stored nothing. One that was submitted after the drain can
-   * have blocks there, if its driver learned of the drain late.
+   * The plan of an earlier job may count the worker before it stores anything there. A job that
+   * waits for its input may start after the drain, so it depends only on workers that store blocks.
+   * One that was submitted after the drain can have blocks there, if its driver learned of the
+   * drain late.
    */
   private boolean isUnused(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
     MembershipMessage.WorkerUsage usage = heartbeat.usage();
@@ -114,7 +116,10 @@ public final class FleetView {
               && usage.storedBytes() > 0
               && repairs.mayDependOn(job, worker.getProcess()))
           || (started && storedJobIds.contains(job.id()))
-          || (started && job.id() <= worker.drainJobId() && usage.storedBytes() > 0)) {
+          || (started
+              && job.id() <= worker.drainJobId()
+              && (job.submission().spec().waitForInputSeconds() == null
+                  || usage.storedBytes() > 0))) {
         return false;
       }
     }

@@ -20,13 +20,12 @@ final class MemoryTiers {
 
   /**
    * Returns at least one tier, from the widest to the one with the most memory. Machines that are
-   * down still count for storage, and as tiers above the first, so that a passing failure delays a
-   * job instead of refusing it.
+   * down still count for storage, and as tiers above the first, unless they are draining.
    */
   static List<ClusterLimits> listLimits(
       Collection<WorkerInfo> workers, long maxTaskMemoryBytes, double maxInputFraction) {
     List<WorkerInfo> members =
-        workers.stream().filter(worker -> worker.state() != WorkerInfo.State.DRAINING).toList();
+        workers.stream().filter(worker -> worker.drainJobId() == null).toList();
     int machineCount = (int) members.stream().map(WorkerInfo::machineId).distinct().count();
     TreeMap<Long, List<WorkerInfo>> membersByMemory = new TreeMap<>();
     for (WorkerInfo worker : members) {

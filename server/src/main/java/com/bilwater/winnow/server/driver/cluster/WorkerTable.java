@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,12 +28,19 @@ public final class WorkerTable {
   /** A job that has waited this long, as at a tight cap, uses degraded workers as a last choice. */
   private static final long MAX_EXCLUSION_WAIT_MILLIS = 5000;
 
+  /** Shorter than the stall after which a job discards its later stages. */
+  private static final long MAX_DRAIN_WAIT_MILLIS = 3000;
+
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
   private final Map<String, MachineLedger> machines = new HashMap<>();
   private final List<WorkerState> ring = new ArrayList<>();
   private final List<WorkerState> workersByIndex = new ArrayList<>();
   private final SpareWorkerCounter spareWorkers = new SpareWorkerCounter(ring);
+
+  /** The draining workers that this driver treats as up, because the job stalled without them. */
+  private final Set<String> requiredDrainingIds = new HashSet<>();
+
   private Map<String, WorkerInfo> membership = Map.of();
   private Set<String> degradedWorkerIds = Set.of();
   private DiskView disks = DiskView.EMPTY;
@@ -54,7 +62,7 @@ public final class WorkerTable {
   public void refreshWorkers() {
     spareWorkers.invalidateCount();
     ClusterView view = context.environment.getClusterView();
-    boolean membershipChanged = view.workers() != membership;
+    boolean membershipChanged = addRequiredDrainingWorkers() || view.workers() != membership;
     boolean disksChanged = view.disks().fingerprint() != disks.fingerprint();
     disks = view.disks();
     fullPass = membershipChanged || disksChanged || context.getTimeMillis() >= nextFullPassMillis;
@@ -99,6 +107,30 @@ public final class WorkerTable {
     }
   }
 
+  /** Returns whether a stalled job has just been given workers whose drain waits for it. */
+  private boolean addRequiredDrainingWorkers() {
+    return context.hasWaitedForCapacity(MAX_DRAIN_WAIT_MILLIS)
+        && requiredDrainingIds.addAll(
+            ring.stream()
+                .filter(this::isDrainWaiting)
+                .map(worker -> worker.getInfo().id())
+                .toList());
+  }
+
+  /** The leader reports a worker as drained only once this is false for every unfinished job. */
+  private boolean isDrainWaiting(WorkerState worker) {
+    Long drainJobId = worker.getInfo().drainJobId();
+    return drainJobId != null
+        && context.lease.jobId() <= drainJobId
+        && (context.assignment.spec().waitForInputSeconds() == null || worker.disk.hasReplicas());
+  }
+
+  private WorkerInfo ignoreDrainIfRequired(WorkerInfo info) {
+    return info.state() == WorkerInfo.State.DRAINING && requiredDrainingIds.contains(info.id())
+        ? info.withState(WorkerInfo.State.UP)
+        : info;
+  }
+
   /**
    * Returns whether this pass has assessed every worker. In a large cluster most passes only react
    * to their events, and leave timeouts and polls to the next such pass.
@@ -124,7 +156,8 @@ public final class WorkerTable {
 
   private int countUpMachines(Predicate<String> isOmitted) {
     return (int)
-        membership.values().stream()
+        ring.stream()
+            .map(WorkerState::getInfo)
             .filter(info -> info.state() == WorkerInfo.State.UP && !isOmitted.test(info.id()))
             .map(WorkerInfo::machineId)
             .distinct()
@@ -155,7 +188,9 @@ public final class WorkerTable {
       WorkerInfo known = ring.get(index).getInfo();
       WorkerInfo info = workers.get(known.id());
       ring.get(index)
-          .updateMembership(info == null ? known.withState(WorkerInfo.State.DOWN) : info, index);
+          .updateMembership(
+              info == null ? known.withState(WorkerInfo.State.DOWN) : ignoreDrainIfRequired(info),
+              index);
     }
   }
 
@@ -261,8 +296,13 @@ public final class WorkerTable {
 
   /** Returns the limits that a plan may choose from; see {@link MemoryTiers}. */
   public List<ClusterLimits> listMemoryTiers() {
+    return listMemoryTiers(this::isMember);
+  }
+
+  /** Returns the tiers of the workers that match {@code filter}. */
+  public List<ClusterLimits> listMemoryTiers(Predicate<WorkerState> filter) {
     return MemoryTiers.listLimits(
-        membership.values(),
+        ring.stream().filter(filter).map(WorkerState::getInfo).toList(),
         Objects.requireNonNullElse(context.assignment.spec().taskMemoryBytes(), Long.MAX_VALUE),
         context.assignment.maxInputFraction());
   }

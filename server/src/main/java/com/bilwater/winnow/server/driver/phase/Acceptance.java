@@ -5,9 +5,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
-import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.core.round.Admission;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -21,10 +19,8 @@ import com.bilwater.winnow.server.driver.input.SourceTask;
 import com.bilwater.winnow.server.driver.output.Block;
 import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
@@ -36,11 +32,12 @@ final class Acceptance implements CommitQueue.Commit {
   private final long uploadBytes;
   private final List<String> columns;
   private final InputStatistics statistics;
-  private final ClusterLimits limits;
-  private final JobPlan plan;
+  private final Planner planner;
+  private List<List<ClusterLimits>> checkedTiers = List.of();
+  private Planner.@Nullable Choice choice;
 
   /**
-   * Plans the job for the {@code machineCount} that its blocks were sized for.
+   * Prepares plans for at most the {@code machineCount} that its blocks were sized for.
    *
    * @param loaders the main input's, then the side input's
    * @throws WinnowException if the job is refused
@@ -77,34 +74,39 @@ final class Acceptance implements CommitQueue.Commit {
     int writerCount =
         (int) loadStage.tasks.stream().mapToInt(Task::getLocalityGroup).distinct().count();
     int maxSlotCount = Math.max(writerCount, loader.getMaxSlotCount());
-    List<ClusterLimits> candidates = new ArrayList<>();
-    for (ClusterLimits tier : job.workers.listMemoryTiers()) {
-      ClusterLimits fullLimits =
-          new ClusterLimits(
-              tier.workerCount(),
-              machineCount,
-              tier.slotCount(),
-              tier.taskMemoryBytes(),
-              tier.slotMemoryBytes(),
-              tier.maxInputFraction());
-      candidates.add(fullLimits.withMaxSlotCount(maxSlotCount));
-      candidates.add(fullLimits);
-    }
     // The size of compressed files does not bound that of the blocks.
     InputStatistics loadedStatistics =
         collector.getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()));
-    ClusterLimits candidate = candidates.getFirst();
-    Optional<JobPlan> found = Optional.empty();
-    for (int index = 0; found.isEmpty() && index < candidates.size(); index++) {
-      candidate = candidates.get(index);
-      found = Admission.findPlan(algorithm, spec, loadedStatistics, candidate);
+    planner = new Planner(algorithm, spec, loadedStatistics, machineCount, maxSlotCount);
+  }
+
+  /**
+   * Returns whether the job has a plan for the workers that are up. A job that needs others waits
+   * for them, so that a passing failure does not refuse it.
+   *
+   * @throws WinnowException if the job would be refused with every worker up
+   */
+  boolean ensurePlanned() {
+    List<ClusterLimits> upTiers = job.workers.listMemoryTiers(worker -> !worker.isDown());
+    List<ClusterLimits> memberTiers = job.workers.listMemoryTiers();
+    if (!checkedTiers.equals(List.of(upTiers, memberTiers))) {
+      checkedTiers = List.of(upTiers, memberTiers);
+      choice = planner.findPlan(upTiers).orElse(null);
+      if (choice == null) {
+        planner.requirePlan(memberTiers);
+      }
     }
-    limits = candidate;
-    // The refusal under the last candidate names the remedies.
-    plan =
-        found.isPresent()
-            ? found.get()
-            : Admission.admitJob(algorithm, spec, loadedStatistics, limits);
+    if (choice == null) {
+      job.context.reportWait(
+          ErrorCode.INSUFFICIENT_WORKERS,
+          "workers that are down, without which the job does not fit; %d of %d machines are up"
+              .formatted(upTiers.getFirst().machineCount(), memberTiers.getFirst().machineCount()));
+    }
+    return choice != null;
+  }
+
+  private Planner.Choice getChoice() {
+    return Objects.requireNonNull(choice);
   }
 
   private long countLoadedBytes() {
@@ -114,11 +116,13 @@ final class Acceptance implements CommitQueue.Commit {
   /** Returns the job's peak disk use, either in its rounds or while its upload is still stored. */
   long getPlannedDiskBytes() {
     return Math.max(
-        plan.diskBytes(), uploadBytes + ReplicaCounts.MIN_DURABLE_REPLICAS * countLoadedBytes());
+        getChoice().plan().diskBytes(),
+        uploadBytes + ReplicaCounts.MIN_DURABLE_REPLICAS * countLoadedBytes());
   }
 
   Phase createComputePhase(Algorithm algorithm) {
-    return new ComputePhase(job, algorithm, loadStage, statistics, limits, plan);
+    return new ComputePhase(
+        job, algorithm, loadStage, statistics, getChoice().limits(), getChoice().plan());
   }
 
   @Override
@@ -133,7 +137,7 @@ final class Acceptance implements CommitQueue.Commit {
     loadStage
         .getBlocks(_ -> true)
         .forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
-    return new Manifest.Input(statistics, limits, loadStage.createRecords(), sources);
+    return new Manifest.Input(statistics, getChoice().limits(), loadStage.createRecords(), sources);
   }
 
   @Override
@@ -149,8 +153,8 @@ final class Acceptance implements CommitQueue.Commit {
         job.context.lease,
         manifest,
         report,
-        plan,
-        limits.taskMemoryBytes(),
+        getChoice().plan(),
+        getChoice().limits().taskMemoryBytes(),
         job.context.getCounters());
   }
 

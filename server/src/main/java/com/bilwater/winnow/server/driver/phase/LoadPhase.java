@@ -155,6 +155,12 @@ public final class LoadPhase implements Phase {
               sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader),
               Objects.requireNonNull(collector),
               machineCount);
+      reservation = null;
+    }
+    if (reservation == null) {
+      if (!acceptance.ensurePlanned()) {
+        return this;
+      }
       long plannedBytes = acceptance.getPlannedDiskBytes();
       reservation = new DiskReservation(job.context, job.workers, plannedBytes, plannedBytes);
     }

@@ -1,0 +1,49 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.JobPlan;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.round.Admission;
+import com.bilwater.winnow.core.round.Algorithm;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the limits of a loaded job among the memory tiers of a set of workers.
+ *
+ * @param maxMachineCount the machines that the input's blocks were sized for
+ * @param preferredSlotCount a plan uses more slots only if it needs them
+ */
+record Planner(
+    Algorithm algorithm,
+    JobSpec spec,
+    InputStatistics statistics,
+    int maxMachineCount,
+    int preferredSlotCount) {
+  /** A plan and the limits that it was made for. */
+  record Choice(ClusterLimits limits, JobPlan plan) {}
+
+  /** Returns the plan for the first of {@code tiers} that admits the job. */
+  Optional<Choice> findPlan(List<ClusterLimits> tiers) {
+    return tiers.stream()
+        .map(tier -> tier.withMaxMachineCount(maxMachineCount))
+        .flatMap(limits -> Stream.of(limits.withMaxSlotCount(preferredSlotCount), limits))
+        .flatMap(
+            limits ->
+                Admission.findPlan(algorithm, spec, statistics, limits)
+                    .map(plan -> new Choice(limits, plan))
+                    .stream())
+        .findFirst();
+  }
+
+  /** Throws the refusal under the last of {@code tiers}, unless one of them admits the job. */
+  void requirePlan(List<ClusterLimits> tiers) {
+    if (findPlan(tiers).isEmpty()) {
+      var _ =
+          Admission.admitJob(
+              algorithm, spec, statistics, tiers.getLast().withMaxMachineCount(maxMachineCount));
+    }
+  }
+}
