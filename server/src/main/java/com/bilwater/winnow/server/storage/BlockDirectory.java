@@ -115,9 +115,13 @@ public final class BlockDirectory {
     return new StoredBlock(jobId, info, fileNumber, false, false);
   }
 
-  /** Corrects the usage by the size of a file that was unreadable at start. */
+  /** Corrects the usage by the size of a file that was unreadable at start, or absent. */
   void addUsedBytes(long byteCount) {
     usedBytes.addAndGet(byteCount);
+  }
+
+  boolean exists() {
+    return Files.isDirectory(path);
   }
 
   long allocateFileNumber() {
@@ -172,7 +176,13 @@ public final class BlockDirectory {
 
   private void unlinkFile(Path file, long reservedBytes) throws IOException {
     try (DiskPermit _ = DiskPermit.acquirePermit()) {
-      Files.deleteIfExists(file);
+      if (!Files.deleteIfExists(file)) {
+        // During a remount the file is absent with its directory, and both return.
+        if (!exists()) {
+          throw new NoSuchFileException(path.toString());
+        }
+        Files.deleteIfExists(file);
+      }
       usedBytes.addAndGet(-reservedBytes);
     }
   }

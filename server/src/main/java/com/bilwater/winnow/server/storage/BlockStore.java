@@ -3,9 +3,11 @@ package com.bilwater.winnow.server.storage;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.io.DiskPermit;
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -44,7 +46,10 @@ final class BlockStore {
     final Map<Long, BlockWriter> writers = new HashMap<>();
     final BlockRequestOrder requestOrder = new BlockRequestOrder();
 
-    /** Not replicas any more. The error may pass, so the files stay and are read again. */
+    /**
+     * Files that are no replicas, but may be the last durable ones: those that were absent or
+     * unreadable, and the older files of a block. They stay and are read again.
+     */
     final Map<Long, StoredBlock> unreadableBlocksByFileNumber = new HashMap<>();
 
     /** The epoch of the last driver that listed the blocks. */
@@ -68,10 +73,11 @@ final class BlockStore {
       Map<Long, StoredBlock> blocks = getJob(key.jobId()).blocks;
       StoredBlock duplicate = blocks.put(key.blockId(), block);
       if (duplicate != null) {
-        // A power loss undid the deletion of the older file; only the newer one may be fsynced.
+        // Either file may be the only intact or fsynced one, until the newer one has proven both.
         boolean newer = block.getFileNumber() > duplicate.getFileNumber();
         blocks.put(key.blockId(), newer ? block : duplicate);
-        directory.deleteFile(newer ? duplicate : block);
+        StoredBlock older = newer ? duplicate : block;
+        getJob(key.jobId()).unreadableBlocksByFileNumber.put(older.getFileNumber(), older);
       }
     }
   }
@@ -115,6 +121,19 @@ final class BlockStore {
     }
   }
 
+  /** Stops charging the size of an absent file, which is still looked for. */
+  synchronized void releaseAbsentFile(StoredBlock block) {
+    BlockKey key = block.getKey();
+    JobBlocks job = jobs.get(key.jobId());
+    long fileNumber = block.getFileNumber();
+    StoredBlock emptyBlock =
+        new StoredBlock(
+            key.jobId(), new BlockInfo(key.blockId(), 0, 0, false), fileNumber, false, false);
+    if (job != null && job.unreadableBlocksByFileNumber.replace(fileNumber, block, emptyBlock)) {
+      directory.addUsedBytes(-block.getInfo().byteCount());
+    }
+  }
+
   void deleteUnreadableBlock(StoredBlock block) {
     synchronized (this) {
       JobBlocks job = jobs.get(block.getKey().jobId());
@@ -152,7 +171,9 @@ final class BlockStore {
     } catch (UnreadableBlockException | CorruptBlockException | NoSuchFileException e) {
       throw discardBlock(block, e);
     } catch (IOException e) {
+      // bin/winnow selects the untranslated messages of the C library.
       if (Thread.currentThread().isInterrupted()
+          || e instanceof InterruptedIOException
           || String.valueOf(e.getMessage()).contains("Too many open files")) {
         throw e;
       }
@@ -189,12 +210,14 @@ final class BlockStore {
   }
 
   /**
-   * Reports a damaged block, deletes it unless it is durable and only unreadable, and returns the
-   * exception to throw.
+   * Reports a damaged block, deletes it unless it may be durable and is only absent or unreadable,
+   * and returns the exception to throw.
    */
   MissingBlockException discardBlock(StoredBlock block, IOException cause) {
     BlockKey key = block.getKey();
-    boolean unreadable = cause instanceof UnreadableBlockException && block.isPossiblyDurable();
+    boolean unreadable =
+        (cause instanceof UnreadableBlockException || cause instanceof NoSuchFileException)
+            && block.isPossiblyDurable();
     synchronized (this) {
       JobBlocks job = jobs.get(key.jobId());
       if (job == null || !job.blocks.remove(key.blockId(), block)) {

@@ -129,28 +129,8 @@ final class BlockVerifier implements AutoCloseable {
     }
   }
 
-  /**
-   * Restores the unreadable files that prove intact, and deletes the corrupt or superseded ones.
-   */
-  void retryUnreadableBlocks() {
-    for (StoredBlock block : store.getUnreadableBlocks()) {
-      StoredBlock replacement = store.findBlock(block.getKey());
-      try {
-        if (replacement == null) {
-          store.restoreBlock(block, verifyFile(block));
-        } else if (replacement.isDurable()) {
-          store.deleteUnreadableBlock(block);
-        }
-      } catch (CorruptBlockException e) {
-        store.deleteUnreadableBlock(block);
-      } catch (IOException | WinnowException e) {
-        LOG.debug("{} is still unreadable", block.getKey(), e);
-      }
-    }
-  }
-
   /** Returns {@code block} as its trailer describes it, which may not have been read before. */
-  private StoredBlock verifyFile(StoredBlock block) throws IOException {
+  StoredBlock verifyFile(StoredBlock block) throws IOException {
     BlockKey key = block.getKey();
     BlockStore.OpenBlock open = store.openFile(block);
     try (FileChannel file = open.file();

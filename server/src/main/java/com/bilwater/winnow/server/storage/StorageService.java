@@ -14,8 +14,6 @@ import com.bilwater.winnow.server.storage.output.AttemptQuotas;
 import com.bilwater.winnow.server.storage.output.OutputReplicator;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
@@ -41,6 +39,7 @@ public final class StorageService implements AutoCloseable {
   private final BlockCopier copier;
   private final BlockSyncer syncer;
   private final BlockVerifier verifier;
+  private final FileScanner scanner;
   private final BroadcastCache broadcastCache;
   private final BlockRequestHandler requestHandler;
   private final RpcReplicationEnvironment replicationEnvironment;
@@ -74,6 +73,7 @@ public final class StorageService implements AutoCloseable {
     copier = new BlockCopier(store, this::createReplicaClient, threadCount);
     syncer = new BlockSyncer(store, 2 * threadCount, file -> file.force(false));
     verifier = new BlockVerifier(store, requestBuffers, BlockVerifier.SCRUB_INTERVAL);
+    scanner = new FileScanner(store, verifier, syncer);
     broadcastCache = new BroadcastCache(store, copier, rpcClient, peerHealth);
     replicationEnvironment = new RpcReplicationEnvironment(rpcClient, environment);
     replicator = new OutputReplicator(replicationEnvironment);
@@ -147,19 +147,7 @@ public final class StorageService implements AutoCloseable {
    * Finds the files that have disappeared, and retries the reads and deletions that have failed.
    */
   public void scanFiles() {
-    discardMissingBlocks();
-    verifier.retryUnreadableBlocks();
-    store.getDirectory().retryDeletions();
-  }
-
-  /** Discards the blocks whose file no longer exists, which reports their jobs as damaged. */
-  private void discardMissingBlocks() {
-    for (StoredBlock block : store.getBlocks()) {
-      Path file = store.getDirectory().getFilePath(block);
-      if (Files.notExists(file)) {
-        var _ = store.discardBlock(block, new NoSuchFileException(file.toString()));
-      }
-    }
+    scanner.scanFiles();
   }
 
   /** Deletes a fenced job's blocks, complete or not, except {@code retainedBlockIds}. */

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,5 +114,63 @@ class FileErrorTest extends StorageFixture {
     holder.getStorage().scanFiles();
     assertThat(holder.listFiles()).isEmpty();
     assertThat(holder.getStorage().getStoredBytes()).isZero();
+  }
+
+  @Test
+  void restoresTheFilesOfADirectoryThatWasAbsent() throws IOException {
+    Path movedDirectory = Files.move(holder.directory, directory.resolve("detached"));
+    holder.getStorage().scanFiles();
+    assertThat(holder.listBlocks()).isEmpty();
+
+    Files.move(movedDirectory, holder.directory);
+    holder.getStorage().scanFiles();
+    assertThat(holder.listBlocks()).containsExactly(block);
+    assertThat(holder.getStorage().getStoredBytes()).isEqualTo(block.byteCount());
+  }
+
+  @Test
+  void retriesADeletionFromADirectoryThatWasAbsent() throws IOException {
+    Path movedDirectory = Files.move(holder.directory, directory.resolve("detached"));
+    holder.getStorage().retireJob(LEASE.jobId(), List.of());
+    holder.getStorage().scanFiles();
+    Files.move(movedDirectory, holder.directory);
+    assertThat(file).exists();
+
+    holder.getStorage().scanFiles();
+    assertThat(holder.listFiles()).isEmpty();
+    assertThat(holder.getStorage().getStoredBytes()).isZero();
+  }
+
+  @Test
+  void chargesNoSpaceForAnAbsentFileUntilItReturns() throws IOException {
+    Path movedFile = Files.move(file, otherDirectory.resolve("block"));
+    holder.getStorage().scanFiles();
+    holder.getStorage().scanFiles();
+    assertThat(holder.getStorage().getStoredBytes()).isZero();
+
+    Files.move(movedFile, file);
+    holder.getStorage().scanFiles();
+    assertThat(holder.listBlocks()).containsExactly(block);
+    assertThat(holder.getStorage().getStoredBytes()).isEqualTo(block.byteCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void keepsTheOlderFileOfABlockUntilTheNewerOneIsVerified(boolean corrupt) throws Exception {
+    byte[] content = Files.readAllBytes(file);
+    byte[] newerContent = content.clone();
+    newerContent[content.length / 2] ^= (byte) (corrupt ? 1 : 0);
+    Path newerFile = Path.of(file.toString().replaceFirst("-\\d+\\.block$", "-99.block"));
+    Files.write(newerFile, newerContent);
+    holder.restartStorage(Long.MAX_VALUE);
+    assertThat(holder.listFiles()).contains(file);
+
+    while (holder.listFiles().size() > 1 || !storeBlock(holder, block).stored()) {
+      holder.getStorage().scanFiles();
+      Thread.sleep(10);
+    }
+    assertThat(holder.listFiles()).containsExactly(corrupt ? file : newerFile);
+    assertThat(holder.listFiles().getFirst()).hasBinaryContent(content);
   }
 }

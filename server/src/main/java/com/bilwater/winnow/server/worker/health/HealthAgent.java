@@ -25,9 +25,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A worker's measurements of its process, disk and peers. No method waits for one of those. */
 public final class HealthAgent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HealthAgent.class);
+  private static final long FILE_SCAN_PAUSE_MILLIS = 10_000;
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int MAX_PROBE_THREADS = 8;
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(CHUNK_BYTES);
@@ -44,6 +48,8 @@ public final class HealthAgent implements AutoCloseable {
           1,
           Thread.ofPlatform().daemon().name("probe-timer").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final ScheduledExecutorService fileScanThread =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("file-scan").factory());
   private final RelayingClient relayingClient;
   private final LossMeter lossMeter = new LossMeter();
   private volatile int intervalMillis = ProbePlan.MIN_INTERVAL_MILLIS;
@@ -59,16 +65,33 @@ public final class HealthAgent implements AutoCloseable {
         new RelayingClient(new FailureObservingClient(client, peerProber::recordFailedCall));
   }
 
-  /** Starts the probes. {@code fileScan} runs now and then on the thread that probes the disk. */
+  /**
+   * Starts the probes, and repeats {@code fileScan}. That can block on a faulty disk, so it has its
+   * own thread, and its duration does not lengthen the pause after it.
+   */
   public void start(Path dataDirectory, long memoryBytes, Runnable fileScan) {
+    start(dataDirectory, memoryBytes, fileScan, FILE_SCAN_PAUSE_MILLIS);
+  }
+
+  void start(Path dataDirectory, long memoryBytes, Runnable fileScan, long scanPauseMillis) {
+    var _ =
+        fileScanThread.scheduleWithFixedDelay(
+            () -> runFileScan(fileScan), scanPauseMillis, scanPauseMillis, TimeUnit.MILLISECONDS);
     diskProber =
         new DiskProber(
             dataDirectory.toAbsolutePath(),
             memoryBytes,
             stallDetector::getRunningMillis,
-            fileScan,
             heartbeatRequest);
     peerProber.start();
+  }
+
+  private static void runFileScan(Runnable fileScan) {
+    try {
+      fileScan.run();
+    } catch (RuntimeException e) {
+      LOG.warn("The scan of the block files failed and will be repeated: {}", e.toString());
+    }
   }
 
   /** Starts to measure packet loss, which a worker on a loopback address does not need. */
@@ -149,6 +172,7 @@ public final class HealthAgent implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+    fileScanThread.shutdownNow();
     stallDetector.close();
     DiskProber prober = diskProber;
     if (prober != null) {

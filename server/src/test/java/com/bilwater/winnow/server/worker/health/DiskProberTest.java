@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -18,24 +17,22 @@ class DiskProberTest {
   @Test
   void reportsADeletedDirectoryUntilItIsRestored() throws Exception {
     Path directory = root.resolve("data");
-    try (DiskProber prober = new DiskProber(directory, 256 << 20, () -> 0, () -> {}, () -> {})) {
+    try (DiskProber prober = new DiskProber(directory, 256 << 20, () -> 0, () -> {})) {
       waitUntil(() -> prober.getReport().error() != null);
       assertThat(prober.getReport().error()).isEqualTo(directory + " does not exist");
 
       Files.createDirectory(directory);
       waitUntil(() -> prober.getReport().error() == null);
-      assertThat(Files.size(directory.resolve(DiskProber.FILE_NAME))).isEqualTo(1 << 20);
+      assertThat(Files.size(directory.resolve(ProbeFile.FILE_NAME))).isEqualTo(1 << 20);
     }
   }
 
   @Test
-  void scansForMissingFilesAsTheClockAdvances() throws Exception {
+  void measuresAProbeWithTheGivenClock() throws Exception {
     AtomicLong clock = new AtomicLong();
-    CountDownLatch scanned = new CountDownLatch(1);
     try (DiskProber prober =
-        new DiskProber(
-            root, 256 << 20, () -> clock.addAndGet(6_000), scanned::countDown, () -> {})) {
-      scanned.await();
+        new DiskProber(root, 256 << 20, () -> clock.addAndGet(6_000), () -> {})) {
+      waitUntil(() -> prober.getReport().probeMillis() > 0);
       assertThat(prober.getReport().probeMillis()).isGreaterThanOrEqualTo(6_000);
     }
   }

@@ -1,0 +1,78 @@
+package com.bilwater.winnow.server.worker.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProbeFileTest {
+  private static final int FILE_BYTES = 1 << 20;
+  private static final long MEMORY_BYTES = 304 << 20;
+
+  @TempDir Path directory;
+
+  private record FixedFileSystem(long blockBytes, long usableBytes)
+      implements ProbeFile.FileSystemInfo {
+    @Override
+    public long getBlockBytes() {
+      return blockBytes;
+    }
+
+    @Override
+    public long getUsableBytes() {
+      return usableBytes;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4 << 10, 16 << 10, 128 << 10})
+  void writesWholeBlocksOfTheFileSystem(int blockBytes) throws IOException {
+    Path file = directory.resolve(ProbeFile.FILE_NAME);
+    var fileSystem = new FixedFileSystem(blockBytes, Long.MAX_VALUE);
+    assertThat(new ProbeFile(directory, MEMORY_BYTES, fileSystem).probeDisk(FILE_BYTES, true))
+        .isNull();
+    assertThat(Files.size(file) % blockBytes).isZero();
+
+    byte[] content = new byte[2 * FILE_BYTES];
+    Arrays.fill(content, (byte) 1);
+    Files.write(file, content);
+    assertThat(new ProbeFile(directory, MEMORY_BYTES, fileSystem).probeDisk(FILE_BYTES, false))
+        .isNull();
+    assertThat(Arrays.mismatch(Files.readAllBytes(file), new byte[content.length]))
+        .as("the bytes that a probe overwrites")
+        .isEqualTo(blockBytes);
+  }
+
+  @Test
+  void probesAFileSystemWhoseBlocksExceedTheBuffer() {
+    var fileSystem = new FixedFileSystem(4 << 20, Long.MAX_VALUE);
+    assertThat(new ProbeFile(directory, MEMORY_BYTES, fileSystem).probeDisk(FILE_BYTES, true))
+        .isNull();
+  }
+
+  @Test
+  void reportsAFullDiskThatFailsToRead() throws IOException {
+    Path file = directory.resolve(ProbeFile.FILE_NAME);
+    Files.createSymbolicLink(file, file);
+    assertThat(probeDisk(0)).contains(file.toString());
+  }
+
+  @Test
+  void ignoresAFailedCreationOnlyOnAFullDisk() throws IOException {
+    Files.createSymbolicLink(
+        directory.resolve(ProbeFile.FILE_NAME), directory.resolve("absent/file"));
+    assertThat(probeDisk(Long.MAX_VALUE)).isNotNull();
+    assertThat(probeDisk(0)).isNull();
+  }
+
+  private String probeDisk(long usableBytes) {
+    return new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, usableBytes))
+        .probeDisk(FILE_BYTES, false);
+  }
+}
