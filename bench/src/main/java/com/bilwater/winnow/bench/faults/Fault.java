@@ -36,10 +36,24 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     UNREADABLE_DISK,
     HUNG_DISK,
     SLOW_DISK,
-    LOSSY_LINK;
+    LOSSY_LINK,
+    ROLLING_REINSTALL,
+    /** The target is drained, and then loses its data. */
+    DRAIN,
+    /** Every worker restarts on the address of the next one. */
+    ROTATED_ADDRESSES;
+
+    boolean affectsAllWorkers() {
+      return this == ROLLING_REINSTALL || this == ROTATED_ADDRESSES;
+    }
+
+    /** Returns whether the fault is a documented procedure that empties disks. */
+    boolean isMaintenance() {
+      return this == ROLLING_REINSTALL || this == DRAIN;
+    }
 
     boolean usesNetworkNamespaces() {
-      return name().endsWith("PARTITION") || name().endsWith("LINK");
+      return name().endsWith("PARTITION") || name().endsWith("LINK") || this == ROTATED_ADDRESSES;
     }
 
     /** Returns whether the workers stay alive, so that only their probes show the fault. */
@@ -61,7 +75,7 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     }
 
     boolean destroysData() {
-      return this == EMPTY_DISK || this == OLD_DISK || damagesBlocks();
+      return this == EMPTY_DISK || this == OLD_DISK || damagesBlocks() || isMaintenance();
     }
 
     /** Returns what this machine lacks for the fault, or null. */

@@ -101,6 +101,14 @@ final class FaultCluster implements AutoCloseable {
     return command;
   }
 
+  /** From its next start, {@code worker} has the address of the worker {@code offset} after it. */
+  void shiftAddress(NodeProcess worker, int offset) throws IOException {
+    List<NodeProcess> workers = getWorkers();
+    NodeProcess addressOwner = workers.get((workers.indexOf(worker) + offset) % workers.size());
+    worker.setCommand(
+        createCommand(cluster.listNodes().get(worker.getIndex()), addressOwner.getIndex()));
+  }
+
   void startNodes() throws Exception {
     for (NodeProcess node : nodes) {
       node.startProcess();

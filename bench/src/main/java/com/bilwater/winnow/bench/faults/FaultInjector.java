@@ -85,7 +85,10 @@ final class FaultInjector {
 
   private void injectFault(Fault fault, ClusterLog.Line trigger) throws Exception {
     Random random = new Random(fault.seed());
-    List<NodeProcess> targets = selectTargets(fault.target(), trigger, random);
+    List<NodeProcess> targets =
+        fault.kind().affectsAllWorkers()
+            ? cluster.getWorkers()
+            : selectTargets(fault.target(), trigger, random);
     acquireNodes(targets);
     try {
       cluster.getLog().appendNote("injecting " + fault + ": " + targets);
@@ -180,6 +183,13 @@ final class FaultInjector {
       case UNREADABLE_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.UNREADABLE, duration);
       case HUNG_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.HUNG, duration);
       case SLOW_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.SLOW, duration);
+      case ROLLING_REINSTALL -> new MaintenanceProcedures(cluster).reinstallInTurn(targets);
+      case DRAIN -> new MaintenanceProcedures(cluster).drainAndReinstall(targets);
+      case ROTATED_ADDRESSES -> {
+        restartNodes(targets, Duration.ZERO, node -> cluster.shiftAddress(node, 1));
+        holdFault(duration);
+        restartNodes(targets, Duration.ZERO, node -> cluster.shiftAddress(node, 0));
+      }
       case FULL_DISK -> fillDisks(targets, duration);
       case CLOCK_JUMP -> {
         long offsetSeconds = random.nextLong(-MAX_CLOCK_JUMP_SECONDS, MAX_CLOCK_JUMP_SECONDS);

@@ -84,7 +84,10 @@ final class FaultSchedule {
   private static boolean isSurvivable(Fault fault, List<Fault> earlierFaults) {
     boolean onCoordinator = fault.target().isCoordinator();
     // A rack is more than the share of the workers that the leader may exclude.
-    if ((onCoordinator && fault.kind().damagesBlocks())
+    if ((onCoordinator
+            && (fault.kind().damagesBlocks()
+                || fault.kind().isMaintenance()
+                || fault.kind().affectsAllWorkers()))
         || (fault.kind().degradesWorkers()
             && (onCoordinator || fault.target() == Fault.Target.RACK))) {
       return false;

@@ -100,6 +100,11 @@ final class NodeProcess {
     return node.clusterDirectory().resolve(getId() + ".disk-fault").toAbsolutePath();
   }
 
+  /** Sets the command of the next start. */
+  void setCommand(List<String> command) {
+    builder.command(command);
+  }
+
   /** Sets environment variables, from the next start. */
   void setVariables(Map<String, String> variables) {
     builder.environment().putAll(variables);

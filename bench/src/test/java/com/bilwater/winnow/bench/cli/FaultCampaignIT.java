@@ -42,6 +42,15 @@ class FaultCampaignIT {
   }
 
   @Test
+  void seededSchedulesKeepEveryPromiseDuringMaintenance() throws Exception {
+    assertThat(
+            runFaults(
+                "run --output run --workload shapes --scale 0.002 --seed 3 --schedules 2"
+                    + " --faults ROLLING_REINSTALL,DRAIN,ROTATED_ADDRESSES"))
+        .contains("2 schedules without a violation", "ROLLING_REINSTALL=1", "DRAIN=1");
+  }
+
+  @Test
   void resultsAreIdenticalOnAnotherClusterSize() throws Exception {
     CommandRunner runner = CommandRunner.create(directory);
     runner.runWinnow(0, "batch examples/night.json --output expected --workers 2");

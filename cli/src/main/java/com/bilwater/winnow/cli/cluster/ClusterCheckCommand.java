@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
     name = "check",
     description =
         "Verify and repair the results, and wait until every accepted input is replicated.")
-final class ClusterCheckCommand implements Callable<Integer> {
+public final class ClusterCheckCommand implements Callable<Integer> {
   private static final int POLL_MILLIS = 250;
 
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
@@ -25,16 +25,24 @@ final class ClusterCheckCommand implements Callable<Integer> {
     WinnowClient client = connection.createClient();
     ReplicaCheck check = client.startReplicaCheck();
     System.err.println("Checking " + check.resultCount() + " results and unfinished jobs");
-    while (check.pendingResultCount() > 0) {
-      Thread.sleep(POLL_MILLIS);
-      ReplicaCheck progress = client.getReplicaCheck();
-      check = progress.id() == check.id() ? progress : client.startReplicaCheck();
-    }
+    check = awaitCheck(client, check);
     String report = describeCheck(check);
     output.printResult(check, () -> report);
     return check.underReplicatedJobIds().isEmpty() && check.lostJobIds().isEmpty()
         ? ExitStatus.SUCCESS
         : ExitStatus.FAILURE;
+  }
+
+  /** Returns the outcome of a check, which starts again if another one has replaced it. */
+  public static ReplicaCheck awaitCheck(WinnowClient client, ReplicaCheck started)
+      throws InterruptedException {
+    ReplicaCheck check = started;
+    while (check.pendingResultCount() > 0) {
+      Thread.sleep(POLL_MILLIS);
+      ReplicaCheck progress = client.getReplicaCheck();
+      check = progress.id() == check.id() ? progress : client.startReplicaCheck();
+    }
+    return check;
   }
 
   private static String describeCheck(ReplicaCheck check) {
