@@ -83,9 +83,10 @@ class InputMonitorTest {
   @Test
   void refusesTheJobAtItsDeadline() {
     long jobId = submitJob("/input", null);
-    harness.advanceTime(59_000);
+    harness.advanceTime(59_750);
     assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
-    harness.advanceTime(1_500);
+    // One check per worker for its last probe, and 4 to reach the deadline and end the job.
+    harness.advanceTime((4 + harness.workers.size()) * Leader.CHECK_INTERVAL_MILLIS);
 
     JobStatus job = harness.getStatus(jobId);
     assertThat(job.state()).isEqualTo(JobState.REFUSED);
