@@ -9,6 +9,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -32,6 +34,7 @@ final class LogDirectory {
   private final Path segmentDirectory;
   private final Path downloadDirectory;
   private final boolean replicated;
+  private int nextSegmentIndex;
   private Listing syncedListing = new Listing(FileTime.fromMillis(0), List.of());
 
   LogDirectory(RaftConfiguration configuration) {
@@ -40,6 +43,25 @@ final class LogDirectory {
     segmentDirectory = rootDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
     downloadDirectory = rootDirectory.resolve(RaftStorageDirectory.TMP_DIR_NAME);
     replicated = configuration.memberCount() > 1;
+  }
+
+  /**
+   * Throws unless the disk has room for a segment. Call it before contacting any peer: every member
+   * that joins causes an election, and one without room fails right after it.
+   */
+  static void requireSegmentSpace(RaftConfiguration configuration) throws IOException {
+    Path directory = configuration.directory();
+    Path file = directory.resolveSibling(directory.getFileName() + ".space-probe");
+    try {
+      Files.write(file, new byte[RatisProperties.SEGMENT_SIZE.getSizeInt()]);
+    } catch (IOException exception) {
+      throw new IOException(
+          "Cannot write %d bytes for the Raft log in %s: %s. Free space on that disk, or replace it"
+              .formatted(RatisProperties.SEGMENT_SIZE.getSize(), directory, exception),
+          exception);
+    } finally {
+      Files.deleteIfExists(file);
+    }
   }
 
   /**
@@ -80,6 +102,25 @@ final class LogDirectory {
   /** Writes and syncs a small file, which fails or hangs if the disk does. */
   void writeProbeFile() throws IOException {
     syncPath(Files.writeString(rootDirectory.resolve("probe"), "probe"));
+  }
+
+  /** Reads the next closed segment in rotation, and returns its path if it is corrupt. */
+  Optional<Path> findCorruptSegment() throws IOException {
+    List<LogSegmentPath> segments =
+        listDirectory(segmentDirectory).stream()
+            .filter(path -> !SegmentFile.isOpen(path))
+            .map(LogSegmentPath::matchLogSegment)
+            .filter(Objects::nonNull)
+            .toList();
+    if (segments.isEmpty()) {
+      return Optional.empty();
+    }
+    nextSegmentIndex = (nextSegmentIndex + 1) % segments.size();
+    LogSegmentPath segment = segments.get(nextSegmentIndex);
+    // A purge may have deleted it meanwhile.
+    return SegmentFile.isComplete(segment) || Files.notExists(segment.getPath())
+        ? Optional.empty()
+        : Optional.of(segment.getPath());
   }
 
   /** Leaves a synced log that continues {@code snapshot}. Call it before Ratis opens the log. */

@@ -32,6 +32,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -105,6 +106,7 @@ public final class RatisLog implements ReplicatedLog {
         IntStream.range(0, configuration.memberCount())
             .mapToObj(index -> RaftPeer.newBuilder().setId(GatedRpc.getPeerId(index)).build())
             .toList();
+    LogDirectory.requireSegmentSpace(configuration);
     SupersededLog.archiveIfOmitted(configuration, channel);
     directory = new LogDirectory(configuration);
     directory.deleteBootstrapMembers();
@@ -141,9 +143,29 @@ public final class RatisLog implements ReplicatedLog {
             () -> {
               directory.writeProbeFile();
               ratisStateMachine.repairSnapshot();
+              purgeCorruptSegment();
             });
     supervisor =
         Thread.ofPlatform().daemon().name("raft-supervisor").start(this::superviseUntilStopped);
+  }
+
+  /**
+   * Replaces a corrupt segment with a snapshot of the state in memory. A leader would otherwise
+   * fail to read it, again and again, for a peer that is catching up.
+   */
+  private void purgeCorruptSegment() throws IOException {
+    Optional<Path> segment = directory.findCorruptSegment();
+    if (segment.isPresent()) {
+      LOG.warn("Taking a snapshot to replace the corrupt log segment {}", segment.get());
+      server.snapshotManagement(
+          SnapshotManagementRequest.newCreate(
+              clientId,
+              server.getId(),
+              GROUP_ID,
+              nextCallId.incrementAndGet(),
+              APPEND_TIMEOUT.toMillis(),
+              1));
+    }
   }
 
   /** Returns the reply to a request that another member passed to its {@link RaftNetwork}. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
+import java.io.File;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -11,13 +12,22 @@ import org.apache.ratis.util.TimeDuration;
 /** The Ratis settings that keep a member within a 64 MiB heap. */
 final class RatisProperties {
   static final SizeInBytes MAX_ENTRY_SIZE = toMebibytes(1);
+  static final SizeInBytes SEGMENT_SIZE = toMebibytes(2);
 
   private RatisProperties() {}
 
   static RaftProperties createProperties(RaftConfiguration configuration) {
-    RaftProperties properties = new RaftProperties();
+    RaftProperties properties =
+        new RaftProperties() {
+          // The stored property is split at commas, which a path may contain.
+          @Override
+          public List<File> getFiles(String name, List<File> defaultValue) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(configuration.directory().toFile())
+                : super.getFiles(name, defaultValue);
+          }
+        };
     RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(configuration.directory().toFile()));
 
     // ElectionTrigger performs the ordinary failover. These must exceed an fsync on a busy disk.
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(2_000));
@@ -30,8 +40,8 @@ final class RatisProperties {
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     // MemberLock orders appends. Ratis's own queue fails every append after the first failure.
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
-    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, toMebibytes(2));
-    RaftServerConfigKeys.Log.setPreallocatedSize(properties, toMebibytes(2));
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_SIZE);
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_SIZE);
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, toMebibytes(4));
     RaftServerConfigKeys.Log.setWriteBufferSize(properties, toMebibytes(2));

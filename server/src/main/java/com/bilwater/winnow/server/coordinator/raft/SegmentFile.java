@@ -85,6 +85,26 @@ record SegmentFile(Path path, List<LogPosition> entries) {
         entries.stream().map(entry -> new LogPosition(entry.getTerm(), entry.getIndex())).toList());
   }
 
+  /** Returns whether Ratis can read every entry that the name of a closed segment lists. */
+  static boolean isComplete(LogSegmentPath segment) {
+    List<LogPosition> entries = new ArrayList<>();
+    try {
+      LogSegment.readSegmentFile(
+          segment.getPath().toFile(),
+          segment.getStartEnd(),
+          RatisProperties.MAX_ENTRY_SIZE,
+          RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
+          null,
+          entry -> entries.add(new LogPosition(entry.getTerm(), entry.getIndex())));
+      return !entries.isEmpty()
+          && new SegmentFile(segment.getPath(), entries)
+              .getExpectedPath()
+              .equals(segment.getPath());
+    } catch (IOException | IllegalStateException _) {
+      return false;
+    }
+  }
+
   /** Returns whether Ratis was still appending to the segment at {@code path}. */
   static boolean isOpen(Path path) {
     return path.getFileName().toString().startsWith("log_inprogress_");

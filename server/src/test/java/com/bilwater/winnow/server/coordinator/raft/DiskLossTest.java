@@ -3,10 +3,12 @@ package com.bilwater.winnow.server.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -201,6 +203,65 @@ class DiskLossTest {
       cluster.replaceMembers(2);
 
       cluster.waitForValueCount(40);
+    }
+  }
+
+  @Test
+  void replacesACorruptSegmentWithASnapshot() throws Exception {
+    try (var cluster = startCluster(1_000)) {
+      // A new term closes the first log segment.
+      cluster.stopMembers(0, 1, 2);
+      cluster.startMembers(0, 1, 2);
+      cluster.commitValues(20, 21);
+      cluster.waitForValueCount(21);
+      List<Path> segments;
+      try (Stream<Path> paths = Files.walk(directory)) {
+        segments = paths.filter(path -> path.toString().matches(".*/log_0-\\d+")).toList();
+      }
+      assertThat(segments).hasSize(3);
+      for (Path segment : segments) {
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length - 1] ^= 1;
+        Files.write(segment, content);
+      }
+
+      RaftCluster.waitUntil(
+          "the corrupt segments are purged", () -> segments.stream().allMatch(Files::notExists));
+
+      cluster.replaceMembers(2);
+      cluster.waitForValueCount(21);
+      cluster.stopMembers(0, 1, 2);
+      cluster.startMembers(0, 1, 2);
+      cluster.waitForValueCount(21);
+    }
+  }
+
+  @Test
+  void contactsNoPeerWithoutRoomForASegment() throws Exception {
+    Files.createSymbolicLink(directory.resolve("raft.space-probe"), Path.of("/dev/full"));
+    var configuration = new RaftConfiguration(0, 5, directory.resolve("raft"), 1_000);
+    Files.createDirectory(configuration.directory());
+    AtomicInteger callCount = new AtomicInteger();
+    RaftNetwork network =
+        (_, _, _) -> {
+          callCount.incrementAndGet();
+          throw new IOException("No peer is running");
+        };
+
+    assertThatThrownBy(
+            () -> new RatisLog(configuration, network, new RaftCluster.ValueSet(), _ -> {}).close())
+        .hasMessageContaining("Free space on that disk");
+    assertThat(callCount).hasValue(0);
+  }
+
+  @Test
+  void keepsItsLogUnderAPathWithAComma() throws Exception {
+    try (var cluster = new RaftCluster(Files.createDirectory(directory.resolve("a,b")), 1, 1_000)) {
+      cluster.commitValues(0, 1);
+      cluster.stopMembers(0);
+      cluster.startMembers(0);
+
+      cluster.waitForValueCount(1);
     }
   }
 
