@@ -125,10 +125,11 @@ final class RepairSupervisor {
   void recordHeldJobs(String workerId, List<MembershipMessage.HeldJob> heldJobs) {
     for (MembershipMessage.HeldJob heldJob : heldJobs) {
       JobEntry job = catalog.findJob(heldJob.jobId());
-      if (job == null
-          || job.getResult() == null
-          || heldJob.blockCount() == 0
-          || job.driver().epoch() != heldJob.collectedEpoch()) {
+      if (job == null || job.getResult() == null || heldJob.blockCount() == 0) {
+        continue;
+      }
+      if (job.driver().epoch() != heldJob.collectedEpoch()) {
+        recordPossibleHolder(job.id(), workerId);
         continue;
       }
       int surplusCount = heldJob.blockCount() - census.countReplicas(job, workerId);
@@ -142,6 +143,19 @@ final class RepairSupervisor {
           state.nextRetryMillis = Long.MIN_VALUE;
         }
       }
+    }
+  }
+
+  /**
+   * A repair that lacks a block keeps its lease, so no worker collects the job meanwhile. Any
+   * worker with files of it may have the block, as after a restore of an older manifest.
+   */
+  private void recordPossibleHolder(long jobId, String workerId) {
+    RepairState state = statesByJobId.get(jobId);
+    if (state != null
+        && state.lossDeadlineMillis != Long.MAX_VALUE
+        && state.otherHolderIds.add(workerId)) {
+      state.nextRetryMillis = Long.MIN_VALUE;
     }
   }
 

@@ -144,7 +144,11 @@ final class LeaderHarness implements LeaderEnvironment {
     return worker.store.blocksByJobId.keySet().stream()
         .map(catalog::findJob)
         .filter(Objects::nonNull)
-        .map(job -> new MembershipMessage.HeldJob(job.id(), job.driver().epoch(), 1))
+        // No worker collects a job while it has a lease.
+        .map(
+            job ->
+                new MembershipMessage.HeldJob(
+                    job.id(), job.driver().host() == null ? job.driver().epoch() : -1, 1))
         .toList();
   }
 

@@ -73,6 +73,18 @@ class ResultRepairTest {
   }
 
   @Test
+  void findsAReplicaOutsideTheManifestBeforeReportingALoss() {
+    killWorkers("a", "b", "c");
+    assertEquals(List.of("a", "b", "c"), cluster.catalog.getResult(jobId).holderIds());
+
+    getStore("d").blocksByJobId.putAll(getStore("a").blocksByJobId);
+    cluster.advanceTime(2_000);
+
+    assertEquals(List.of("d"), cluster.catalog.getResult(jobId).holderIds());
+    assertNull(cluster.getStatus(jobId).reason());
+  }
+
+  @Test
   void reportsAResultAsLostAtOnceIfEveryHolderLacksIt() {
     List.of("a", "b", "c").forEach(workerId -> getStore(workerId).blocksByJobId.clear());
     cluster.startWorker("a");
