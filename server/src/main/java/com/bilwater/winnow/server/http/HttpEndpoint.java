@@ -126,6 +126,8 @@ public final class HttpEndpoint implements AutoCloseable {
     call.setHeader(ApiHeaders.NODE_SCHEME, getScheme());
     try {
       dispatchCall(call);
+    } catch (ResultAbsentException e) {
+      call.sendError(409, e.getReason());
     } catch (WinnowException e) {
       call.sendError(e.getReason());
     } catch (RuntimeException e) {

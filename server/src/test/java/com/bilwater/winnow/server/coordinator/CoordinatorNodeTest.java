@@ -182,6 +182,9 @@ class CoordinatorNodeTest {
 
       cluster.callApi("POST", "/v1/jobs", createSubmissionJson("second", ""), 200);
       cluster.callApi("POST", "/v1/jobs/2/cancel", "", 200);
+      for (String resource : List.of("result", "parts", "centers")) {
+        cluster.callApi("GET", "/v1/jobs/2/" + resource, "", 409);
+      }
       assertEquals(
           JobState.CANCELLED,
           cluster.callApi("GET", "/v1/jobs?limit=1", "", JobList.class).jobs().getFirst().state());

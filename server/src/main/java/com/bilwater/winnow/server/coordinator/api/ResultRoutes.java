@@ -8,11 +8,11 @@ import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
+import com.bilwater.winnow.server.http.ResultAbsentException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The requests for a published result, which a worker serves. */
 final class ResultRoutes {
@@ -28,46 +28,33 @@ final class ResultRoutes {
 
   void redirectDownload(HttpCall call) throws IOException {
     StoredResult result = readResult(call);
-    if (result != null) {
-      String query = call.getExchange().getRequestURI().getRawQuery();
-      call.sendRedirect(
-          selectDownloadUrl(JobRoutes.getJobId(call), result) + (query == null ? "" : "?" + query));
-    }
+    String query = call.getExchange().getRequestURI().getRawQuery();
+    call.sendRedirect(
+        selectDownloadUrl(JobRoutes.getJobId(call), result) + (query == null ? "" : "?" + query));
   }
 
   void listParts(HttpCall call) throws IOException {
     StoredResult result = readResult(call);
-    if (result != null) {
-      ResultManifest manifest = result.decodeManifest();
-      ResultManifest.Table table = manifest.getTable(call.getQueryParameter("table"));
-      List<WorkerInfo> workers =
-          service.callLeader(leader -> leader.getFleet().listDownloadWorkers(result));
-      Map<String, String> machineIds =
-          service.callLeader(
-              leader ->
-                  leader.getCatalog().getWorkers().getEntries().stream()
-                      .filter(worker -> result.isHeldBy(worker.getId()))
-                      .collect(
-                          Collectors.toMap(
-                              WorkerEntry::getId, worker -> worker.getInfo().machineId())));
-      JsonBodies.sendValue(call, ResultPartPlanner.planParts(manifest, table, workers, machineIds));
-    }
+    ResultManifest manifest = result.decodeManifest();
+    ResultManifest.Table table = manifest.getTable(call.getQueryParameter("table"));
+    List<WorkerInfo> workers =
+        service.callLeader(leader -> leader.getFleet().listDownloadWorkers(result));
+    Map<String, String> machineIds =
+        service.callLeader(
+            leader ->
+                leader.getCatalog().getWorkers().getEntries().stream()
+                    .filter(worker -> result.isHeldBy(worker.getId()))
+                    .collect(
+                        Collectors.toMap(
+                            WorkerEntry::getId, worker -> worker.getInfo().machineId())));
+    JsonBodies.sendValue(call, ResultPartPlanner.planParts(manifest, table, workers, machineIds));
   }
 
-  /** Returns the job's result, or null after responding with the reason why it has none. */
-  private @Nullable StoredResult readResult(HttpCall call) throws IOException {
+  private StoredResult readResult(HttpCall call) {
     long jobId = JobRoutes.getJobId(call);
-    StoredResult result;
-    try {
-      result = service.readLinearizable(leader -> leader.getCatalog().getResult(jobId));
-    } catch (WinnowException failure) {
-      if (failure.getCode() == ErrorCode.JOB_NOT_FOUND
-          || failure.getCode() == ErrorCode.CLUSTER_UNAVAILABLE) {
-        throw failure;
-      }
-      call.sendError(409, failure.getReason());
-      return null;
-    }
+    StoredResult result =
+        ResultAbsentException.requireResult(
+            () -> service.readLinearizable(leader -> leader.getCatalog().getResult(jobId)));
     String tableName = call.getQueryParameter("table");
     return service.callLeader(
         leader -> {
@@ -82,7 +69,7 @@ final class ResultRoutes {
    */
   void relayCenters(HttpCall call) throws IOException {
     long jobId = JobRoutes.getJobId(call);
-    StoredResult result = service.readLinearizable(leader -> leader.getCatalog().getResult(jobId));
+    StoredResult result = readResult(call);
     ResultManifest.Table table = result.decodeManifest().tables().getFirst();
     if (!table.columns().getFirst().name().equals("center")
         || table.csvBytes() > MAX_CENTERS_BYTES) {

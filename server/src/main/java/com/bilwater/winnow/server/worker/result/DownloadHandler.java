@@ -13,6 +13,7 @@ import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.HttpEndpoint;
+import com.bilwater.winnow.server.http.ResultAbsentException;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
@@ -130,7 +131,8 @@ public final class DownloadHandler implements HttpEndpoint.Handler {
 
   private CatalogMessage.PublishedResult requestResult(long jobId) {
     Message reply = leaderCall.apply(new CatalogMessage.GetResult(jobId));
-    return CoordinatorClient.requireReply(reply, CatalogMessage.PublishedResult.class);
+    return ResultAbsentException.requireResult(
+        () -> CoordinatorClient.requireReply(reply, CatalogMessage.PublishedResult.class));
   }
 
   private void sendRange(
