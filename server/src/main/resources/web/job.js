@@ -1,6 +1,6 @@
 // One job: its rounds, result, centers and events.
-import { createBar, createElement, createFigures, createHeading, createNote, createStateLabel, createTable, formatBytes, formatCount, formatSeconds } from "./elements.js";
-import { createLateLabel, describeProgress } from "./jobs.js";
+import { createBar, createElement, createFigures, createHeading, createNote, createTable, formatBytes, formatCount, formatSeconds } from "./elements.js";
+import { createJobLabels, describeProgress } from "./jobs.js";
 import { createCenterPlot } from "./plot.js";
 
 const plotsByJobId = new Map();
@@ -64,7 +64,7 @@ export async function renderJob(api, jobId) {
   const notice = job.reason ? `${job.reason.code}: ${job.reason.message}` : job.progress && describeProgress(job.progress);
   document.title = `${job.name} (job ${job.id}) - Winnow`;
   return [
-    createElement("h1", {}, `${job.name} (${job.type} job ${job.id}) `, createStateLabel(job.state), " ", createLateLabel(job)),
+    createElement("h1", {}, `${job.name} (${job.type} job ${job.id}) `, createJobLabels(job)),
     notice ? createElement("p", { className: "notice" }, notice) : "",
     createFigures({
       "Input records": job.input ? formatCount(job.input.record_count) : "unknown",

@@ -5,7 +5,15 @@ const MAX_JOB_COUNT = 500;
 
 const getEndMillis = (job) => job.submitted_at_millis + 1000 * (job.load_seconds + job.compute_seconds);
 
-export const createLateLabel = (job) => (job.late ? createStateLabel("LATE") : "");
+/** A result that the workers have written to S3 does not depend on its replicas. */
+const isResultUnavailable = (job) =>
+  job.state === "SUCCEEDED" && job.reason?.code === "RESULT_LOST" && !job.result.tables.some((table) => table.location);
+
+export const createJobLabels = (job) => createElement("span", {},
+  isResultUnavailable(job) ? createElement("span", { className: "state state-failed" }, "RESULT UNAVAILABLE") : createStateLabel(job.state),
+  " ", job.late ? createStateLabel("LATE") : "");
+
+const includeIfNonzero = (label, count) => count > 0 && { [label]: formatCount(count) };
 
 export function describeProgress(progress) {
   if (progress.waiting_for) {
@@ -18,7 +26,7 @@ function createJobTable(jobs, startMillis, endMillis) {
   return createTable([
     ["Id", (job) => job.id, "number"],
     ["Name", (job) => createElement("a", { href: `#jobs/${job.id}`, title: job.name }, job.name || `job ${job.id}`), "name"],
-    ["State", (job) => createElement("span", {}, createStateLabel(job.state), " ", createLateLabel(job))],
+    ["State", createJobLabels],
     ["Type", (job) => job.type, "name"],
     ["Records", (job) => (job.input ? formatCount(job.input.record_count) : ""), "number"],
     ["Rounds", (job) => (job.input ? `${job.committed_rounds} of ${job.planned_rounds}` : ""), "number"],
@@ -27,20 +35,22 @@ function createJobTable(jobs, startMillis, endMillis) {
       ["", (job.submitted_at_millis - startMillis) / 1000], ["waiting", job.input_wait_seconds],
       ["loading", job.load_seconds - job.input_wait_seconds], ["value", job.compute_seconds])],
     ["Status", (job) => job.reason?.code ?? (job.progress ? describeProgress(job.progress) : ""), "text"],
-  ], jobs);
+  ], jobs, "No jobs to show.");
 }
 
 function renderBatch(batch, jobs) {
   const finish = batch.estimated_finish_millis === null ? null : new Date(batch.estimated_finish_millis).toLocaleTimeString();
-  const estimate = batch.waiting_count > 0
-    ? { "Waiting for input": formatCount(batch.waiting_count), ...(finish && { "Not expected before": finish }) }
+  const estimate = batch.waiting_count > 0 || batch.unsubmitted_count > 0
+    ? { ...includeIfNonzero("Waiting for input", batch.waiting_count), ...(finish && { "Not expected before": finish }) }
     : finish && { "Progress": `${Math.floor(100 * batch.progress)}%`, "Estimated finish": finish };
   return createElement("section", { key: `batch ${batch.id}` },
     createHeading(`Batch ${batch.id}, ${new Date(batch.start_millis).toLocaleString()}`),
     createFigures({
       "Succeeded": `${formatCount(batch.succeeded_count)} of ${formatCount(batch.job_count)}`,
       "Active": formatCount(batch.active_count),
-      "Without a result": formatCount(batch.failed_count),
+      "Without a result": formatCount(batch.failed_count + batch.lost_count),
+      ...includeIfNonzero("Not submitted", batch.unsubmitted_count),
+      ...includeIfNonzero("Expired or deleted", batch.removed_count),
       "Late": formatCount(batch.late_count),
       "Time": formatSeconds((batch.end_millis - batch.start_millis) / 1000),
       ...estimate,
@@ -57,9 +67,11 @@ export async function renderJobs(api, matchesFilter) {
   const { jobs } = await api.fetchJson(`/v1/jobs?limit=${MAX_JOB_COUNT}&include_active=true`);
   const { batches } = await api.fetchJson("/v1/batches");
   document.title = "Jobs - Winnow";
-  const listedJobs = jobs.filter((job) => matchesFilter(job.id, job.name, job.type, job.state, job.request_id, job.late ? "late" : ""));
+  const listedJobs = jobs.filter((job) => matchesFilter(job.id, job.name, job.type, isResultUnavailable(job) ? "result unavailable" : job.state, job.request_id, job.late ? "late" : ""));
   const jobsByBatch = Map.groupBy(listedJobs, (job) => job.batch_id);
-  const sections = batches.filter((batch) => jobsByBatch.has(batch.id)).map((batch) => [batch.start_millis, renderBatch(batch, jobsByBatch.get(batch.id))]);
+  const hasNoJobs = (batch) => batch.job_count === batch.unsubmitted_count + batch.removed_count;
+  const sections = batches.filter((batch) => jobsByBatch.has(batch.id) || (hasNoJobs(batch) && matchesFilter(batch.id)))
+    .map((batch) => [batch.start_millis, renderBatch(batch, jobsByBatch.get(batch.id) ?? [])]);
   if (jobsByBatch.has(null)) {
     sections.push([jobsByBatch.get(null).at(-1).submitted_at_millis, renderSingleJobs(jobsByBatch.get(null))]);
   }

@@ -5,6 +5,7 @@ import { renderJob } from "./job.js";
 import { renderJobs } from "./jobs.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
+const STALE_TIMEOUT_MILLIS = 3000;
 const REQUEST_TIMEOUT_MILLIS = 15_000;
 
 const [main, login, tokenInput, filter, errorBanner, updated, signOutButton] =
@@ -16,7 +17,7 @@ const api = {
     const response = await fetch(`.${path}`, {
       headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Winnow-Relay": "true" },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-    }).catch(() => Promise.reject(new Error("This coordinator is unreachable, so the figures below are stale. Any other coordinator serves this page too.")));
+    }).catch(() => Promise.reject(new Error("This coordinator is unreachable. Any other coordinator serves this page too.")));
     if (response.status === 401) {
       sessionStorage.removeItem("token");
       throw new Error("The token is not this cluster's client token.");
@@ -43,20 +44,31 @@ function renderView() {
 let latestRefreshId = 0;
 let refreshTimer;
 
+/** Shows `message` above content that is marked as stale, or removes both if `message` is empty. */
+function showError(message) {
+  const stale = message !== "" && main.hasChildNodes();
+  main.classList.toggle("stale", stale);
+  errorBanner.hidden = message === "";
+  errorBanner.textContent = stale ? `The figures below are stale (${updated.textContent.toLowerCase()}). ${message}` : message;
+}
+
 async function refreshPage() {
   const refreshId = ++latestRefreshId;
   clearTimeout(refreshTimer);
   if (sessionStorage.getItem("token")) {
+    const staleTimer = setTimeout(() => refreshId === latestRefreshId && errorBanner.hidden && showError("The cluster has not responded yet."), STALE_TIMEOUT_MILLIS);
     const { content, error } = await renderView().then((content) => ({ content }), (error) => ({ error }));
+    clearTimeout(staleTimer);
     if (refreshId !== latestRefreshId) {
       return;
     }
-    errorBanner.hidden = !error;
-    errorBanner.textContent = error?.message;
     if (content) {
       updateChildren(main, content);
       updated.textContent = `Updated ${new Date().toLocaleTimeString()}`;
+    } else if (sessionStorage.getItem("token") === null) {
+      main.replaceChildren();
     }
+    showError(error?.message ?? "");
   }
   const signedIn = sessionStorage.getItem("token") !== null;
   login.hidden = signedIn;
@@ -97,4 +109,5 @@ filter.addEventListener("input", () => {
   refreshPage();
 });
 addEventListener("hashchange", showView);
+document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 showView();

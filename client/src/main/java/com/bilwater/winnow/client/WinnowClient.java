@@ -9,6 +9,8 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.BatchList;
+import com.bilwater.winnow.protocol.api.BatchRun;
+import com.bilwater.winnow.protocol.api.BatchSelector;
 import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEvent;
@@ -36,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,9 +110,29 @@ public final class WinnowClient {
   public JobStatus submitJob(
       String requestId, JobSpec spec, boolean forceUpload, Consumer<JobStatus> listener)
       throws InterruptedException {
+    return submitJob(requestId, null, spec, forceUpload, listener);
+  }
+
+  /**
+   * Submits a job of a run that {@link #startBatch} has declared. Throws {@code CANCELLED} if the
+   * run was cancelled before the job was created.
+   */
+  public JobStatus submitBatchJob(
+      BatchRun run, JobSpec spec, boolean forceUpload, Consumer<JobStatus> listener)
+      throws InterruptedException {
+    return submitJob(run.batchId() + "/" + spec.name(), run.runId(), spec, forceUpload, listener);
+  }
+
+  private JobStatus submitJob(
+      String requestId,
+      @Nullable String batchRunId,
+      JobSpec spec,
+      boolean forceUpload,
+      Consumer<JobStatus> listener)
+      throws InterruptedException {
     OfferLister offers = new OfferLister(spec, forceUpload);
     UploadOffer offer = offers.findOffer();
-    JobStatus status = sendSubmission(new SubmitRequest(requestId, spec, offer));
+    JobStatus status = sendSubmission(new SubmitRequest(requestId, spec, offer, batchRunId));
     listener.accept(status);
     RetrySchedule schedule = new RetrySchedule();
     while (status.state() == JobState.LOADING) {
@@ -121,7 +144,7 @@ public final class WinnowClient {
         UploadOffer previousOffer = offer;
         offer = offers.findOffer();
         if (offer != null && (!offer.files().isEmpty() || !offer.equals(previousOffer))) {
-          sendSubmission(new SubmitRequest(requestId, spec, offer));
+          sendSubmission(new SubmitRequest(requestId, spec, offer, batchRunId));
         }
       }
       if (offer != null && status.progress() != null && status.progress().uploadRequired()) {
@@ -139,7 +162,7 @@ public final class WinnowClient {
           // Another client may have finished the upload. The catalog refuses only a LOADING job.
           offer = offer.withFailure(e.getReason());
           if (getJob(status.id()).state() == JobState.LOADING) {
-            sendSubmission(new SubmitRequest(requestId, spec, offer));
+            sendSubmission(new SubmitRequest(requestId, spec, offer, batchRunId));
           }
         }
       }
@@ -205,7 +228,21 @@ public final class WinnowClient {
         .toList();
   }
 
-  /** Returns the progress and the estimated finish time of each batch that has retained jobs. */
+  /** Declares the jobs of a batch, so that its totals count those that are not yet submitted. */
+  public BatchRun startBatch(String batchId, List<String> jobNames) throws InterruptedException {
+    BatchRun run = new BatchRun(batchId, UUID.randomUUID().toString(), jobNames);
+    coordinators.sendRequest(new Request("POST", "/v1/batches", run, 0), InputStream::readAllBytes);
+    return run;
+  }
+
+  /** Cancels the unfinished jobs of a batch, and the further submissions of its present runs. */
+  public void cancelBatch(String batchId) throws InterruptedException {
+    coordinators.sendRequest(
+        new Request("POST", "/v1/batches/cancel", new BatchSelector(batchId), 0),
+        InputStream::readAllBytes);
+  }
+
+  /** Returns the totals of each batch that has retained or unsubmitted jobs. */
   public List<BatchStatus> listBatches() throws InterruptedException {
     return coordinators.requestJson(new Request("GET", "/v1/batches"), BatchList.class).batches();
   }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.cli.cluster.LocalNode;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -47,6 +48,7 @@ class WebPageIT {
   private static LocalCluster cluster;
   private static WinnowClient client;
   private static Browser browser;
+  private static int pageCoordinatorIndex;
   private static String pageUrl;
   private static String token;
   private static MockS3Server s3;
@@ -78,7 +80,8 @@ class WebPageIT {
                 .name("backups")
                 .waitForInput(Duration.ofHours(1))
                 .build());
-    pageUrl = cluster.getCoordinatorUrls().get(findLeader().id().endsWith("0") ? 1 : 0) + "/";
+    pageCoordinatorIndex = findLeader().id().endsWith("0") ? 1 : 0;
+    pageUrl = cluster.getCoordinatorUrls().get(pageCoordinatorIndex) + "/";
     browser = Browser.startBrowser();
     browser.driver().get(pageUrl);
     browser.signIn(token);
@@ -99,7 +102,7 @@ class WebPageIT {
   void openJobs() throws Exception {
     browser.driver().get(pageUrl + "#fleet");
     browser.driver().get(pageUrl + "#jobs");
-    browser.waitForText("main", "backbone");
+    browser.waitForText("main", "Id Name State");
   }
 
   private static ClusterStatus.Node findLeader() throws Exception {
@@ -125,7 +128,7 @@ class WebPageIT {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE - 2)
+  @Order(Integer.MAX_VALUE - 3)
   void marksALateJobAndNamesTheMarkerThatItWaitsFor() throws Exception {
     browser.driver().findElement(By.id("filter")).sendKeys("late");
     browser.waitForText("main", "backups LOADING LATE");
@@ -145,6 +148,54 @@ class WebPageIT {
     assertThat(browser.getText("main"))
         .containsPattern(
             "Batch second.*? Succeeded 3 of 3 Active 0 .*Batch first.*? Succeeded 3 of 3 ");
+  }
+
+  @Test
+  void countsUnsubmittedAndDeletedJobsAndStopsACancelledRun() throws Exception {
+    BatchRun run = client.startBatch("partial", List.of("x", "y", "z"));
+    browser.waitForText("main", "Succeeded 0 of 3 Active 0 Without a result 0 Not submitted 3");
+    client.submitBatchJob(run, createInvalidSpec("x"), false, _ -> {});
+    client.deleteJob(client.submitBatchJob(run, createInvalidSpec("y"), false, _ -> {}).id());
+    runner.runWinnow(0, "cancel --request-id partial --cluster cluster");
+
+    assertThatThrownBy(() -> client.submitBatchJob(run, createInvalidSpec("z"), false, _ -> {}))
+        .hasMessageContaining("was cancelled");
+    browser.waitForText(
+        "main", "0 of 3 Active 0 Without a result 1 Not submitted 1 Expired or deleted 1");
+    assertThat(runner.runWinnow(0, "list --request-id partial --cluster cluster").readStdout())
+        .contains(
+            "2 of 3 jobs have ended, 1 without a result, 1 expired or deleted, 1 not submitted");
+  }
+
+  private static JobSpec createInvalidSpec(String name) {
+    return JobSpec.createWithDefaults(name, "kmeans", "/missing", 0, Map.of());
+  }
+
+  @Test
+  void marksTheContentAsStaleWhileTheCoordinatorIsPaused() throws Exception {
+    browser.driver().manage().window().setSize(new Dimension(800, 400));
+    browser.driver().executeScript("scrollTo(0, document.body.scrollHeight)");
+    long pid = client.getClusterStatus().nodes().get(pageCoordinatorIndex).pid();
+    sendSignal("STOP", pid);
+    try {
+      browser.waitForText("#error", "stale");
+      assertThat(browser.getText("#error")).contains("has not responded yet");
+      assertThat(
+              browser.evaluateScript(
+                  "[scrollY > 0, document.querySelector('#error').getBoundingClientRect().top >= 0,"
+                      + " getComputedStyle(document.querySelector('main')).opacity < 1].join()"))
+          .isEqualTo("true,true,true");
+    } finally {
+      sendSignal("CONT", pid);
+      browser.driver().manage().window().setSize(new Dimension(1300, 900));
+    }
+    CommandRunner.waitUntil(() -> browser.getText("#error").isEmpty());
+    assertThat(browser.getText(".stale")).isEmpty();
+  }
+
+  private static void sendSignal(String name, long pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
+        .isZero();
   }
 
   @Test
@@ -248,7 +299,7 @@ class WebPageIT {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE - 1)
+  @Order(Integer.MAX_VALUE - 2)
   void followsWaitingJobsThroughTheLossOfTheLeaderAndAWorker() throws Exception {
     // Each job's task occupies a core until S3 responds.
     CompletableFuture<MockS3Server.Fault> response = new CompletableFuture<>();
@@ -287,9 +338,9 @@ class WebPageIT {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(Integer.MAX_VALUE - 1)
   void showsAndCancelsAnOldActiveJob() throws Exception {
-    JobSpec invalidSpec = JobSpec.createWithDefaults("invalid", "kmeans", "/missing", 0, Map.of());
+    JobSpec invalidSpec = createInvalidSpec("invalid");
     try (ExecutorService executor = Executors.newFixedThreadPool(16)) {
       IntStream.range(0, 500)
           .forEach(
@@ -305,5 +356,28 @@ class WebPageIT {
     assertThat(client.listJobs("old"))
         .extracting(JobStatus::state)
         .containsExactly(JobState.CANCELLED);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void showsLostResultsAndNoProgressWithoutWorkers() throws Exception {
+    runner.runWinnow(
+        0, "batch examples/night.json --output results --cluster cluster --request-id last");
+    client.getClusterStatus().nodes().stream()
+        .filter(node -> node.role().equals("worker") && node.state().equals("UP"))
+        .forEach(node -> ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
+    CommandRunner.waitUntil(
+        () -> client.listJobs("last").stream().allMatch(JobStatus::isResultLost));
+    JobStatus previous = client.listJobs("last").getFirst();
+    startJob(
+        "idle/" + previous.name(),
+        JobSpec.builder(previous.type(), previous.inputLocation()).name(previous.name()).build());
+
+    browser.waitForText("main", "Waiting for a worker that is up");
+    browser.waitForRefresh();
+    assertThat(browser.getText("main"))
+        .containsPattern("Batch last.*? Succeeded 0 of 3 Active 0 Without a result 3 ")
+        .contains("backbone RESULT UNAVAILABLE")
+        .doesNotContain("SUCCEEDED", "Progress", "Estimated finish");
   }
 }

@@ -13,6 +13,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
+import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.google.gson.JsonObject;
@@ -111,6 +112,8 @@ public final class BatchCommand implements Callable<Integer> {
     WinnowClient client = cluster.createClient();
     long startNanos = System.nanoTime();
     client.checkConnection();
+    BatchRun run =
+        client.startBatch(submission.getRequestId(), jobs.stream().map(JobSpec::name).toList());
     destination.startBatch();
     if (failedRetried) {
       deleteFailedJobs(client, jobs);
@@ -131,7 +134,7 @@ public final class BatchCommand implements Callable<Integer> {
                 () -> {
                   try {
                     order.awaitPredecessor(jobIndex);
-                    return runJob(client, job, destination, listener);
+                    return runJob(client, run, job, destination, listener);
                   } finally {
                     order.finishSubmission(jobIndex);
                   }
@@ -182,20 +185,23 @@ public final class BatchCommand implements Callable<Integer> {
   }
 
   private JobOutcome runJob(
-      WinnowClient client, JobSpec spec, BatchOutput destination, Consumer<JobStatus> listener)
+      WinnowClient client,
+      BatchRun run,
+      JobSpec spec,
+      BatchOutput destination,
+      Consumer<JobStatus> listener)
       throws InterruptedException {
     AtomicReference<@Nullable JobStatus> lastStatus = new AtomicReference<>();
     AtomicBoolean endedEarlier = new AtomicBoolean(true);
+    Consumer<JobStatus> recorder =
+        listener
+            .andThen(lastStatus::set)
+            .andThen(job -> endedEarlier.compareAndSet(true, job.state().isTerminal()));
     try {
-      JobStatus status =
-          RunCommand.runJob(
-              client,
-              submission.getRequestId() + "/" + spec.name(),
-              spec,
-              submission.isUploadForced(),
-              listener
-                  .andThen(lastStatus::set)
-                  .andThen(job -> endedEarlier.compareAndSet(true, job.state().isTerminal())));
+      JobStatus status = client.submitBatchJob(run, spec, submission.isUploadForced(), recorder);
+      if (!status.state().isTerminal()) {
+        status = client.waitForJob(status.id(), null, recorder);
+      }
       if (status.state() == JobState.SUCCEEDED) {
         destination.downloadResult(client, spec, status);
       }

@@ -155,7 +155,7 @@ final class BatchDirectory implements BatchOutput {
       JobSpec job = outcome.spec();
       if (outcome.findDeliveredResult() != null) {
         deliveredJobNames.add(job.name());
-      } else if (outcome.error() == null
+      } else if (!outcome.hasClientError()
           && startsFromOwnResult(job)
           && Files.exists(getResultFile(job))) {
         // After a client error the job may be active, and still need the file.

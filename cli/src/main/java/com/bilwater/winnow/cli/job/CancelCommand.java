@@ -50,12 +50,14 @@ public final class CancelCommand implements Callable<Integer> {
     return ExitStatus.SUCCESS;
   }
 
-  /** Repeats until none is active, because a running batch submits a job whenever one ends. */
+  /** Repeats until none is active, because a client that declared no run may keep submitting. */
   private static List<JobStatus> cancelJobs(WinnowClient client, String requestId)
       throws InterruptedException {
+    client.cancelBatch(requestId);
     while (true) {
       List<JobStatus> jobs = client.listJobs(requestId);
-      if (jobs.isEmpty()) {
+      if (jobs.isEmpty()
+          && client.listBatches().stream().noneMatch(batch -> batch.id().equals(requestId))) {
         throw new WinnowException(
             ErrorCode.JOB_NOT_FOUND,
             "No retained job or batch has the request id '%s'".formatted(requestId));

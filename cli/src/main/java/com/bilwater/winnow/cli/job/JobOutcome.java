@@ -1,6 +1,7 @@
 package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
@@ -27,7 +28,15 @@ record JobOutcome(
   }
 
   String getState() {
+    if (status == null && error != null && error.code() == ErrorCode.CANCELLED) {
+      return JobState.CANCELLED.name();
+    }
     return error != null || status == null ? ERROR_STATE : status.state().name();
+  }
+
+  /** Returns whether the client failed, so that the job may be active or have a result. */
+  boolean hasClientError() {
+    return getState().equals(ERROR_STATE);
   }
 
   @Nullable Reason getReason() {
@@ -55,7 +64,7 @@ record JobOutcome(
       json.addProperty("id", status == null ? null : status.id());
       json.addProperty("name", spec.name());
       json.addProperty("type", spec.type());
-      json.addProperty("state", ERROR_STATE);
+      json.addProperty("state", getState());
       json.add("reason", ApiJson.GSON.toJsonTree(error));
       json.add("result", null);
     }

@@ -140,7 +140,9 @@ final class JobText {
           job.id(),
           job.name(),
           job.type(),
-          job.state() + (job.late() ? " (late)" : ""),
+          job.state()
+              + (job.isResultLost() && !job.isResultAvailable() ? " (result unavailable)" : "")
+              + (job.late() ? " (late)" : ""),
           job.input() == null ? "" : Units.formatCount(job.input().recordCount()),
           job.committedRounds() + "/" + job.plannedRounds(),
           Units.formatSeconds(job.loadSeconds() - job.inputWaitSeconds()),
@@ -210,18 +212,25 @@ final class JobText {
     text.append(TextTable.escapeControlCharacters(line)).append('\n');
   }
 
+  private static String formatNonzeroCount(int count, String label) {
+    return count > 0 ? ", " + count + " " + label : "";
+  }
+
   /** Returns the totals of a batch and, in the local time zone, its estimated finish time. */
   static String formatBatch(BatchStatus batch) {
     String totals =
         "%d of %d jobs have ended"
-                .formatted(batch.jobCount() - batch.activeCount(), batch.jobCount())
-            + (batch.lateCount() > 0 ? ", " + batch.lateCount() + " late" : "");
+                .formatted(
+                    batch.jobCount() - batch.activeCount() - batch.unsubmittedCount(),
+                    batch.jobCount())
+            + formatNonzeroCount(batch.failedCount() + batch.lostCount(), "without a result")
+            + formatNonzeroCount(batch.removedCount(), "expired or deleted")
+            + formatNonzeroCount(batch.unsubmittedCount(), "not submitted")
+            + formatNonzeroCount(batch.lateCount(), "late");
     Long finishMillis = batch.estimatedFinishMillis();
-    if (batch.waitingCount() > 0) {
+    if (batch.waitingCount() > 0 || batch.unsubmittedCount() > 0) {
       return totals
-          + ", "
-          + batch.waitingCount()
-          + " waiting for input"
+          + formatNonzeroCount(batch.waitingCount(), "waiting for input")
           + (finishMillis == null
               ? ""
               : "; finish not expected before %tT".formatted(finishMillis));

@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
 /** {@code winnow list}. */
 @Command(name = "list", description = "List the jobs of a cluster.")
 public final class ListCommand implements Callable<Integer> {
+  private record BatchReport(List<JobStatus> jobs, @Nullable BatchStatus batch) {}
+
   @Option(
       names = "--request-id",
       paramLabel = "ID",
@@ -32,11 +34,25 @@ public final class ListCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     WinnowClient client = connection.createClient();
     List<JobStatus> jobs = requestId == null ? client.listJobs() : client.listJobs(requestId);
-    String summary =
-        requestId == null || jobs.isEmpty()
-            ? ""
-            : JobText.formatBatch(BatchStatus.summarizeJobs(requestId, jobs));
-    output.printResult(new JobList(jobs), () -> JobText.formatJobTable(jobs) + summary);
+    if (requestId == null) {
+      output.printResult(new JobList(jobs), () -> JobText.formatJobTable(jobs));
+    } else {
+      BatchStatus batch = findBatch(client, requestId, jobs);
+      output.printResult(
+          new BatchReport(jobs, batch),
+          () -> JobText.formatJobTable(jobs) + (batch == null ? "" : JobText.formatBatch(batch)));
+    }
     return ExitStatus.SUCCESS;
+  }
+
+  /** A single request counts as a batch of its one job. */
+  private static @Nullable BatchStatus findBatch(
+      WinnowClient client, String id, List<JobStatus> jobs) throws InterruptedException {
+    for (BatchStatus batch : client.listBatches()) {
+      if (batch.id().equals(id)) {
+        return batch;
+      }
+    }
+    return jobs.isEmpty() ? null : BatchStatus.summarizeJobs(id, jobs);
   }
 }

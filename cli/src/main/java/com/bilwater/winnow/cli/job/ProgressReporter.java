@@ -54,7 +54,9 @@ final class ProgressReporter implements Consumer<JobStatus> {
         lastReport = report;
         printLine(
             jobCount > 1
-                ? JobText.formatBatch(BatchStatus.summarizeJobs("", allJobs.values()))
+                ? JobText.formatBatch(
+                        BatchStatus.summarizeJobs(
+                            "", allJobs.values(), Math.max(0, jobCount - allJobs.size()), 0))
                     + "; "
                     + report
                 : report);

@@ -66,7 +66,7 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   /** Submits a job and waits until it ends. */
-  static JobStatus runJob(
+  private static JobStatus runJob(
       WinnowClient client,
       String requestId,
       JobSpec spec,

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands cancel and delete only the jobs that the user selected. */
 @Timeout(120)
@@ -82,7 +81,6 @@ class JobRemovalTest {
   }
 
   @Test
-  @ExpectedToFail("The cluster does not record the cancellation of a batch")
   void cancelledBatchSubmitsNoFurtherJobs() throws IOException {
     Files.writeString(
         directory.resolve("night.json"),
@@ -99,9 +97,17 @@ class JobRemovalTest {
           }
         };
 
-    cluster.runCommand(BATCH);
+    assertThat(cluster.runCommand(BATCH)).isEqualTo(ExitStatus.FAILURE);
 
+    assertThat(statusesByCommand).containsValue(ExitStatus.SUCCESS);
     assertThat(cluster.jobsByRequestId.keySet()).doesNotContain("night/job128");
+    assertThat(directory.resolve("results/_MANIFEST.json"))
+        .content()
+        .contains("CANCELLED")
+        .doesNotContain("ERROR");
+
+    assertThat(cluster.runCommand(BATCH)).isZero();
+    assertThat(cluster.jobsByRequestId).hasSize(129);
   }
 
   @Test

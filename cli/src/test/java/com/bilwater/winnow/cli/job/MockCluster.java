@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
@@ -21,8 +22,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +47,8 @@ final class MockCluster implements AutoCloseable {
   volatile RequestHook requestHook = _ -> {};
 
   private final AtomicInteger jobCount = new AtomicInteger();
+  private final Set<String> runIds = new HashSet<>();
+  private final Set<String> cancelledRunIds = new HashSet<>();
   private final Path directory;
   private final HttpServer server;
 
@@ -89,12 +94,20 @@ final class MockCluster implements AutoCloseable {
   private synchronized Response createResponse(HttpExchange exchange) throws IOException {
     String[] segments = exchange.getRequestURI().getPath().split("/", 0);
     String method = exchange.getRequestMethod();
+    if (segments[2].equals("batches")) {
+      if (segments.length == 4) {
+        cancelledRunIds.addAll(runIds);
+      } else if (method.equals("POST")) {
+        runIds.add(ApiJson.GSON.fromJson(readBody(exchange), BatchRun.class).runId());
+      }
+      return Response.createJson(200, Map.of("batches", List.of()));
+    }
     if (segments.length == 3) {
       return Response.createJson(
           200,
           method.equals("GET")
               ? Map.of("jobs", List.copyOf(jobsByRequestId.values()))
-              : submitJob(new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+              : submitJob(readBody(exchange)));
     }
     JsonObject job =
         jobsByRequestId.values().stream()
@@ -125,8 +138,16 @@ final class MockCluster implements AutoCloseable {
     return Response.createJson(200, job);
   }
 
+  private static String readBody(HttpExchange exchange) throws IOException {
+    return new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+  }
+
   private JsonObject submitJob(String body) {
     SubmitRequest request = ApiJson.GSON.fromJson(body, SubmitRequest.class);
+    if (cancelledRunIds.contains(request.batchRunId())
+        && !jobsByRequestId.containsKey(request.requestId())) {
+      throw new WinnowException(ErrorCode.CANCELLED, "The batch was cancelled");
+    }
     return jobsByRequestId.computeIfAbsent(
         request.requestId(), requestId -> createJob(requestId, request.job()));
   }

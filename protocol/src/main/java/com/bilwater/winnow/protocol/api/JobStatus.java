@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param id the decimal job id
  * @param progress null once the job has finished
  * @param batchId B if the request id is {@code B/NAME} with the job's name, as in a batch
- * @param estimatedFinishMillis null once the job has finished, and while nothing indicates its
- *     speed
+ * @param estimatedFinishMillis null once the job has finished, while nothing indicates its speed,
+ *     and while a wait of unknown duration blocks it
  * @param late whether it takes or took much longer than its previous run
  * @param inputWaitSeconds the part of {@code loadSeconds} in which it waited for its input
  * @param inputLocation null from a cluster before release 3.0.0
@@ -53,6 +53,14 @@ public record JobStatus(
     return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;
   }
 
+  /** Returns whether the job succeeded, and its result is in the cluster or was written to S3. */
+  public boolean isResultAvailable() {
+    return state == JobState.SUCCEEDED
+        && (!isResultLost()
+            || (result != null
+                && result.tables().stream().anyMatch(table -> table.location() != null)));
+  }
+
   /** Returns whether the job waits for the {@code _SUCCESS} of its input. */
   public boolean isWaitingForInput() {
     return progress != null && Progress.AWAITING_INPUT.equals(progress.phase());
@@ -73,6 +81,19 @@ public record JobStatus(
       @Nullable String driverWorkerId) {
     /** The phase of a job whose input has no {@code _SUCCESS} yet. */
     public static final String AWAITING_INPUT = "awaiting input";
+
+    /** The {@code waitingFor} of a job whose tasks are queued behind running tasks. */
+    public static final String FREE_CORE = "a free core";
+
+    /** The {@code waitingFor} of a job that is queued behind running jobs. */
+    public static final String FREE_DRIVER_SLOT = "a free driver slot";
+
+    /** Returns whether the job waits for something else than its turn, such as a worker. */
+    public boolean isBlocked() {
+      return waitingFor != null
+          && !waitingFor.equals(FREE_CORE)
+          && !waitingFor.equals(FREE_DRIVER_SLOT);
+    }
   }
 
   /**

@@ -22,5 +22,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestId makes retries return the same job
  * @param job absent components take their defaults
+ * @param batchRunId the {@link BatchRun} whose cancellation prevents the creation of this job
  */
-public record SubmitRequest(String requestId, JobSpec job, @Nullable UploadOffer upload) {}
+public record SubmitRequest(
+    String requestId, JobSpec job, @Nullable UploadOffer upload, @Nullable String batchRunId) {
+  public SubmitRequest(String requestId, JobSpec job, @Nullable UploadOffer upload) {
+    this(requestId, job, upload, null);
+  }
+
+  /** Returns B if {@code requestId} is {@code B/NAME} with {@code jobName}. */
+  public static @Nullable String findBatchId(String requestId, String jobName) {
+    String suffix = "/" + jobName;
+    return requestId.endsWith(suffix)
+        ? requestId.substring(0, requestId.length() - suffix.length())
+        : null;
+  }
+}

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
@@ -102,7 +103,7 @@ public final class JobDriver {
             stage.countFinishedTasks(),
             stage.tasks.size(),
             job.context.getWaitSubject() == null && job.scheduler.isWaitingForCore()
-                ? "a free core"
+                ? JobStatus.Progress.FREE_CORE
                 : job.context.getWaitSubject(),
             uploadReported,
             job.storage.replicator.countUnderReplicatedBlocks(),

@@ -13,6 +13,9 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.protocol.api.BatchList;
+import com.bilwater.winnow.protocol.api.BatchRun;
+import com.bilwater.winnow.protocol.api.BatchSelector;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
@@ -146,7 +149,7 @@ class CoordinatorNodeTest {
               .firstValue("Location")
               .orElseThrow());
       cluster.callApi("GET", "/v1/jobs/1/parts", "", 200);
-      cluster.callApi("GET", "/v1/batches", "", 200);
+      checkBatchOperations(cluster);
       cluster.callApi("GET", "/v1/jobs/1/centers", "", 400);
       assertEquals(
           JobState.SUCCEEDED,
@@ -199,6 +202,24 @@ class CoordinatorNodeTest {
       cluster.openApi.checkRecord(new UploadChunk("/input", 0, 1, "url"));
       cluster.openApi.checkRecord(new WorkerSelector("a", null));
     }
+  }
+
+  private static void checkBatchOperations(CoordinatorCluster cluster) throws Exception {
+    cluster.callApi(
+        "POST",
+        "/v1/batches",
+        ApiJson.GSON.toJson(new BatchRun("night", "run", List.of("job"))),
+        204);
+    cluster.callApi("POST", "/v1/batches", "{}", 400);
+    cluster.callApi(
+        "POST", "/v1/batches/cancel", ApiJson.GSON.toJson(new BatchSelector("night")), 204);
+    assertEquals(
+        1,
+        cluster
+            .callApi("GET", "/v1/batches", "", BatchList.class)
+            .batches()
+            .getFirst()
+            .unsubmittedCount());
   }
 
   @Test

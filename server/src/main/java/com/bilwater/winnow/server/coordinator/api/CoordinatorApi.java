@@ -71,13 +71,17 @@ public final class CoordinatorApi {
     JobRoutes jobs = new JobRoutes(service, workerClient, entryParser);
     addLeaderRoute("POST", "/v1/jobs", guardAgainstLoss(jobs::submitJob));
     addLeaderRoute("GET", "/v1/jobs", jobs::listJobs);
-    addLeaderRoute("GET", "/v1/batches", jobs::listBatches);
     addLeaderRoute("GET", "/v1/jobs/{job}", jobs::getStatus);
     addLeaderRoute("DELETE", "/v1/jobs/{job}", guardAgainstLoss(jobs::deleteJob));
     addLeaderRoute("POST", "/v1/jobs/{job}/cancel", guardAgainstLoss(jobs::cancelJob));
     addLeaderRoute("POST", "/v1/jobs/{job}/detach", guardAgainstLoss(jobs::detachJob));
     addLeaderRoute("GET", "/v1/jobs/{job}/events", jobs::listEvents);
     addLeaderRoute("GET", "/v1/jobs/{job}/uploads", jobs::listUploads);
+
+    BatchRoutes batches = new BatchRoutes(service);
+    addLeaderRoute("GET", "/v1/batches", batches::listBatches);
+    addLeaderRoute("POST", "/v1/batches", guardAgainstLoss(batches::startBatch));
+    addLeaderRoute("POST", "/v1/batches/cancel", guardAgainstLoss(batches::cancelBatch));
 
     ResultRoutes results = new ResultRoutes(service, relay);
     addLeaderRoute("GET", "/v1/jobs/{job}/result", results::redirectDownload);

@@ -36,7 +36,7 @@ final class JobMetrics {
     for (JobStatus job : oldestJobs) {
       page.addGauge(
           "winnow_job_progress_ratio",
-          "Elapsed share of the estimated time of each unfinished job.",
+          "Estimated progress of each unfinished job.",
           BatchStatus.summarizeJobs("", List.of(job)).progress(),
           "id",
           job.id(),

@@ -7,8 +7,6 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
-import com.bilwater.winnow.protocol.api.BatchList;
-import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.JobEventList;
 import com.bilwater.winnow.protocol.api.JobList;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -121,13 +119,6 @@ final class JobRoutes {
   private static boolean hasRequestId(JobEntry job, String requestId) {
     return requestId.equals(job.submission().requestId())
         || requestId.equals(job.submission().findBatchId());
-  }
-
-  void listBatches(HttpCall call) throws IOException {
-    List<JobStatus> jobs =
-        service.readLinearizable(
-            leader -> leader.getCatalog().getJobs().stream().map(leader::getJobStatus).toList());
-    JsonBodies.sendValue(call, new BatchList(BatchStatus.groupJobs(jobs)));
   }
 
   void getStatus(HttpCall call) throws IOException {

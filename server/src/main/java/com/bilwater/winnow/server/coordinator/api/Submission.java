@@ -28,7 +28,8 @@ record Submission(
     @Nullable JobSpec job,
     @Nullable JsonElement manifestEntry,
     @Nullable String baseDirectory,
-    @Nullable UploadOffer upload) {
+    @Nullable UploadOffer upload,
+    @Nullable String batchRunId) {
   private static final int MAX_FAILURE_LENGTH = 1000;
 
   /** Validates the members and gives the absent ones their defaults. */
@@ -45,7 +46,8 @@ record Submission(
                     upload.forced(),
                     checkFailure(upload.failure()),
                     upload.changeTimeSum(),
-                    upload.sideChangeTimeSum())));
+                    upload.sideChangeTimeSum())),
+        batchRunId);
   }
 
   private JobSpec resolveJob(ManifestEntryParser entryParser) {

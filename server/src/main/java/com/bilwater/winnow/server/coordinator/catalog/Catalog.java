@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The replicated state of a cluster: its jobs and workers. It changes only in {@link #applyRecord},
- * which reads no clock, so replaying the log reproduces it. Not thread-safe.
+ * The replicated state of a cluster: its jobs, batches and workers. It changes only in {@link
+ * #applyRecord}, which reads no clock, so replaying the log reproduces it. Not thread-safe.
  */
 public final class Catalog {
   /**
@@ -50,13 +50,15 @@ public final class Catalog {
       @Nullable CatalogLineage lineage,
       @Nullable CatalogHistory history,
       boolean workersUnconfirmed,
-      @Nullable CatalogVersions versions) {}
+      @Nullable CatalogVersions versions,
+      int batchCount) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
       Set.of(ErrorCode.INPUT_MALFORMED, ErrorCode.INPUT_AMBIGUOUS, ErrorCode.INVALID_PARAMETER);
 
   private final WorkerTable workers = new WorkerTable();
+  private final BatchTable batches = new BatchTable();
   private final Map<Long, JobEntry> jobs = new TreeMap<>();
   private final Map<String, Long> jobIdsByRequestId = new HashMap<>();
   private double maxInputFraction;
@@ -144,7 +146,12 @@ public final class Catalog {
           jobs.replaceAll(
               (_, job) -> job.isFinished() ? job : job.withEvent(time, "HEALTH_CHANGED", message));
       case CatalogRecord.DetachJob(long jobId) -> detachJob(jobId, time);
-      case CatalogRecord.DeleteJobs(List<Long> jobIds) -> jobIds.forEach(this::deleteJob);
+      case CatalogRecord.DeleteJobs(List<Long> jobIds, boolean batchesUpdated) ->
+          jobIds.forEach(jobId -> deleteJob(jobId, batchesUpdated, time));
+      case CatalogRecord.StartBatch(var run) ->
+          batches.startRun(run, listBatchJobs(run.batchId()), time);
+      case CatalogRecord.CancelBatch(String batchId) -> cancelBatch(batchId, time);
+      case CatalogRecord.DeleteBatches(var timesByBatchId) -> batches.deleteEntries(timesByBatchId);
     }
   }
 
@@ -223,6 +230,7 @@ public final class Catalog {
   private void submitJob(CatalogRecord.SubmitJob submit, LogTime time) {
     JobEntry existing = findJobByRequestId(submit.request().requestId());
     if (existing == null) {
+      batches.admitJob(submit.request());
       JobEntry job = JobTransitions.createJob(++lastJobId, submit, maxInputFraction, time);
       putJob(job);
       job.events().forEach(event -> logEvent(job, event));
@@ -276,16 +284,42 @@ public final class Catalog {
     if (job != null
         && job.isFinished()
         && jobIdsByRequestId.remove(job.submission().requestId(), jobId)) {
+      batches.recordRemoval(job, time);
       updateJob(jobId, entry -> entry.withoutRequestId(time));
     }
   }
 
-  private void deleteJob(long jobId) {
+  private void deleteJob(long jobId, boolean batchesUpdated, LogTime time) {
     JobEntry job = jobs.get(jobId);
     if (job != null && job.isFinished()) {
       jobs.remove(jobId);
       jobIdsByRequestId.remove(job.submission().requestId());
+      if (batchesUpdated) {
+        batches.recordRemoval(job, time);
+      }
     }
+  }
+
+  private void cancelBatch(String batchId, LogTime time) {
+    batches.cancelRuns(batchId, time);
+    Reason reason = new Reason(ErrorCode.CANCELLED, "A client cancelled the job's batch");
+    for (JobEntry member : listBatchJobs(batchId)) {
+      updateJob(member.id(), job -> JobTransitions.interruptJob(job, reason, time));
+    }
+  }
+
+  private List<JobEntry> listBatchJobs(String batchId) {
+    return jobs.values().stream()
+        .filter(job -> batchId.equals(job.submission().findBatchId()))
+        .toList();
+  }
+
+  public boolean hasBatch(String batchId) {
+    return batches.findEntry(batchId) != null || !listBatchJobs(batchId).isEmpty();
+  }
+
+  public BatchTable getBatches() {
+    return batches;
   }
 
   /**
@@ -471,7 +505,8 @@ public final class Catalog {
         lineage,
         history,
         workersUnconfirmed,
-        versions);
+        versions,
+        batches.getEntries().size());
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -485,6 +520,7 @@ public final class Catalog {
     lastJobId = header.lastJobId();
     clusterMillis = header.clusterMillis();
     workers.clear();
+    batches.clear();
     jobs.clear();
     jobIdsByRequestId.clear();
   }

@@ -18,7 +18,8 @@ import java.util.zip.InflaterInputStream;
 /**
  * The stored form of log entries and snapshots. A value is a format version byte, a compression
  * flag byte and a {@link RecordCodec} encoding. A snapshot is a sequence of length-prefixed values
- * (header, workers, jobs), so neither writing nor reading it holds a second copy of the catalog.
+ * (header, workers, jobs, batches), so neither writing nor reading it holds a second copy of the
+ * catalog.
  */
 public final class CatalogFormat {
   private static final int FORMAT_VERSION = 1;
@@ -68,6 +69,9 @@ public final class CatalogFormat {
     for (JobEntry job : catalog.getJobs()) {
       writeValue(data, JobEntry.class, job);
     }
+    for (BatchEntry batch : catalog.getBatches().getEntries()) {
+      writeValue(data, BatchEntry.class, batch);
+    }
   }
 
   /** Replaces the content of {@code catalog} with a snapshot. */
@@ -80,6 +84,9 @@ public final class CatalogFormat {
     }
     for (int index = 0; index < header.jobCount(); index++) {
       catalog.putJob(readValue(data, JobEntry.class).withInternedEvents());
+    }
+    for (int index = 0; index < header.batchCount(); index++) {
+      catalog.getBatches().putEntry(readValue(data, BatchEntry.class));
     }
   }
 

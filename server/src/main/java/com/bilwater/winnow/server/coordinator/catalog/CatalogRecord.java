@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.catalog;
 
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
@@ -9,6 +10,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the {@link Catalog}. Applying a record again changes no job's outcome. */
@@ -124,6 +126,23 @@ public sealed interface CatalogRecord {
   /** Gives a finished job the empty request id, so that a new job can have its former one. */
   record DetachJob(long jobId) implements CatalogRecord {}
 
-  /** Deletes finished jobs and their results. */
-  record DeleteJobs(List<Long> jobIds) implements CatalogRecord {}
+  /**
+   * Deletes finished jobs and their results.
+   *
+   * @param batchesUpdated whether the {@link BatchTable} counts them; false before release 3.0.0
+   */
+  record DeleteJobs(List<Long> jobIds, boolean batchesUpdated) implements CatalogRecord {
+    public DeleteJobs(List<Long> jobIds) {
+      this(jobIds, true);
+    }
+  }
+
+  /** Declares the jobs that a client is going to submit. */
+  record StartBatch(BatchRun run) implements CatalogRecord {}
+
+  /** Cancels the unfinished jobs of a batch, and the later submissions of its present runs. */
+  record CancelBatch(String batchId) implements CatalogRecord {}
+
+  /** Deletes the entries of the {@link BatchTable} that still have the given times. */
+  record DeleteBatches(Map<String, LogTime> timesByBatchId) implements CatalogRecord {}
 }

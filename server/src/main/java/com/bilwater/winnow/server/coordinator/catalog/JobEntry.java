@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RoundReport;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
@@ -65,10 +66,7 @@ public record JobEntry(
 
     /** Returns B if the request id is {@code B/NAME} with the job's name. */
     public @Nullable String findBatchId() {
-      String suffix = "/" + spec.name();
-      return requestId.endsWith(suffix)
-          ? requestId.substring(0, requestId.length() - suffix.length())
-          : null;
+      return SubmitRequest.findBatchId(requestId, spec.name());
     }
   }
 

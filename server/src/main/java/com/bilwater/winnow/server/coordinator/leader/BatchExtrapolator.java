@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.protocol.api.WorkShares;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * own rate misleads, because it may have queued behind jobs that have since finished.
  */
 final class BatchExtrapolator {
-  /** The share of a typical job's time that precedes its rounds. */
-  private static final double LOAD_SHARE = 0.4;
-
   /** Below this share of the work, the time is mostly listing and start-up. */
   private static final double MIN_DONE_SHARE = 0.1;
 
@@ -73,16 +71,11 @@ final class BatchExtrapolator {
     JobEntry.Acceptance acceptance = job.execution().acceptance();
     DriverProgress progress = job.isFinished() ? null : supervisor.findProgress(job);
     long listedBytes = progress == null ? 0 : progress.inputBytes();
-    double doneShare = LOAD_SHARE * getLoadedShare(progress);
-    if (acceptance != null) {
-      int roundCount = Math.max(1, acceptance.plannedRounds());
-      // Half a round stands for the publication.
-      doneShare =
-          LOAD_SHARE
-              + (1 - LOAD_SHARE)
-                  * Math.min(job.execution().rounds().size(), roundCount - 0.5)
-                  / roundCount;
-    }
+    double doneShare =
+        acceptance == null
+            ? WorkShares.computeShareBeforeAcceptance(getLoadedShare(progress))
+            : WorkShares.computeShareAfterAcceptance(
+                job.execution().rounds().size(), acceptance.plannedRounds());
     return new Work(
         job.submission().getStartTime().wallMillis(),
         job.outcome() == null ? nowMillis : job.outcome().time().wallMillis(),
@@ -90,14 +83,11 @@ final class BatchExtrapolator {
         job.isFinished() ? 1 : doneShare);
   }
 
-  /** Rounds may start before the acceptance, and then the whole input is loaded. */
   static double getLoadedShare(@Nullable DriverProgress progress) {
-    if (progress == null) {
-      return 0;
-    }
-    return progress.phase().equals("loading")
-        ? (double) progress.finishedTaskCount() / Math.max(1, progress.stageTaskCount())
-        : progress.phase().startsWith("round") || progress.phase().equals("publishing") ? 1 : 0;
+    return progress == null
+        ? 0
+        : WorkShares.computeLoadedShare(
+            progress.phase(), progress.finishedTaskCount(), progress.stageTaskCount());
   }
 
   /** Only the jobs since the last idle time count, such as a wait for a late export. */

@@ -3,10 +3,12 @@ package com.bilwater.winnow.server.coordinator.leader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.InputReport;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.server.coordinator.catalog.BatchEntry;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -30,6 +32,8 @@ final class CatalogBudget {
 
   private static final int RESULT_GROWTH_BYTES = 4_096;
   private static final int ROUND_GROWTH_BYTES = 400;
+  private static final int BATCH_BYTES = 256;
+  private static final int BATCH_NAME_BYTES = 20;
   private static final int MAX_REASON_LENGTH = 4_096;
   private static final int SHORT_REASON_LENGTH = 512;
 
@@ -69,7 +73,28 @@ final class CatalogBudget {
       }
       return;
     }
-    long requiredBytes = 2 * (CatalogHeap.estimateBytes(request) + QUEUED_GROWTH_BYTES);
+    requireFreeBytes(2 * (CatalogHeap.estimateBytes(request) + QUEUED_GROWTH_BYTES));
+  }
+
+  /** Appends the start of a batch, or throws like {@link #requireRoom}. */
+  void appendBatchStart(BatchRun run, Consumer<@Nullable Reason> onApplied) {
+    // An entry has a hash in place of each name, so it grows by less than the record.
+    long byteCount = CatalogHeap.estimateBytes(run) + BATCH_BYTES;
+    try {
+      requireFreeBytes(byteCount);
+    } catch (WinnowException rejection) {
+      if (run.jobNames().stream()
+          .anyMatch(name -> catalog.findJobByRequestId(run.batchId() + "/" + name) == null)) {
+        throw rejection;
+      }
+      // A run that only attaches to jobs can download their results from a full catalog.
+      onApplied.accept(null);
+      return;
+    }
+    appendCharged(new CatalogRecord.StartBatch(run), byteCount, onApplied);
+  }
+
+  private void requireFreeBytes(long requiredBytes) {
     Usage usage = measureUsage();
     if (usage.finishedBytes() + requiredBytes > maxBytes - marginBytes) {
       throw createCatalogFull(usage.finishedBytes(), requiredBytes, maxBytes - marginBytes);
@@ -165,8 +190,11 @@ final class CatalogBudget {
   }
 
   private Usage measureUsage() {
-    long finishedBytes = 0;
-    long totalBytes = pendingBytes;
+    long finishedBytes =
+        catalog.getBatches().getEntries().stream()
+            .mapToLong(CatalogBudget::estimateBatchBytes)
+            .sum();
+    long totalBytes = pendingBytes + finishedBytes;
     long manifestBytes = 0;
     for (JobEntry job : catalog.getJobs()) {
       JobCharge charge = chargesByJobId.get(job.id());
@@ -182,6 +210,14 @@ final class CatalogBudget {
       chargesByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
     }
     return new Usage(finishedBytes, totalBytes, manifestBytes);
+  }
+
+  /** The removal of a job adds less to its batch's entry than the job was charged. */
+  private static long estimateBatchBytes(BatchEntry batch) {
+    return BATCH_BYTES
+        + CatalogHeap.estimateBytes(batch.id())
+        + CatalogHeap.estimateBytes(batch.runIds())
+        + (long) BATCH_NAME_BYTES * (batch.unsubmittedNames().size() + batch.removedNames().size());
   }
 
   private static JobCharge computeCharge(JobEntry job) {

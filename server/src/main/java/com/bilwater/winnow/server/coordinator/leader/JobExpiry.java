@@ -3,18 +3,33 @@ package com.bilwater.winnow.server.coordinator.leader;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.server.coordinator.catalog.BatchEntry;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Ends jobs that exceed a time limit, and deletes finished jobs after their retention period. */
+/**
+ * Ends jobs that exceed a time limit, and deletes finished jobs and batches after their retention
+ * period.
+ */
 final class JobExpiry {
   /** Jobs that ended without a result have a count limit of their own, so they evict no result. */
   static final int MAX_UNSUCCESSFUL_JOBS = 1_000;
 
+  /** The count limit of batches that have no retained job. */
+  static final int MAX_EMPTY_BATCHES = 32;
+
+  private static final long BATCH_CHECK_INTERVAL_MILLIS = 5_000;
   private static final long CLOCK_RECORD_INTERVAL_MILLIS = 60_000;
   private static final long LOADING_NO_WORKER_TIMEOUT_MILLIS = 120_000;
   private static final long ACCEPTED_NO_WORKER_TIMEOUT_MILLIS = 3_600_000;
@@ -26,6 +41,7 @@ final class JobExpiry {
   private final RecordAppender appender;
   private final DriverSupervisor supervisor;
   private long workerAvailableMillis;
+  private long nextBatchCheckMillis;
 
   JobExpiry(Catalog catalog, RecordAppender appender, DriverSupervisor supervisor) {
     this.supervisor = supervisor;
@@ -68,6 +84,38 @@ final class JobExpiry {
     } else if (!catalog.getJobs().isEmpty()
         && nowMillis - catalog.getClusterMillis() > CLOCK_RECORD_INTERVAL_MILLIS) {
       appender.proposeRecord(new CatalogRecord.AdvanceClock());
+    }
+    expireBatches(nowMillis);
+  }
+
+  /** An entry outlives its jobs, because a client of the batch may still be running. */
+  private void expireBatches(long nowMillis) {
+    if (nowMillis < nextBatchCheckMillis) {
+      return;
+    }
+    nextBatchCheckMillis = nowMillis + BATCH_CHECK_INTERVAL_MILLIS;
+    Set<String> retainedIds =
+        catalog.getJobs().stream()
+            .flatMap(job -> Stream.ofNullable(job.submission().findBatchId()))
+            .collect(Collectors.toSet());
+    List<BatchEntry> emptyBatches =
+        catalog.getBatches().getEntries().stream()
+            .filter(batch -> !retainedIds.contains(batch.id()))
+            .sorted(Comparator.comparingLong(batch -> batch.time().clusterMillis()))
+            .toList();
+    Map<String, LogTime> expiredTimesByBatchId = new HashMap<>();
+    for (BatchEntry batch : emptyBatches) {
+      long ageMillis = nowMillis - batch.time().clusterMillis();
+      boolean surplus = emptyBatches.size() - expiredTimesByBatchId.size() > MAX_EMPTY_BATCHES;
+      if (ageMillis >= MIN_RETENTION_MILLIS
+          && (surplus || ageMillis >= catalog.getSettings().retentionMillis())) {
+        expiredTimesByBatchId.put(batch.id(), batch.time());
+      }
+    }
+    if (!expiredTimesByBatchId.isEmpty()) {
+      appender.proposeRecord(
+          CatalogRecord.DeleteBatches.class,
+          new CatalogRecord.DeleteBatches(expiredTimesByBatchId));
     }
   }
 

@@ -1,24 +1,33 @@
 package com.bilwater.winnow.server.coordinator.leader;
 
+import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.server.coordinator.catalog.BatchEntry;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a job's committed state with its driver's latest report. */
 final class JobReporter {
+  private final Catalog catalog;
   private final DriverSupervisor supervisor;
   private final InputMonitor inputs;
   private final FinishEstimator estimator;
   private final BatchExtrapolator extrapolator;
 
   JobReporter(Catalog catalog, DriverSupervisor supervisor, InputMonitor inputs) {
+    this.catalog = catalog;
     this.inputs = inputs;
     this.supervisor = supervisor;
     estimator = new FinishEstimator(catalog);
@@ -40,6 +49,9 @@ final class JobReporter {
     FinishEstimator.Timeline timeline = FinishEstimator.Timeline.create(job, nowMillis);
     FinishEstimator.Timeline previousRun = estimator.findPreviousRun(job);
     int plannedRounds = acceptance == null ? 0 : acceptance.plannedRounds();
+    JobStatus.Progress activity = job.isFinished() ? null : createProgress(job, progress);
+    // Only a wait for input has a reference duration, which is that of the previous run.
+    boolean estimable = activity != null && (job.isWaitingForInput() || !activity.isBlocked());
     return new JobStatus(
         Long.toString(job.id()),
         submission.spec().name(),
@@ -59,16 +71,51 @@ final class JobReporter {
         counters.peakHeldRecords(),
         acceptance == null ? 0 : acceptance.taskMemoryBytes(),
         acceptance == null ? null : acceptance.input(),
-        job.isFinished() ? null : createProgress(job, progress),
+        activity,
         job.execution().rounds(),
         summarizeResult(job),
         submission.time().wallMillis(),
         submission.requestId(),
         submission.findBatchId(),
-        job.isFinished() ? null : estimateFinishMillis(job, timeline, previousRun, nowMillis),
+        estimable ? estimateFinishMillis(job, timeline, previousRun, nowMillis) : null,
         FinishEstimator.isLate(timeline, previousRun),
         timeline.waitMillis() / 1e3,
         submission.spec().input());
+  }
+
+  /** Returns the batches that have retained or unsubmitted jobs, oldest first. */
+  List<BatchStatus> listBatches(long nowMillis) {
+    Map<String, List<JobStatus>> jobsByBatchId = new LinkedHashMap<>();
+    for (JobEntry job : catalog.getJobs()) {
+      String batchId = job.submission().findBatchId();
+      if (batchId != null) {
+        jobsByBatchId
+            .computeIfAbsent(batchId, _ -> new ArrayList<>())
+            .add(createStatus(job, nowMillis));
+      }
+    }
+    List<BatchStatus> batches = new ArrayList<>();
+    jobsByBatchId.forEach(
+        (batchId, jobs) -> {
+          BatchEntry entry = catalog.getBatches().findEntry(batchId);
+          batches.add(
+              entry == null
+                  ? BatchStatus.summarizeJobs(batchId, jobs)
+                  : BatchStatus.summarizeJobs(
+                      batchId, jobs, entry.unsubmittedNames().size(), entry.removedNames().size()));
+        });
+    for (BatchEntry entry : catalog.getBatches().getEntries()) {
+      if (!jobsByBatchId.containsKey(entry.id()) && !entry.unsubmittedNames().isEmpty()) {
+        batches.add(
+            BatchStatus.createWithoutJobs(
+                entry.id(),
+                entry.time().wallMillis(),
+                entry.unsubmittedNames().size(),
+                entry.removedNames().size()));
+      }
+    }
+    batches.sort(Comparator.comparingLong(BatchStatus::startMillis));
+    return batches;
   }
 
   private static JobStatus.@Nullable Result summarizeResult(JobEntry job) {
@@ -110,7 +157,8 @@ final class JobReporter {
           "queued",
           0,
           0,
-          Objects.requireNonNullElse(supervisor.describeMissingHost(), "a free driver slot"),
+          Objects.requireNonNullElse(
+              supervisor.describeMissingHost(), JobStatus.Progress.FREE_DRIVER_SLOT),
           false,
           null);
     }

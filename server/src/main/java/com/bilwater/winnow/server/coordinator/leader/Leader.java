@@ -5,6 +5,8 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.BatchRun;
+import com.bilwater.winnow.protocol.api.BatchStatus;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -12,6 +14,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -172,6 +175,16 @@ public final class Leader {
         });
   }
 
+  /**
+   * Logs the start of a batch's run.
+   *
+   * @throws WinnowException if {@code run} exceeds a limit
+   */
+  public void startBatch(BatchRun run, Consumer<@Nullable Reason> onApplied) {
+    SubmissionChecks.requireStorable(run);
+    budget.appendBatchStart(run, onApplied);
+  }
+
   /** Appends a record that needs no decision of the leader, such as a client's EndJob. */
   public void appendRecord(CatalogRecord record, Consumer<@Nullable Reason> onApplied) {
     appender.appendRecord(record, onApplied);
@@ -179,6 +192,10 @@ public final class Leader {
 
   public JobStatus getJobStatus(JobEntry job) {
     return reporter.createStatus(job, environment.getWallClockMillis());
+  }
+
+  public List<BatchStatus> listBatches() {
+    return reporter.listBatches(environment.getWallClockMillis());
   }
 
   public Catalog getCatalog() {

@@ -10,8 +10,10 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.formats.source.S3Location;
+import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.server.coordinator.catalog.BatchTable;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.util.List;
@@ -23,6 +25,7 @@ final class SubmissionChecks {
   static final int MAX_QUEUED_JOBS = 4_000;
 
   private static final int MAX_NAME_LENGTH = 512;
+  private static final int MAX_RUN_ID_LENGTH = 64;
   private static final int MAX_SPEC_BYTES = 64 * 1024;
   private static final int MAX_OFFERED_FILES = 50_000;
 
@@ -36,12 +39,7 @@ final class SubmissionChecks {
         "The length of request_id",
         idLength,
         "from 1 to " + 2 * MAX_NAME_LENGTH);
-    int nameLength = request.job().name().codePointCount(0, request.job().name().length());
-    requireValid(
-        nameLength <= MAX_NAME_LENGTH,
-        "The length of name",
-        nameLength,
-        "at most " + MAX_NAME_LENGTH);
+    requireLength("name", request.job().name(), MAX_NAME_LENGTH);
     int specBytes = getEncodedBytes(request.job());
     requireValid(
         specBytes <= MAX_SPEC_BYTES,
@@ -69,6 +67,24 @@ final class SubmissionChecks {
           ErrorCode.CLUSTER_UNAVAILABLE,
           "The job queue is full, with %d jobs; retry later".formatted(catalog.getJobs().size()));
     }
+  }
+
+  /** Throws if {@code run} exceeds a limit that is independent of the {@link CatalogBudget}. */
+  static void requireStorable(BatchRun run) {
+    requireLength("batch_id", run.batchId(), 2 * MAX_NAME_LENGTH);
+    requireLength("run_id", run.runId(), MAX_RUN_ID_LENGTH);
+    requireValid(
+        run.jobNames().size() <= BatchTable.MAX_NAME_COUNT,
+        "The length of job_names",
+        run.jobNames().size(),
+        "at most " + BatchTable.MAX_NAME_COUNT);
+    run.jobNames().forEach(name -> requireLength("a name in job_names", name, MAX_NAME_LENGTH));
+  }
+
+  private static void requireLength(String memberName, String text, int maxLength) {
+    int length = text.codePointCount(0, text.length());
+    requireValid(
+        length <= maxLength, "The length of " + memberName, length, "at most " + maxLength);
   }
 
   /** Any worker may host the driver, which receives the whole offer. */

@@ -1,0 +1,10 @@
+package com.bilwater.winnow.protocol.api;
+
+import java.util.List;
+
+/**
+ * The body of {@code POST /v1/batches}, which declares the jobs that a client is going to submit.
+ *
+ * @param runId a random id that the client repeats in {@link SubmitRequest#batchRunId}
+ */
+public record BatchRun(String batchId, String runId, List<String> jobNames) {}
