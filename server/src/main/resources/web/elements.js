@@ -1,9 +1,13 @@
 // DOM builders and number formats. Strings become text nodes, so users' text is never parsed as HTML.
 
+/** Replaces the bidirectional controls in users' text, which would reorder the text after it. */
+export const escapeBidiControls = (text) =>
+  text.replace(/[\u202a-\u202e\u2066-\u2069]/g, (control) => `\\u${control.charCodeAt(0).toString(16)}`);
+
 /** Creates an element. The property `key` identifies it among its siblings across refreshes. */
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  element.append(...children.map((child) => (typeof child === "string" ? escapeBidiControls(child) : child)));
   return element;
 }
 
@@ -69,12 +73,17 @@ export function createBar(totalLength, ...segments) {
   }));
 }
 
-export const createHeading = (text) => createElement("h2", {}, text);
+export const createHeading = (...children) => createElement("h2", {}, ...children);
+/** Isolates a user's name, so that a right-to-left script does not reorder its neighbors. */
+export const createName = (text) => createElement("bdi", {}, text);
 export const createNote = (text) => createElement("p", { className: "muted" }, text);
 export const createStateLabel = (state) => createElement("span", { className: `state state-${state.toLowerCase()}` }, state);
 export const countByState = (items, ...states) => formatCount(items.filter((item) => states.includes(item.state)).length);
 export const formatCount = (count) => count.toLocaleString("en-US");
 export const formatSeconds = (seconds) => (seconds < 600 ? `${seconds.toFixed(2)} s` : `${(seconds / 60).toFixed(0)} min`);
+
+/** Returns the digits that identify a number, with an exponent if it is very large or small. */
+export const formatExactValue = (value) => (String(value).includes("e") ? String(value) : value.toLocaleString("en-US", { maximumSignificantDigits: 21 }));
 
 export function formatBytes(byteCount) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];

@@ -1,9 +1,10 @@
 // One job: its rounds, result, centers and events.
-import { createBar, createElement, createFigures, createHeading, createNote, createTable, formatBytes, formatCount, formatSeconds } from "./elements.js";
+import { createBar, createElement, createFigures, createHeading, createName, createNote, createTable, escapeBidiControls, formatBytes, formatCount, formatExactValue, formatSeconds } from "./elements.js";
 import { createJobLabels, describeProgress } from "./jobs.js";
 import { createCenterPlot } from "./plot.js";
 
-const plotsByJobId = new Map();
+/** The plot of the latest job that was shown: its `key`, `content`, and whether to `retry` the request. */
+let latestPlot = {};
 
 /** Returns the records that the next round still reads, or the result's after the last round. */
 function countRecordsLeft(job, round) {
@@ -30,25 +31,32 @@ function createRoundTable(job) {
   ], job.rounds, "No round has committed.");
 }
 
-async function getCenterPlot(api, job) {
+/** Returns at once, because the centers come from a worker. `api.refreshPage` shows them when they arrive. */
+function getCenterPlot(api, job) {
   if (job.type !== "kmeans" || !job.result) {
-    return [];
+    return "";
   }
-  try {
-    if (!plotsByJobId.has(job.id)) {
-      plotsByJobId.set(job.id, createCenterPlot(await api.fetchText(`/v1/jobs/${job.id}/centers`), job.input));
-    }
-    return plotsByJobId.get(job.id);
-  } catch (error) {
-    return [createNote(`The centers cannot be plotted: ${error.message}`)];
+  const key = `${job.id} ${job.result.digest}`;
+  if (latestPlot.key !== key) {
+    latestPlot = { key, content: createNote("Loading the centers."), retry: true };
   }
+  const plot = latestPlot;
+  if (plot.retry) {
+    plot.retry = false;
+    api.fetchText(`/v1/jobs/${job.id}/centers`).then((csv) => {
+      plot.content = createElement("section", { key }, ...createCenterPlot(csv, job.input));
+      api.refreshPage();
+    }).catch((error) => Object.assign(plot, { content: createNote(`The centers cannot be plotted: ${error.message}`), retry: true }));
+  }
+  // A refresh edits the nodes of the page, except a keyed one that it finds unchanged.
+  return plot.content.key ? plot.content : plot.content.cloneNode(true);
 }
 
 function renderResult({ tables, digest, ...figures }) {
   return [
     createHeading("Result"),
     createFigures(Object.fromEntries(Object.entries(figures).map(([name, value]) =>
-      [name.replaceAll("_", " "), value.toLocaleString("en-US", { maximumSignificantDigits: 15 })]))),
+      [name.replaceAll("_", " "), formatExactValue(value)]))),
     createTable([
       ["Table", (table) => table.name],
       ["Records", (table) => formatCount(table.record_count), "number"],
@@ -62,9 +70,9 @@ function renderResult({ tables, digest, ...figures }) {
 export async function renderJob(api, jobId) {
   const [job, { events }] = await Promise.all([api.fetchJson(`/v1/jobs/${jobId}`), api.fetchJson(`/v1/jobs/${jobId}/events`)]);
   const notice = job.reason ? `${job.reason.code}: ${job.reason.message}` : job.progress && describeProgress(job.progress);
-  document.title = `${job.name} (job ${job.id}) - Winnow`;
+  document.title = `${escapeBidiControls(job.name)} (job ${job.id}) - Winnow`;
   return [
-    createElement("h1", {}, `${job.name} (${job.type} job ${job.id}) `, createJobLabels(job)),
+    createElement("h1", {}, createName(job.name), ` (${job.type} job ${job.id}) `, createJobLabels(job)),
     notice ? createElement("p", { className: "notice" }, notice) : "",
     createFigures({
       "Input records": job.input ? formatCount(job.input.record_count) : "unknown",
@@ -81,7 +89,7 @@ export async function renderJob(api, jobId) {
     createHeading("Rounds"),
     createRoundTable(job),
     ...(job.result ? renderResult(job.result) : []),
-    ...(await getCenterPlot(api, job)),
+    getCenterPlot(api, job),
     createHeading("Events"),
     createTable([
       ["Time", (event) => new Date(event.time_millis).toLocaleString()],

@@ -1,5 +1,5 @@
 // The list of jobs with their timeline.
-import { createBar, createElement, createFigures, createHeading, createNote, createStateLabel, createTable, formatCount, formatSeconds } from "./elements.js";
+import { createBar, createElement, createFigures, createHeading, createName, createNote, createStateLabel, createTable, formatCount, formatSeconds } from "./elements.js";
 
 const MAX_JOB_COUNT = 500;
 
@@ -44,7 +44,7 @@ function renderBatch(batch, jobs) {
     ? { ...includeIfNonzero("Waiting for input", batch.waiting_count), ...(finish && { "Not expected before": finish }) }
     : finish && { "Progress": `${Math.floor(100 * batch.progress)}%`, "Estimated finish": finish };
   return createElement("section", { key: `batch ${batch.id}` },
-    createHeading(`Batch ${batch.id}, ${new Date(batch.start_millis).toLocaleString()}`),
+    createHeading("Batch ", createName(batch.id), `, ${new Date(batch.start_millis).toLocaleString()}`),
     createFigures({
       "Succeeded": `${formatCount(batch.succeeded_count)} of ${formatCount(batch.job_count)}`,
       "Active": formatCount(batch.active_count),

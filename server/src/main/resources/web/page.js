@@ -23,11 +23,13 @@ const api = {
       throw new Error("The token is not this cluster's client token.");
     }
     if (!response.ok) {
-      throw new Error((await response.json()).message);
+      const { code, message } = await response.json().catch(() => ({ message: `The response has status ${response.status}.` }));
+      throw Object.assign(new Error(message), { code });
     }
     return response.text();
   },
   fetchJson: async (path) => JSON.parse(await api.fetchText(path)),
+  refreshPage,
 };
 
 const findJobId = () => /^#jobs\/(\d+)$/.exec(location.hash)?.[1];
@@ -65,7 +67,7 @@ async function refreshPage() {
     if (content) {
       updateChildren(main, content);
       updated.textContent = `Updated ${new Date().toLocaleTimeString()}`;
-    } else if (sessionStorage.getItem("token") === null) {
+    } else if (error.code === "JOB_NOT_FOUND" || sessionStorage.getItem("token") === null) {
       main.replaceChildren();
     }
     showError(error?.message ?? "");
@@ -91,6 +93,7 @@ function scheduleRefresh() {
 function showView() {
   filter.value = history.state?.filter ?? "";
   main.replaceChildren();
+  showError("");
   refreshPage();
 }
 
@@ -102,7 +105,7 @@ login.addEventListener("submit", (event) => {
 });
 signOutButton.addEventListener("click", () => {
   sessionStorage.removeItem("token");
-  refreshPage();
+  showView();
 });
 filter.addEventListener("input", () => {
   history.replaceState({ filter: filter.value }, "");

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -269,7 +270,113 @@ class WebPageIT {
         .contains("20");
   }
 
-  private static void openJob(String command, String input) throws Exception {
+  private static List<String> listTickLabels(String anchor) {
+    return Stream.of(
+            browser
+                .evaluateScript(
+                    "[...document.querySelectorAll('svg line + text[text-anchor=%s]')].map(text => text.textContent).join()"
+                        .formatted(anchor))
+                .split(","))
+        .toList();
+  }
+
+  @Test
+  void scalesThePlotByTheCoordinateThatVaries() throws Exception {
+    openJob("kmeans --k 3", "x,y\n2027,1\n2027,3\n2027,9\n");
+    browser.waitForText("main", "3 centers.");
+
+    assertThat(listTickLabels("end")).contains("1", "3", "9");
+  }
+
+  @Test
+  void labelsNearbyLargeValuesDistinctly() throws Exception {
+    openJob("kmeans --k 2", "x,y\n1799446800001,0\n1799446800009,1\n");
+    browser.waitForText("main", "2 centers.");
+
+    assertThat(listTickLabels("middle")).doesNotHaveDuplicates().contains("1", "9");
+    assertThat(browser.getText("main")).contains("Horizontal: x − 1799446800000.");
+  }
+
+  @Test
+  void labelsOnlyValidLatitudesOnANarrowScreen() throws Exception {
+    browser.driver().manage().window().setSize(new Dimension(390, 800));
+    try {
+      openJob("kmeans --k 3", "lat,lon\n-60.5,-170.5\n0.5,0.5\n60.5,170.5\n");
+      browser.driver().navigate().refresh();
+      browser.waitForText("main", "3 centers.");
+
+      assertThat(listTickLabels("end"))
+          .hasSizeGreaterThan(1)
+          .allMatch(label -> Math.abs(Double.parseDouble(label)) <= 90);
+    } finally {
+      browser.driver().manage().window().setSize(new Dimension(1300, 900));
+      browser.driver().navigate().refresh();
+    }
+  }
+
+  @Test
+  void plotsNoCentersOfThreeDimensions() throws Exception {
+    openJob("kmeans --k 2", "x,y,point_count_7d\n1,2,3\n40,50,60\n");
+    CommandRunner.waitUntil(() -> !browser.getText("main").contains("Loading the centers"));
+
+    assertThat(browser.getText("main")).doesNotContain("Horizontal", "cannot be plotted");
+  }
+
+  @Test
+  void showsAJobWhileItsCentersArePending() throws Exception {
+    browser
+        .driver()
+        .executeScript(
+            """
+            const sendRequest = fetch;
+            const gate = new Promise((resolve) => (window.releaseCenters = resolve));
+            window.fetch = (url, options) => (url.endsWith("/centers") ? gate : Promise.resolve()).then(() => sendRequest(url, options));
+            """);
+    try {
+      openJob("kmeans --k 2", "x,y\n1,2\n40,50\n");
+      assertThat(browser.getText("main"))
+          .contains("SUCCEEDED", "Records left", "Loading the centers");
+    } finally {
+      browser.driver().executeScript("releaseCenters()");
+    }
+    browser.waitForText("main", "2 centers.");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"1234567890123457 | 1,234,567,890,123,457", "0.1 | 0.1", "1e198 | 1e+198"})
+  void showsExactTotals(String weight, String expectedText) throws Exception {
+    openJob("msf", "source,target,weight\n1,2," + weight + "\n");
+
+    assertThat(browser.getText("main")).contains("total weight " + expectedText + " ");
+  }
+
+  @Test
+  void escapesABidirectionalControlInAName() throws Exception {
+    String id =
+        client.submitJob("bidi", createInvalidSpec("a" + (char) 0x202e + "b"), false, _ -> {}).id();
+    browser.driver().get(pageUrl + "#jobs/" + id);
+    browser.waitForText("h1", "REFUSED");
+
+    assertThat(List.of(browser.getText("h1"), browser.driver().getTitle()))
+        .allMatch(text -> text.startsWith("a\\" + "u202eb ("));
+  }
+
+  @Test
+  void removesADeletedJobAndItsErrorOnSignOut() throws Exception {
+    client.deleteJob(openJob("msf", "1,2\n"));
+    browser.waitForText("#error", "was deleted");
+    String content = browser.getText("main");
+    browser.driver().findElement(By.id("sign-out")).click();
+    String error = browser.getText("#error");
+    browser.signIn(token);
+
+    assertThat(List.of(content, error)).containsOnly("");
+  }
+
+  /** Returns the job's id. */
+  private static String openJob(String command, String input) throws Exception {
     Files.writeString(directory.resolve("input.csv"), input);
     String id =
         runner
@@ -282,6 +389,7 @@ class WebPageIT {
             .id();
     browser.driver().get(pageUrl + "#jobs/" + id);
     browser.waitForText("main", "SHA-256");
+    return id;
   }
 
   @Test
