@@ -56,14 +56,19 @@ public final class CoordinatorFixtures {
 
   public static MembershipMessage.RegisterWorker createRegistration(
       String workerId, long incarnation, String address) {
+    return createRegistration(workerId, incarnation, address, workerId);
+  }
+
+  public static MembershipMessage.RegisterWorker createRegistration(
+      String workerId, long incarnation, String address, String machineId) {
     var info =
         new WorkerInfo(
             workerId,
             incarnation,
             address,
             "http://" + address,
-            workerId,
-            "rack-" + workerId,
+            machineId,
+            "rack-" + machineId,
             1,
             1 << 20,
             1 << 30,

@@ -74,7 +74,7 @@ final class ResultRepair {
   private final JobLease lease;
   private final ResultManifest manifest;
   private final boolean verifyingAll;
-  private final boolean trustingManifest;
+  private final boolean assumingCollected;
   private final boolean racksAvailable;
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
@@ -93,21 +93,21 @@ final class ResultRepair {
    * Prepares a repair.
    *
    * @param verifyingAll whether the replicas of unchanged blocks are read too
-   * @param trustingManifest whether a silent worker is taken to hold only what the manifest lists.
-   *     It may also have uncollected blocks that count against its machine's cap
+   * @param assumingCollected whether a silent worker is taken to hold only blocks of the result. It
+   *     may also have uncollected blocks that count against its machine's cap
    */
   ResultRepair(
       JobLease lease,
       ResultManifest manifest,
       boolean verifyingAll,
-      boolean trustingManifest,
+      boolean assumingCollected,
       LeaderEnvironment environment,
       ReplicaTargets targets,
       Consumer<Outcome> onOutcome) {
     this.lease = lease;
     this.manifest = manifest;
     this.verifyingAll = verifyingAll;
-    this.trustingManifest = trustingManifest;
+    this.assumingCollected = assumingCollected;
     this.environment = environment;
     this.targets = targets;
     this.onOutcome = onOutcome;
@@ -202,14 +202,15 @@ final class ResultRepair {
       boolean listed = holder != null && isAnswering(holder);
       boolean silent =
           !listed && (isListed(neighbor) || targets.findAnsweringWorker(neighbor.id()) == null);
-      if (silent && !trustingManifest) {
+      if (silent && !assumingCollected) {
         return false;
       }
+      // Earlier repairs have removed a silent worker from the manifest, but not its files.
       Collection<BlockInfo> blocks =
           holder != null && listed
               ? holder.blocksById.values()
               : manifest.blocks().stream()
-                  .filter(replicas -> replicas.workerIds().contains(neighbor.id()))
+                  .filter(replicas -> silent || replicas.workerIds().contains(neighbor.id()))
                   .map(Replicas::block)
                   .toList();
       recordCount +=

@@ -1,0 +1,48 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobCounters;
+import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RepairCapTest {
+  private final LeaderHarness cluster = new LeaderHarness("a", "b", "c");
+
+  @ParameterizedTest
+  @ValueSource(longs = {9, 10})
+  void chargesAMachineForTheFilesOfItsStoppedWorker(long maxStoredRecords) {
+    var neighbor = CoordinatorFixtures.createRegistration("d", 100, "d:1", "a");
+    FakeBlockStore neighborStore = new FakeBlockStore();
+    cluster.workers.put("d", new LeaderHarness.FakeWorker(neighbor.worker(), neighborStore));
+    cluster.sendAcknowledged(neighbor);
+    JobLease lease = cluster.getLease(cluster.submitJob(""));
+    cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
+    ResultManifest manifest =
+        CoordinatorFixtures.createPublication(lease, "a", "b", "c").manifest();
+    assertEquals(5, manifest.blocks().getFirst().block().recordCount());
+    cluster.sendAcknowledged(
+        new CatalogMessage.PublishResult(
+            lease,
+            new ResultManifest(
+                manifest.tables(), manifest.blocks(), manifest.metrics(), maxStoredRecords),
+            JobCounters.ZERO));
+    cluster.workers.get("a").state = LeaderHarness.ProcessState.KILLED;
+    cluster.advanceTime(2_000);
+    assertEquals(List.of("b", "c"), cluster.catalog.getResult(lease.jobId()).holderIds());
+
+    cluster.advanceTime(120_000);
+    assertEquals(maxStoredRecords == 10, neighborStore.hasIntactReplica(lease.jobId()));
+
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
+    cluster.advanceTime(120_000);
+    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(lease.jobId()).holderIds());
+  }
+}
