@@ -49,6 +49,25 @@ class InputReplicaTest extends ScriptedScenario {
     assertThat(countDurableMachines()).isEqualTo(2);
   }
 
+  @Test
+  void driverSurvivesRepeatedMovesOfAWorker() {
+    startJob(4);
+    int epoch = getEntry().driver().epoch();
+    for (int moveCount = 0; moveCount < 25; moveCount++) {
+      cluster.getWorker(firstHolder.address).killProcess();
+      firstHolder.disk.machineId = "moved-" + moveCount;
+      cluster.restartWorker(firstHolder);
+      loop.advanceTime(2000);
+      assertThat(
+              cluster.catalog.getWorkers().findWorker(firstHolder.info.id()).getInfo().machineId())
+          .isEqualTo(firstHolder.disk.machineId);
+    }
+
+    assertThat(getEntry().driver().epoch()).isEqualTo(epoch);
+    assertThat(countDurableMachines()).isGreaterThanOrEqualTo(2);
+    assertJobSucceeds();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4})
   void rollingReinstallKeepsTheInput(int machineCount) {

@@ -38,12 +38,12 @@ public final class MachineLedger {
     this.spareWorkers = spareWorkers;
   }
 
-  public void addStoredRecords(long recordCount) {
+  void addStoredRecords(long recordCount) {
     storedRecords += recordCount;
     spareWorkers.recordCharge(this, recordCount);
   }
 
-  public void addReservedRecords(long recordCount) {
+  void addReservedRecords(long recordCount) {
     reservedRecords += recordCount;
     spareWorkers.recordCharge(this, recordCount);
   }
@@ -60,7 +60,7 @@ public final class MachineLedger {
     return bufferedRecords;
   }
 
-  public void addBufferedRecords(long recordCount) {
+  void addBufferedRecords(long recordCount) {
     bufferedRecords += recordCount;
   }
 
@@ -68,7 +68,7 @@ public final class MachineLedger {
     return rawBytes;
   }
 
-  public void addRawBytes(long byteCount) {
+  void addRawBytes(long byteCount) {
     rawBytes += byteCount;
   }
 
@@ -79,6 +79,12 @@ public final class MachineLedger {
 
   public void removeUnaccountedWorker(WorkerState worker) {
     unaccountedWorkers.remove(worker);
+  }
+
+  void moveUnaccountedWorker(WorkerState worker, MachineLedger target) {
+    while (unaccountedWorkers.remove(worker)) {
+      target.addUnaccountedWorker(worker, unaccountedMillis);
+    }
   }
 
   /** Returns whether the counts include all records, apart from those of workers that stay down. */

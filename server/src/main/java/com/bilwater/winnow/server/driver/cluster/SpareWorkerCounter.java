@@ -25,11 +25,11 @@ final class SpareWorkerCounter {
       valid = true;
       maxChargedRecords = newMaxChargedRecords;
       spareCount = 0;
-      workers.forEach(worker -> worker.machine.usableWorkerCount = 0);
+      workers.forEach(worker -> worker.getMachine().usableWorkerCount = 0);
       for (WorkerState worker : workers) {
         if (worker.isUsable()) {
-          worker.machine.usableWorkerCount++;
-          spareCount += worker.machine.getChargedRecords() <= maxChargedRecords ? 1 : 0;
+          worker.getMachine().usableWorkerCount++;
+          spareCount += worker.getMachine().getChargedRecords() <= maxChargedRecords ? 1 : 0;
         }
       }
     }

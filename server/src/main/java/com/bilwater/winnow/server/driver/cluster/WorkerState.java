@@ -17,8 +17,18 @@ public final class WorkerState {
   /** Dense, and fixed for the life of the driver. */
   public final int index;
 
-  public final MachineLedger machine;
   public final WorkerDisk disk;
+
+  /** Changes when the worker restarts with another machine id. */
+  private MachineLedger machine;
+
+  /** This worker's share of the charges in {@link #machine}. */
+  private long storedRecords;
+
+  private long reservedRecords;
+  private long bufferedRecords;
+  private long rawBytes;
+
   private WorkerInfo info;
   private int ringIndex;
 
@@ -73,6 +83,10 @@ public final class WorkerState {
     return info;
   }
 
+  public MachineLedger getMachine() {
+    return machine;
+  }
+
   public int getRingIndex() {
     return ringIndex;
   }
@@ -82,6 +96,41 @@ public final class WorkerState {
     inventoried &= info.incarnation() == newInfo.incarnation() && !isDown();
     info = newInfo;
     ringIndex = newRingIndex;
+  }
+
+  /** Transfers this worker's charges to {@code newMachine}. */
+  void moveToMachine(MachineLedger newMachine) {
+    chargeMachine(-1);
+    machine.moveUnaccountedWorker(this, newMachine);
+    machine = newMachine;
+    chargeMachine(1);
+  }
+
+  private void chargeMachine(int sign) {
+    machine.addStoredRecords(sign * storedRecords);
+    machine.addReservedRecords(sign * reservedRecords);
+    machine.addBufferedRecords(sign * bufferedRecords);
+    machine.addRawBytes(sign * rawBytes);
+  }
+
+  public void addStoredRecords(long recordCount) {
+    storedRecords += recordCount;
+    machine.addStoredRecords(recordCount);
+  }
+
+  public void addReservedRecords(long recordCount) {
+    reservedRecords += recordCount;
+    machine.addReservedRecords(recordCount);
+  }
+
+  public void addBufferedRecords(long recordCount) {
+    bufferedRecords += recordCount;
+    machine.addBufferedRecords(recordCount);
+  }
+
+  public void addRawBytes(long byteCount) {
+    rawBytes += byteCount;
+    machine.addRawBytes(byteCount);
   }
 
   /** Applies what the leader knows of its disk. After damage its blocks must be listed again. */

@@ -48,6 +48,7 @@ public final class WorkerTable {
   private int upMachineCount;
   private int degradedWorkerCount;
   private int degradationCount;
+  private int moveCount;
   private boolean severalRacks;
   private boolean fullPass;
   private long nextFullPassMillis;
@@ -169,17 +170,19 @@ public final class WorkerTable {
     for (WorkerInfo info : workers.values()) {
       WorkerState knownWorker = workersById.get(info.id());
       if (knownWorker == null) {
-        MachineLedger machine =
-            machines.computeIfAbsent(info.machineId(), _ -> new MachineLedger(spareWorkers));
         WorkerState worker =
             new WorkerState(
-                ring.size(), info, machine, disks.getFault(info.id()), context.lease.epoch() == 1);
+                ring.size(),
+                info,
+                getMachine(info),
+                disks.getFault(info.id()),
+                context.lease.epoch() == 1);
         workersById.put(info.id(), worker);
         ring.add(worker);
         workersByIndex.add(worker);
       } else if (!knownWorker.getInfo().machineId().equals(info.machineId())) {
-        // The worker's replicas and reservations are charged to the ledger of its former machine.
-        context.stopDriver("worker %s moved to machine %s".formatted(info.id(), info.machineId()));
+        knownWorker.moveToMachine(getMachine(info));
+        moveCount++;
       }
     }
     severalRacks = workers.values().stream().map(WorkerInfo::rack).distinct().count() > 1;
@@ -192,6 +195,15 @@ public final class WorkerTable {
               info == null ? known.withState(WorkerInfo.State.DOWN) : ignoreDrainIfRequired(info),
               index);
     }
+  }
+
+  private MachineLedger getMachine(WorkerInfo worker) {
+    return machines.computeIfAbsent(worker.machineId(), _ -> new MachineLedger(spareWorkers));
+  }
+
+  /** Returns how often a worker has restarted with another machine id. */
+  public int getMoveCount() {
+    return moveCount;
   }
 
   /** Returns all workers in an order that every driver shares, which defines the copysets. */

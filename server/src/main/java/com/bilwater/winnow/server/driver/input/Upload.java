@@ -130,7 +130,7 @@ public final class Upload {
   public RecordCap getRemainingCap(RecordCap cap, long recordCount) {
     long fullestBytes =
         workers.getRing().stream()
-            .mapToLong(worker -> worker.machine.getRawBytes())
+            .mapToLong(worker -> worker.getMachine().getRawBytes())
             .max()
             .orElse(0);
     double fullestShare =
@@ -243,11 +243,11 @@ public final class Upload {
     candidates.removeAll(avoidedWorkers);
     candidates.stream()
         .filter(worker -> storage.placement.canStore(worker, 0))
-        .filter(worker -> storage.placement.isAccounted(worker.machine))
-        .filter(worker -> worker.machine.getRawBytes() + chunk.length <= maxMachineBytes)
+        .filter(worker -> storage.placement.isAccounted(worker.getMachine()))
+        .filter(worker -> worker.getMachine().getRawBytes() + chunk.length <= maxMachineBytes)
         .min(
             Comparator.<WorkerState, Boolean>comparing(WorkerState::isDegraded)
-                .thenComparingLong(worker -> worker.machine.getRawBytes()))
+                .thenComparingLong(worker -> worker.getMachine().getRawBytes()))
         .ifPresent(
             worker -> {
               chunk.block = storage.blocks.allocateRawBlock(worker, capped ? chunk.length : 0);

@@ -127,7 +127,7 @@ public final class Block {
   public List<WorkerState> listConfirmedWorkers() {
     Set<MachineLedger> machines = new HashSet<>();
     return replicas.stream()
-        .filter(replica -> isConfirmed(replica) && machines.add(replica.worker.machine))
+        .filter(replica -> isConfirmed(replica) && machines.add(replica.worker.getMachine()))
         .map(replica -> replica.worker)
         .toList();
   }
@@ -221,7 +221,8 @@ public final class Block {
       boolean counted = isConfirmed(replica);
       for (int earlier = 0; counted && earlier < index; earlier++) {
         Replica other = replicas.get(earlier);
-        counted = !(other.worker.machine.equals(replica.worker.machine) && isConfirmed(other));
+        counted =
+            !(other.worker.getMachine().equals(replica.worker.getMachine()) && isConfirmed(other));
       }
       machineCount += counted ? 1 : 0;
     }

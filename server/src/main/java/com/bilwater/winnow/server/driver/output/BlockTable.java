@@ -8,7 +8,6 @@ import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.MachineLedger;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -146,10 +145,9 @@ public final class BlockTable {
 
   private void chargeMachine(Block block, Replica replica, int sign) {
     replica.worker.disk.addReplicas(sign, sign * block.info.byteCount());
-    MachineLedger machine = replica.worker.machine;
-    machine.addRawBytes(block.isRaw() ? sign * block.info.byteCount() : 0);
-    machine.addStoredRecords(sign * block.getCappedRecords());
-    context.recordHeldRecords(machine);
+    replica.worker.addRawBytes(block.isRaw() ? sign * block.info.byteCount() : 0);
+    replica.worker.addStoredRecords(sign * block.getCappedRecords());
+    context.recordHeldRecords(replica.worker.getMachine());
   }
 
   /** Deletes every replica of {@code block}, including those that a later inventory finds. */
@@ -176,7 +174,7 @@ public final class BlockTable {
     if (replica.state != Replica.State.DELETING) {
       replica.state = Replica.State.DELETING;
       if (block.isRaw()) {
-        replica.worker.machine.addUnaccountedWorker(replica.worker, context.getTimeMillis());
+        replica.worker.getMachine().addUnaccountedWorker(replica.worker, context.getTimeMillis());
       }
       getDeletions(replica.worker).blocks().add(block);
       changedBlocks.add(block);
@@ -326,7 +324,7 @@ public final class BlockTable {
     block.replicas.remove(replica);
 
     if (block.isRaw()) {
-      worker.machine.removeUnaccountedWorker(worker);
+      worker.getMachine().removeUnaccountedWorker(worker);
     }
     chargeMachine(block, replica, -1);
     if (block.retired && block.replicas.isEmpty()) {

@@ -48,10 +48,10 @@ public final class DiskRebalancer {
     }
     nextStartMillis = now + WorkerDisk.FAILURE_BACKOFF_MILLIS;
     List<MachineLedger> targetMachines =
-        unplaceable.getFirst().getHolders().stream().map(holder -> holder.machine).toList();
+        unplaceable.getFirst().getHolders().stream().map(holder -> holder.getMachine()).toList();
     List<WorkerState> targets =
         workers.getRing().stream()
-            .filter(worker -> targetMachines.contains(worker.machine))
+            .filter(worker -> targetMachines.contains(worker.getMachine()))
             .sorted(Comparator.comparingLong(worker -> -worker.disk.estimateFreeBytes()))
             .toList();
     long remainingBytes = Block.countBytes(unplaceable);
@@ -79,7 +79,7 @@ public final class DiskRebalancer {
     }
     return block.replicas.stream()
         .filter(replica -> isUsable(block, replica) && replica.worker.disk.isFull())
-        .filter(replica -> !targetMachines.contains(replica.worker.machine))
+        .filter(replica -> !targetMachines.contains(replica.worker.getMachine()))
         .findFirst()
         .orElse(null);
   }
@@ -102,7 +102,7 @@ public final class DiskRebalancer {
     return block.replicas.stream().noneMatch(replica -> replica.requestPending)
         && block.replicas.stream()
                 .filter(replica -> isUsable(block, replica))
-                .map(replica -> replica.worker.machine)
+                .map(replica -> replica.worker.getMachine())
                 .distinct()
                 .count()
             >= machineCount;

@@ -54,7 +54,7 @@ public final class Placement {
   }
 
   public long getFreeRecords(WorkerState worker) {
-    return cap.storedRecords() - worker.machine.getChargedRecords();
+    return cap.storedRecords() - worker.getMachine().getChargedRecords();
   }
 
   public boolean canStore(WorkerState worker, long cappedRecords) {
@@ -62,12 +62,12 @@ public final class Placement {
         && !worker.getDiskFault().failing()
         && context.getTimeMillis() >= worker.disk.getUnwritableUntilMillis()
         && (cappedRecords == 0
-            || (getFreeRecords(worker) >= cappedRecords && isAccounted(worker.machine)));
+            || (getFreeRecords(worker) >= cappedRecords && isAccounted(worker.getMachine())));
   }
 
   public boolean canBuffer(WorkerState worker, long recordCount) {
-    return worker.machine.getBufferedRecords() + recordCount <= cap.bufferedRecords()
-        && isAccounted(worker.machine);
+    return worker.getMachine().getBufferedRecords() + recordCount <= cap.bufferedRecords()
+        && isAccounted(worker.getMachine());
   }
 
   /**
@@ -131,16 +131,16 @@ public final class Placement {
   public List<WorkerState> listSuccessors(WorkerState writer) {
     List<WorkerState> ring = workers.getRing();
     List<Replica> firstReplica = List.of(new Replica(writer, Replica.State.PRESENT, 0));
-    List<MachineLedger> machines = new ArrayList<>(List.of(writer.machine));
+    List<MachineLedger> machines = new ArrayList<>(List.of(writer.getMachine()));
     List<WorkerState> successors = new ArrayList<>(SCATTER_WIDTH);
     for (int step = 1;
         step < Math.min(ring.size(), MAX_SUCCESSOR_DISTANCE) && successors.size() < SCATTER_WIDTH;
         step++) {
       WorkerState worker = ring.get((writer.getRingIndex() + step) % ring.size());
       if (canStore(worker, 0)
-          && !machines.contains(worker.machine)
+          && !machines.contains(worker.getMachine())
           && getPenalty(writer, worker, firstReplica) == 0) {
-        machines.add(worker.machine);
+        machines.add(worker.getMachine());
         successors.add(worker);
       }
     }
@@ -251,7 +251,7 @@ public final class Placement {
   static boolean sharesMachine(WorkerState worker, List<Replica> replicas) {
     for (Replica replica : replicas) {
       if (replica.worker.equals(worker)
-          || (replica.worker.machine.equals(worker.machine)
+          || (replica.worker.getMachine().equals(worker.getMachine())
               && replica.worker.isRetainingReplicas())) {
         return true;
       }

@@ -34,13 +34,14 @@ public final class ReplicaRebalancer {
           block.replicas.stream()
               .filter(replica -> block.isConfirmed(replica) && replica.worker.isUsable())
               .sorted(
-                  Comparator.comparingLong(replica -> replica.worker.machine.getChargedRecords()))
+                  Comparator.comparingLong(
+                      replica -> replica.worker.getMachine().getChargedRecords()))
               .toList();
       Map<MachineLedger, Replica> keptReplicas = new HashMap<>();
       for (int index = 0;
           index < replicas.size() && keptReplicas.size() < block.targetReplicaCount;
           index++) {
-        keptReplicas.putIfAbsent(replicas.get(index).worker.machine, replicas.get(index));
+        keptReplicas.putIfAbsent(replicas.get(index).worker.getMachine(), replicas.get(index));
       }
       if (keptReplicas.size() == block.targetReplicaCount) {
         replicator.deleteSurplus(
@@ -92,14 +93,14 @@ public final class ReplicaRebalancer {
                   replica ->
                       block.isConfirmed(replica)
                           && replica.worker.isUsable()
-                          && !replica.worker.machine.equals(target.machine))
+                          && !replica.worker.getMachine().equals(target.getMachine()))
           && block.replicas.stream()
               .map(replica -> replica.worker)
               .anyMatch(
                   holder ->
                       placement.isFull(holder)
                           && !blocks.isDeletionPending(holder)
-                          && relievedMachines.add(holder.machine))) {
+                          && relievedMachines.add(holder.getMachine()))) {
         replicator.copyBlock(block, target);
       }
     }

@@ -78,6 +78,7 @@ public final class Replicator {
 
   private int pendingRequestCount;
   private int reachableReplicaCount;
+  private int moveCount;
   private boolean shortOfCapacity;
 
   Replicator(DriverContext context, WorkerTable workers, BlockTable blocks, Placement placement) {
@@ -151,7 +152,10 @@ public final class Replicator {
     }
     int previousReplicaCount = reachableReplicaCount;
     reachableReplicaCount = getReachableReplicaCount();
-    if (workerLost || reachableReplicaCount > previousReplicaCount) {
+    if (workerLost
+        || reachableReplicaCount > previousReplicaCount
+        || workers.getMoveCount() > moveCount) {
+      moveCount = workers.getMoveCount();
       changedBlocks.addAll(blocks.getBlocks());
     }
     for (Block block : List.copyOf(changedBlocks)) {
@@ -229,7 +233,7 @@ public final class Replicator {
     for (Replica replica : block.replicas) {
       WorkerState worker = replica.worker;
       if (block.isRetained(replica)) {
-        expectedMachines.add(worker.machine);
+        expectedMachines.add(worker.getMachine());
       } else if (replica.state != Replica.State.DELETING
           && worker.isRetainingReplicas()
           && worker.isResponsive()) {
@@ -245,7 +249,7 @@ public final class Replicator {
         if (replica.syncFailed || worker.isStoringSlowly(now)) {
           slowCount++;
         } else {
-          expectedMachines.add(worker.machine);
+          expectedMachines.add(worker.getMachine());
         }
       }
     }

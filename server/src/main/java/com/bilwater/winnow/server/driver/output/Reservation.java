@@ -60,6 +60,6 @@ final class Reservation {
     chargedBlockCount += addedBlockCount;
     chargedRecords += addedRecords;
     worker.disk.addReservedBlocks(addedBlockCount);
-    worker.machine.addReservedRecords(addedRecords);
+    worker.addReservedRecords(addedRecords);
   }
 }

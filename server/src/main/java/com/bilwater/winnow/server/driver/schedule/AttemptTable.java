@@ -76,8 +76,8 @@ final class AttemptTable {
     } else if (status.runMillis() < 0 && status.failure() != null) {
       quotas.closeQuotas(attempt.output);
     }
-    attempt.worker.machine.addBufferedRecords(-attempt.getBufferedRecords());
-    attempt.worker.machine.addReservedRecords(-attempt.prefetchRecords);
+    attempt.worker.addBufferedRecords(-attempt.getBufferedRecords());
+    attempt.worker.addReservedRecords(-attempt.prefetchRecords);
   }
 
   void discardOutput(TaskAttempt attempt) {
@@ -133,11 +133,11 @@ final class AttemptTable {
     load.usedSlotCount += attempt.slotCount;
     load.lastLaunchMillis = now;
     load.updateRequired = true;
-    worker.machine.addBufferedRecords(attempt.resources.bufferedRecords());
+    worker.addBufferedRecords(attempt.resources.bufferedRecords());
     attempt.prefetchRecords = selector.getPrefetchRecords(task, worker);
-    worker.machine.addReservedRecords(attempt.prefetchRecords);
+    worker.addReservedRecords(attempt.prefetchRecords);
     attempt.initialQuota = allocator.grantInitialQuota(attempt);
-    context.recordHeldRecords(worker.machine);
+    context.recordHeldRecords(worker.getMachine());
     return true;
   }
 

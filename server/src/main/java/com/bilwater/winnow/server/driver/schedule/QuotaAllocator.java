@@ -203,14 +203,14 @@ final class QuotaAllocator {
 
   /** Lets a stream buffer up to one block, as far as the cap of its machine allows. */
   private static void extendWriteBuffer(TaskAttempt attempt, OutputKind kind, RecordCap cap) {
-    MachineLedger machine = attempt.worker.machine;
+    MachineLedger machine = attempt.worker.getMachine();
     long freeRecords =
         cap.bufferedRecords() + cap.writeBufferRecords() - machine.getBufferedRecords();
     long missingRecords =
         Math.min(MAX_WRITE_BUFFER_RECORDS, cap.blockRecords())
             - attempt.writeBufferRecords.getOrDefault(kind, 0L);
     long addedRecords = Math.max(0, Math.min(freeRecords, missingRecords));
-    machine.addBufferedRecords(addedRecords);
+    attempt.worker.addBufferedRecords(addedRecords);
     attempt.writeBufferRecords.merge(kind, addedRecords, Long::sum);
   }
 }

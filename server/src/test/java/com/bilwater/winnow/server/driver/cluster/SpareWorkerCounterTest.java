@@ -18,26 +18,26 @@ class SpareWorkerCounterTest {
     WorkerInfo info = new WorkerInfo("", 1, "", "", "", "", 1, 1, 1, WorkerInfo.State.UP);
     for (int index = 0; index < 12; index++) {
       MachineLedger machine =
-          index % 3 == 1 ? workers.getLast().machine : new MachineLedger(counter);
+          index % 3 == 1 ? workers.getLast().getMachine() : new MachineLedger(counter);
       workers.add(new WorkerState(index, info, machine, DiskView.Fault.NONE, true));
     }
 
     for (int step = 0; step < 2000; step++) {
       WorkerState changed = workers.get(random.nextInt(workers.size()));
-      long recordCount = random.nextInt(10) - changed.machine.getChargedRecords();
+      long recordCount = random.nextInt(10) - changed.getMachine().getChargedRecords();
       if (step % 20 == 0) {
         changed.assessHealth(
             random.nextBoolean() ? WorkerHealth.OVERDUE : WorkerHealth.HEALTHY, false, 0, 0);
         counter.invalidateCount();
       } else if (random.nextBoolean()) {
-        changed.machine.addStoredRecords(recordCount);
+        changed.getMachine().addStoredRecords(recordCount);
       } else {
-        changed.machine.addReservedRecords(recordCount);
+        changed.getMachine().addReservedRecords(recordCount);
       }
       long maxRecords = step / 250;
       assertThat(workers)
           .filteredOn(
-              worker -> worker.isUsable() && worker.machine.getChargedRecords() <= maxRecords)
+              worker -> worker.isUsable() && worker.getMachine().getChargedRecords() <= maxRecords)
           .hasSize(counter.countWorkers(maxRecords));
     }
   }
