@@ -58,26 +58,32 @@ class HeapLimitsIT {
   @Test
   void servesStalledDownloadsOfAWideResult() throws Exception {
     writePoints(110);
-    startStalledDownloads("kmeans --input points.csv --k 100", "csv");
+    startStalledDownloads(runJob("kmeans --input points.csv --k 100"), "csv");
   }
 
   @Test
   void servesStalledParquetDownloadsOfLongIds() throws Exception {
     writeEdges(30_000, 200);
-    assertThat(startStalledDownloads("matching --input edges.csv", "parquet")).containsOnly(200);
+    assertThat(startStalledDownloads(runJob("matching --input edges.csv"), "parquet"))
+        .containsOnly(200);
   }
 
   @Test
-  void queuesConcurrentWideJobs() throws Exception {
+  void queuesConcurrentWideJobsBesideWideDownloads() throws Exception {
+    writePoints(110);
+    JobStatus published = runJob("kmeans --input points.csv --k 100");
     writePoints(20);
     writeBatch(32, "\"type\": \"kmeans\", \"input\": \"points.csv\", \"k\": 2");
 
-    String summary =
-        runner
-            .runWinnow(0, "batch jobs.json --cluster cluster --output results --retry-timeout 10s")
-            .readStdout();
-
-    assertThat(summary).contains("32 of 32 jobs succeeded");
+    CommandRunner.Execution batch =
+        runner.startProgram(
+            CommandRunner.WINNOW, "batch jobs.json --cluster cluster --output results", Map.of());
+    try {
+      startStalledDownloads(published, "parquet");
+      assertThat(batch.expectExit(0).readStdout()).contains("32 of 32 jobs succeeded");
+    } finally {
+      batch.process().destroyForcibly();
+    }
   }
 
   @Test
@@ -100,12 +106,14 @@ class HeapLimitsIT {
     assertThat(Files.size(directory.resolve("second/job-11.parquet"))).isGreaterThan(8_000_000);
   }
 
+  private JobStatus runJob(String job) throws Exception {
+    return runner
+        .runWinnow(0, "run " + job + " --output result.csv --cluster cluster --json")
+        .readJson(JobStatus.class);
+  }
+
   /** Returns the statuses of downloads from one worker, whose clients pause after the headers. */
-  private List<Integer> startStalledDownloads(String job, String format) throws Exception {
-    JobStatus status =
-        runner
-            .runWinnow(0, "run " + job + " --output result.csv --cluster cluster --json")
-            .readJson(JobStatus.class);
+  private List<Integer> startStalledDownloads(JobStatus status, String format) throws Exception {
     String jobPath = "/v1/jobs/" + status.id();
     String workerUrl;
     try (InputStream body =

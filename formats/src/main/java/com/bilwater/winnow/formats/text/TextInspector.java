@@ -1,5 +1,7 @@
 package com.bilwater.winnow.formats.text;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
@@ -15,10 +17,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Detects the layout and the columns of a text file from its first 200 rows or 32 KiB. */
 public final class TextInspector {
+  private static final int MAX_NARROW_LINE_BYTES = 4096;
+
+  /** Splitting and describing thousands of fields takes up to 3 MiB of heap. */
+  private static final Semaphore WIDE_SAMPLE_PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024), true);
+
   private final TextFile text;
   private final InputRequest request;
   private final String location;
@@ -40,6 +49,27 @@ public final class TextInspector {
     InputFormat format = Objects.requireNonNullElse(requestedFormat, InputFormat.TEXT);
     TextDialect sampleDialect = new TextDialect(format, ',');
     TextSample sample = TextSample.readSample(text, sampleDialect);
+    if (sample.lines().stream().allMatch(line -> line.bytes().length <= MAX_NARROW_LINE_BYTES)) {
+      return inspectSample(sample, sampleDialect, requestedFormat);
+    }
+    try {
+      WIDE_SAMPLE_PERMITS.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new WinnowException(
+          ErrorCode.CANCELLED, location + ": the inspection was interrupted", e);
+    }
+    try {
+      return inspectSample(sample, sampleDialect, requestedFormat);
+    } finally {
+      WIDE_SAMPLE_PERMITS.release();
+    }
+  }
+
+  private @Nullable Inspection inspectSample(
+      TextSample firstSample, TextDialect sampleDialect, @Nullable InputFormat requestedFormat) {
+    TextSample sample = firstSample;
+    InputFormat format = sampleDialect.format();
     if (requestedFormat == null) {
       String problem =
           sample.lines().isEmpty()

@@ -13,8 +13,8 @@ public final class ColumnHeap {
   private static final int COLUMN_BYTES = 64;
   private static final int STRING_BYTES = 48;
 
-  /** A user of the columns also has their encoding, and statistics, parsers or formatters. */
-  private static final int COPY_COUNT = 2;
+  /** A reader also has the decoded layout, parsers and batches, and a driver has messages. */
+  private static final int COPY_COUNT = 4;
 
   private ColumnHeap() {}
 

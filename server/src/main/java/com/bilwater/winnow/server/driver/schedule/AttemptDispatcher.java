@@ -36,8 +36,8 @@ final class AttemptDispatcher {
   private static final long MAX_SHORT_WORK_BYTES = 1 << 20;
   private static final long MAX_SHORT_LOAD_BYTES = 4 << 20;
 
-  /** An update has only the encoding of the columns, which is about a fifth of their heap. */
-  private static final int COLUMN_HEAP_BYTES_PER_RUN = 1000;
+  /** An update has only the encoding of the columns, which is about a tenth of their estimate. */
+  private static final int COLUMN_HEAP_BYTES_PER_RUN = 2000;
 
   private final DriverContext context;
   private final WorkerTable workers;
