@@ -50,6 +50,8 @@ final class DownloadHeap {
     }
   }
 
+  private record Lookup(@Nullable Reservation reservation, int requiredKib) {}
+
   DownloadHeap(long capacityBytes, Duration timeout) {
     capacityKib = Math.clamp(capacityBytes >> 10, 1, Integer.MAX_VALUE);
     freeKib = new Semaphore(capacityKib);
@@ -90,18 +92,17 @@ final class DownloadHeap {
     int heldKib = 0;
     try {
       while (acquirePermits(lookupPermits, 1, deadlineNanos)) {
-        int requiredKib;
+        Lookup outcome;
         try {
-          CatalogMessage.PublishedResult result = lookup.get();
-          long excessBytes = byteEstimator.applyAsLong(result) - UNRESERVED_BYTES;
-          requiredKib = Math.clamp(excessBytes >> 10, heldKib, capacityKib);
-          if (freeKib.tryAcquire(requiredKib - heldKib)) {
-            heldKib = 0;
-            return new Reservation(result, requiredKib);
-          }
+          outcome = tryReserve(lookup, byteEstimator, heldKib);
         } finally {
           lookupPermits.release();
         }
+        if (outcome.reservation() != null) {
+          heldKib = 0;
+          return outcome.reservation();
+        }
+        int requiredKib = outcome.requiredKib();
         freeKib.release(heldKib);
         heldKib = 0;
         if (!acquirePermits(freeKib, requiredKib, deadlineNanos)) {
@@ -113,6 +114,18 @@ final class DownloadHeap {
     } finally {
       freeKib.release(heldKib);
     }
+  }
+
+  /** A waiting thread's frame would retain the manifest, so it is a local of this method alone. */
+  private Lookup tryReserve(
+      Supplier<CatalogMessage.PublishedResult> lookup,
+      ToLongFunction<CatalogMessage.PublishedResult> byteEstimator,
+      int heldKib) {
+    CatalogMessage.PublishedResult result = lookup.get();
+    long excessBytes = byteEstimator.applyAsLong(result) - UNRESERVED_BYTES;
+    int requiredKib = Math.clamp(excessBytes >> 10, heldKib, capacityKib);
+    boolean reserved = freeKib.tryAcquire(requiredKib - heldKib);
+    return new Lookup(reserved ? new Reservation(result, requiredKib) : null, requiredKib);
   }
 
   private static boolean acquirePermits(Semaphore permits, int permitCount, long deadlineNanos)
