@@ -226,8 +226,9 @@ final class ParquetWriter implements ResultWriter {
     OutputStream counter =
         new FilterOutputStream(OutputStream.nullOutputStream()) {
           @Override
-          public void write(byte[] bytes, int offset, int length) throws IOException {
-            output.write(bytes, offset, length);
+          public void write(byte[] bytes, int offset, int length) {
+            // For a checked exception, the serializer would format the whole footer as its message.
+            applyOperation(stream -> stream.write(bytes, offset, length), output);
             fileOffset += length;
           }
         };
