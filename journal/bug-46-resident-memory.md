@@ -22,7 +22,7 @@ The earlier correction enlarged the reserve, and a later change spent that on hu
 ## Fix
 
 Every worker under 512 MiB now has the serial collector, no huge pages for the JVM, compact C1 code, a code cache of 16 MiB, and one C2 thread with a limit of 7 MiB per compilation.
-Larger workers have one compiler thread per 512 MiB of task memory, at least 2, and a lower limit per compilation than before. A coordinator of 256 MiB has a code cache of 24 instead of
+Larger workers have one compiler thread per 512 MiB of task memory, at least 2, and a smaller code cache and limit per compilation than before. A coordinator of 256 MiB has a code cache of 24 instead of
 32 MiB, and 10 MiB per compilation.
 
 Task memory and the heap are unchanged, so every plan of 2.0.0 still fits its workers.
@@ -30,8 +30,18 @@ Task memory and the heap are unchanged, so every plan of 2.0.0 still fits its wo
 ## Tests
 
 `MemoryBudgetTest.boundsTheJvmOfASmallWorkerWithoutTakingTaskMemory` only pins the options, because the excess takes minutes of load.
-With the script's load and tracking on, the highest `VmHWM` of a worker after 16 minutes was 246,736 KiB, over 1 and 4 cores with and without TLS.
+The script's load then ran for an hour in each configuration, on a machine that other work overloaded. No node exited. The table has the highest `VmHWM` in KiB, of 262,144.
+
+| Cores | TLS | Jobs | Workers | Coordinator |
+|---|---|---|---|---|
+| 1 | No | 4,186 | 247,424 | 183,364 |
+| 4 | No | 5,089 | 242,748 | 186,472 |
+| 1 | Yes | 4,270 | 248,296 | 218,800 |
+| 4 | Yes | 4,519 | 244,508 | 221,060 |
+
+Workers of 512 MiB with 8 cores and TLS reached 504,732 of 524,288 KiB in 25 minutes. A matching of 4M sparse ids and 12M edges succeeds at 256 MiB with TLS. Workers with S3 were not measured.
 
 ## Cost
 
-About 15 methods that C2 compiled within 12 MiB keep their C1 code.
+About 15 methods that C2 compiled within 12 MiB keep their C1 code. Three nights at scale 0.5 on 8 plaintext workers took 18.3 instead of 17.5 s, as medians of 3 runs whose ranges overlap.
+The whole runs, with the warm-up, took 4.6% more CPU time.

@@ -20,6 +20,8 @@ Each download counted as 600 KiB, whatever its manifest, columns, strings and fo
 
 Charging the worst case of string columns instead would have let only about 25 downloads of ordinary host names run at once.
 
+The first version had two mistakes. A waiting thread's frame retained the manifest. And when a client disconnected during the footer, the Parquet library formatted the whole footer as its error message.
+
 ## Tests
 
 `HeapLimitsIT.servesStalledDownloadsOfAWideResult` and `servesStalledParquetDownloadsOfLongIds` fail without the fix. `DownloadHeapTest` covers the queue.
@@ -27,4 +29,4 @@ The three scripts exit with 0, and every download in them got status 200 or comp
 
 ## Cost
 
-A worker of 256 MiB serves about 8 CSV or 4 Parquet downloads of 4,096 columns at once. Further ones wait, and get `CLUSTER_UNAVAILABLE` after 20 s.
+A worker of 256 MiB serves about 6 CSV or 2 Parquet downloads of 4,096 columns at once. Further ones wait, and get `CLUSTER_UNAVAILABLE` after 20 s.

@@ -20,13 +20,17 @@ and a worker receives attempts from all drivers of the cluster.
 - A worker's attempts share a fifth of its heap. It rejects one that does not fit, and the driver tries again without counting a failure.
 - The limit on a driver's unanswered attempt updates counts the columns in them.
 
-An inspection is not charged, because the width is its result. Only the limit on running tasks bounds inspections.
+An inspection cannot be charged in advance, because the width is its result. A worker analyzes one sample with lines above 4 KiB per 32 MiB of heap at a time.
+
+The first estimates held alone, but wide jobs beside wide downloads still ended workers. Heap dumps showed that readers and Parquet writers take twice their estimates, which were raised.
+They also showed the two mistakes in the journal of bug 50. The limits remain separate, so nothing proves that their sum fits the heap.
 
 ## Tests
 
-`ColumnQueueTest`, `TaskServiceTest.rejectsAWideAttemptUntilAnotherHasReleasedTheHeap` and `HeapLimitsIT.queuesConcurrentWideJobs` fail if every estimate is 0.
-The script exits with 0, and all jobs succeed. So do copies with 4 cores, with names of 60 bytes and TLS, and with 16 jobs of 2,000 points on 8 workers.
+`ColumnQueueTest`, `TaskServiceTest.rejectsAWideAttemptUntilAnotherHasReleasedTheHeap` and an earlier form of `HeapLimitsIT.queuesConcurrentWideJobsBesideWideDownloads` fail if every estimate is 0.
+That test's present form failed until the last of these corrections.
+The script exits with 0, and all jobs succeed. Before the estimates were raised, so did copies with 4 cores, with names of 60 bytes and TLS, and with 16 jobs of 2,000 points on 8 workers.
 
 ## Cost
 
-A host of 256 MiB loads and runs about 4 jobs of 4,096 columns at once. A job that queues is listed and inspected again, and its client repeats its upload.
+A host of 256 MiB loads and runs 2 or 3 jobs of 4,096 columns at once. A job that queues is listed and inspected again, and its client repeats its upload.
