@@ -48,8 +48,7 @@ public final class NodeMain {
   }
 
   /**
-   * There is no shutdown hook: nodes recover from a kill at any point, so SIGTERM ends them at
-   * once.
+   * Nodes recover from a kill at any point, so SIGTERM closes nothing. A worker only announces it.
    */
   private static void runNode(NodeSettings settings) throws IOException, InterruptedException {
     if (settings.getRole() == NodeRole.WORKER) {
@@ -59,7 +58,9 @@ public final class NodeMain {
       if (configuration.warmUpEnabled() && !WorkerNode.isRestart(configuration.dataDirectory())) {
         WorkerWarmUp.compileHotPaths(configuration, algorithms);
       }
-      WorkerNode.start(configuration, algorithms).awaitTermination();
+      WorkerNode node = WorkerNode.start(configuration, algorithms);
+      Runtime.getRuntime().addShutdownHook(new Thread(node::announceShutdown, "shutdown"));
+      node.awaitTermination();
     } else {
       CoordinatorConfiguration configuration = NodeConfigurations.configureCoordinator(settings);
       boolean restart = CoordinatorNode.isRestart(configuration.dataDirectory());

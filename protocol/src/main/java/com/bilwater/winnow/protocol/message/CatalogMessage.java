@@ -39,6 +39,16 @@ public sealed interface CatalogMessage extends Message {
   record ReplanJob(JobLease lease, int algorithmVersion, @Nullable JobPlan plan)
       implements DriverRequest {}
 
+  /**
+   * Discards the committed rounds of an accepted job, which starts again from its input under the
+   * limits in {@code manifest}. It ends the lease, which fences the previous plan's commits.
+   */
+  record ChangeLimits(JobLease lease, ManifestPointer manifest, JobPlan plan, long taskMemoryBytes)
+      implements DriverRequest {}
+
+  /** Reports that the driver's host is being shut down, which is no failure of the job. */
+  record ResetAttempts(JobLease lease) implements DriverRequest {}
+
   /** Commits the round with the 0-based {@code roundIndex}. Rounds commit in order. */
   record CommitRound(
       JobLease lease,

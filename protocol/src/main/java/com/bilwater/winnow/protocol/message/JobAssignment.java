@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param algorithmVersion the version that the job was pinned to at submission
  * @param maxInputFraction the job's own fraction, or else the cluster's
  * @param upload the files that the client sees and offers to upload, if any
- * @param manifests none before acceptance; then the input's, and one for each committed round
+ * @param manifests none before acceptance; then the input's, that of any changed limits, and one
+ *     for each committed round
  * @param listingsByLocation the worker parts that earlier drivers found; empty after acceptance
  * @param export set if the result is published, and remains to be written to the output
  */

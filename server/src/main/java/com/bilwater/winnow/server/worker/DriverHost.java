@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.JobAssignment;
@@ -28,8 +29,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -42,6 +45,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the job drivers that the coordinators assign to this worker, on one event loop thread. */
 final class DriverHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriverHost.class);
+  private static final long SHUTDOWN_TIMEOUT_MILLIS = 1000;
 
   private final WorkerInfo host;
   private final AlgorithmRegistry algorithms;
@@ -130,6 +134,24 @@ final class DriverHost implements AutoCloseable {
       progress.add(driver.progress);
     }
     return progress;
+  }
+
+  /**
+   * Tells the leader that the drivers are about to be stopped on purpose, if it answers in time.
+   */
+  void announceShutdown() {
+    List<Callable<Message>> calls =
+        drivers.keySet().stream()
+            .<Callable<Message>>map(
+                lease -> () -> coordinators.callLeader(new CatalogMessage.ResetAttempts(lease)))
+            .toList();
+    try {
+      var _ =
+          Executors.newVirtualThreadPerTaskExecutor()
+              .invokeAll(calls, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

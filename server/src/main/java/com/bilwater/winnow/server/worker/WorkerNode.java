@@ -264,6 +264,11 @@ public final class WorkerNode implements AutoCloseable {
                     dataDirectory, workerInfo.incarnation(), coordinators::callLeader));
   }
 
+  /** Keeps the end of this process from counting as a failure of the drivers that it hosts. */
+  public void announceShutdown() {
+    drivers.announceShutdown();
+  }
+
   private void startServices(WorkerConfiguration configuration) {
     endpoint.addPublicRoute("GET", "/health", call -> call.sendText(200, "ok\n"));
     endpoint.addPublicRoute("GET", "/ready", this::sendReadiness);

@@ -120,6 +120,7 @@ final class InvariantChecker {
       SimulatedJob job, JobEntry before, CatalogMessage.DriverRequest request) {
     switch (request) {
       case CatalogMessage.ReserveDisk _,
+          CatalogMessage.ResetAttempts _,
           CatalogMessage.RecordListing _,
           CatalogMessage.RecordUpload _,
           CatalogMessage.FinishExport _ -> {}
@@ -132,7 +133,7 @@ final class InvariantChecker {
                           "Repair",
                           job.blocks.get(replicas.block().blockId()),
                           replicas.workerIds().size()));
-      case CatalogMessage.ReplanJob _ -> {
+      case CatalogMessage.ReplanJob _, CatalogMessage.ChangeLimits _ -> {
         // The manifests of the discarded rounds are no longer needed.
         before.execution().manifests().stream()
             .skip(1)

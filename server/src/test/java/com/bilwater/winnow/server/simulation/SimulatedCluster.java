@@ -33,6 +33,9 @@ final class SimulatedCluster {
   /** The algorithms of the drivers that start from now on. */
   AlgorithmRegistry algorithms = SyntheticAlgorithm.REGISTRY;
 
+  /** The task memory of the workers that start from now on. */
+  long taskMemoryBytes = 100 << 20;
+
   DriverSettings driverSettings = HostedDriver.SETTINGS;
 
   /** Sees each attempt when a driver sends its start request. */
@@ -80,7 +83,7 @@ final class SimulatedCluster {
             disk.machineId,
             rack,
             slotCount,
-            100 << 20,
+            taskMemoryBytes,
             disk.capacityBytes,
             WorkerInfo.State.UP);
     workers.put(address, new SimulatedWorker(this, info, disk));

@@ -21,8 +21,14 @@ final class SyntheticAlgorithm implements Algorithm {
       new AlgorithmRegistry(List.of(new SyntheticAlgorithm(1)));
 
   private final int version;
+  private final boolean usesAllTaskMemory;
 
   SyntheticAlgorithm(int version) {
+    this(version, false);
+  }
+
+  SyntheticAlgorithm(int version, boolean usesAllTaskMemory) {
+    this.usesAllTaskMemory = usesAllTaskMemory;
     this.version = version;
   }
 
@@ -88,7 +94,11 @@ final class SyntheticAlgorithm implements Algorithm {
         Math.min(
             statistics.recordCount(),
             limits.getRecordCap(statistics.recordCount()).bufferedRecords());
-    return new SyntheticProgram(JobShape.parseShape(spec), input, bufferedRecords);
+    return new SyntheticProgram(
+        JobShape.parseShape(spec),
+        input,
+        bufferedRecords,
+        usesAllTaskMemory ? limits.taskMemoryBytes() : 1);
   }
 
   @Override

@@ -22,11 +22,13 @@ final class SyntheticProgram implements JobProgram {
   private final JobShape shape;
   private final List<Run> input;
   private final long maxBufferedRecords;
+  private final long taskMemoryBytes;
   private List<Run> output = List.of();
   private int roundIndex;
   private boolean reducing;
 
-  SyntheticProgram(JobShape shape, List<Run> input, long maxBufferedRecords) {
+  SyntheticProgram(JobShape shape, List<Run> input, long maxBufferedRecords, long taskMemoryBytes) {
+    this.taskMemoryBytes = taskMemoryBytes;
     this.shape = shape;
     this.input = input;
     this.maxBufferedRecords = maxBufferedRecords;
@@ -77,7 +79,7 @@ final class SyntheticProgram implements JobProgram {
           new TaskPlan(
               RecordCodec.encode(SyntheticTask.class, task),
               group,
-              1,
+              taskMemoryBytes,
               Math.min(maxBufferedRecords, Runs.countRecords(group)),
               shape.threadCount()));
     }

@@ -14,6 +14,7 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingDigest;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.ObjectUpload;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry.Execution;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry.Outcome;
@@ -114,6 +115,8 @@ final class JobTransitions {
         case CatalogMessage.RecordListing listing -> recordListing(job, listing, time);
         case CatalogMessage.AcceptJob accept -> acceptJob(job, accept, time);
         case CatalogMessage.ReplanJob replan -> replanJob(job, replan, time);
+        case CatalogMessage.ChangeLimits change -> changeLimits(job, change, time);
+        case CatalogMessage.ResetAttempts _ -> resetAttempts(job);
         case CatalogMessage.CommitRound commit -> commitRound(job, commit, time);
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
         case CatalogMessage.RecordUpload record -> recordUpload(job, record);
@@ -221,21 +224,8 @@ final class JobTransitions {
     if (accepted == null || plan == null) {
       return pinned;
     }
-    return pinned
-        .withDiskBytes(plan.diskBytes())
-        .withExecution(
-            new Execution(
-                null,
-                new JobEntry.Acceptance(
-                    accepted.input(),
-                    plan.rounds().size(),
-                    accepted.taskMemoryBytes(),
-                    accepted.time()),
-                execution.running(),
-                List.of(execution.manifests().getFirst()),
-                List.of(),
-                execution.counters(),
-                Map.of()))
+    return discardRounds(
+            pinned, plan, accepted.taskMemoryBytes(), List.of(execution.manifests().getFirst()))
         .withEvent(
             time,
             "REPLANNED",
@@ -245,6 +235,39 @@ final class JobTransitions {
                 + replan.algorithmVersion()
                 + "; planned rounds: "
                 + plan.rounds().size());
+  }
+
+  private static JobEntry changeLimits(
+      JobEntry job, CatalogMessage.ChangeLimits change, LogTime time) {
+    List<ManifestPointer> manifests = job.execution().manifests();
+    requireInOrder(job, !manifests.isEmpty(), "change its limits");
+    return discardRounds(
+            job.withDriver(job.driver().epoch(), null, 0),
+            change.plan(),
+            change.taskMemoryBytes(),
+            List.of(manifests.getFirst(), change.manifest()))
+        .withEvent(
+            time,
+            "REPLANNED",
+            "The workers no longer fit the plan; task memory: %s bytes; planned rounds: %s"
+                .formatted(change.taskMemoryBytes(), change.plan().rounds().size()));
+  }
+
+  private static JobEntry discardRounds(
+      JobEntry job, JobPlan plan, long taskMemoryBytes, List<ManifestPointer> manifests) {
+    Execution execution = job.execution();
+    JobEntry.Acceptance accepted = Objects.requireNonNull(execution.acceptance());
+    return job.withDiskBytes(plan.diskBytes())
+        .withExecution(
+            new Execution(
+                null,
+                new JobEntry.Acceptance(
+                    accepted.input(), plan.rounds().size(), taskMemoryBytes, accepted.time()),
+                execution.running(),
+                manifests,
+                List.of(),
+                execution.counters(),
+                Map.of()));
   }
 
   static JobEntry markRunning(JobEntry job) {

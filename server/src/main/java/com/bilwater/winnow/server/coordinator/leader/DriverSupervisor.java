@@ -155,7 +155,10 @@ final class DriverSupervisor {
   private @Nullable String findAssignmentCause(JobEntry job) {
     WorkerProcess host = job.driver().host();
     if (host == null) {
-      return job.export() == null ? "first driver" : "export driver";
+      if (job.export() != null) {
+        return "export driver";
+      }
+      return job.getState() == JobState.LOADING ? "first driver" : "new plan";
     }
     WorkerEntry worker = catalog.getWorkers().findLiveWorker(host);
     if (worker == null) {

@@ -26,6 +26,11 @@ public sealed interface Manifest {
       List<LoadedSource> sources)
       implements Manifest {}
 
+  /**
+   * Directly follows the {@link Input} of a job that was planned again, and replaces its limits.
+   */
+  record Limits(ClusterLimits limits) implements Manifest {}
+
   /** The outputs of a round. Replaying the job's program restores the plans of its tasks. */
   record Round(List<TaskRecord> mapTasks, List<TaskRecord> reduceTasks) implements Manifest {}
 

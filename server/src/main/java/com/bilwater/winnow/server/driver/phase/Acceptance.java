@@ -165,6 +165,7 @@ final class Acceptance implements CommitQueue.Commit {
     loadStage.tasks.forEach(task -> ((SourceTask) task).discardSource());
     job.context.environment.getListingBudget().releaseReservation(job.context.lease);
     job.reloader.enableReloads(sources);
+    job.replanner.enableReplans(planner.algorithm(), statistics, getChoice().limits());
   }
 
   @Override

@@ -125,6 +125,9 @@ final class ComputePhase implements Phase {
   @Override
   public Phase advancePhase() {
     job.storage.placement.setCap(cap);
+    if (job.replanner.replanIfStalled()) {
+      return this;
+    }
     if (thirdReplicaPending
         && job.commits.isEmpty()
         && job.context.getTimeMillis() - startMillis

@@ -17,6 +17,7 @@ public final class JobServices {
   public final InputReloader reloader;
   public final Lineage lineage;
   public final CommitQueue commits;
+  final Replanner replanner;
 
   public JobServices(DriverContext context) {
     this.context = context;
@@ -25,6 +26,7 @@ public final class JobServices {
     scheduler = new TaskScheduler(context, workers, storage);
     reloader = new InputReloader(context, workers, storage, scheduler);
     lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
+    replanner = new Replanner(context, workers);
     commits =
         new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
   }

@@ -40,6 +40,9 @@ final class PublishPhase implements Phase {
 
   @Override
   public Phase advancePhase() {
+    if (job.replanner.replanIfStalled()) {
+      return this;
+    }
     if (!otherOutputsRetired && job.commits.isEmpty()) {
       otherOutputsRetired = true;
       job.lineage.retireOutputs(

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.message.BlockMessage;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -90,9 +92,20 @@ public final class RecoveryPhase implements Phase {
     return (Manifest.Input) Manifest.decodeManifest(manifests.getFirst());
   }
 
+  private Optional<ClusterLimits> findChangedLimits() {
+    return manifests.size() > 1
+            && Manifest.decodeManifest(manifests.get(1))
+                instanceof Manifest.Limits(ClusterLimits limits)
+        ? Optional.of(limits)
+        : Optional.empty();
+  }
+
   private JobPlan planJob() {
     Manifest.Input input = decodeInput();
-    return algorithm.planJob(job.context.assignment.spec(), input.statistics(), input.limits());
+    return algorithm.planJob(
+        job.context.assignment.spec(),
+        input.statistics(),
+        findChangedLimits().orElse(input.limits()));
   }
 
   private void readManifestPart(long blockId) {
@@ -140,11 +153,15 @@ public final class RecoveryPhase implements Phase {
     }
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
+    Optional<ClusterLimits> changedLimits = findChangedLimits();
+    ClusterLimits limits = changedLimits.orElse(input.limits());
+    job.replanner.enableReplans(algorithm, input.statistics(), limits);
+    List<byte[]> rounds = manifests.subList(changedLimits.isPresent() ? 2 : 1, manifests.size());
 
     ComputePhase compute =
-        new ComputePhase(job, algorithm, loadStage, input.statistics(), input.limits(), planJob());
+        new ComputePhase(job, algorithm, loadStage, input.statistics(), limits, planJob());
     Set<Block> roundBlocks = Set.of();
-    for (byte[] manifest : manifests.subList(1, manifests.size())) {
+    for (byte[] manifest : rounds) {
       roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));
     }
     retainBlocks(loadStage.getBlocks(_ -> true), true);
@@ -152,7 +169,7 @@ public final class RecoveryPhase implements Phase {
     referencedBlocks.forEach(block -> block.markReferenced(ReplicaCounts.MIN_DURABLE_REPLICAS));
     retainBlocks(roundBlocks, false);
     job.storage.inventory.retainOnly(referencedBlocks);
-    job.context.logEvent("resumes after round " + (manifests.size() - 1));
+    job.context.logEvent("resumes after round " + rounds.size());
     return compute;
   }
 

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JobLifeCycleTest {
@@ -218,6 +219,31 @@ class JobLifeCycleTest {
     assertEquals(JobState.FAILED, cluster.getStatus(jobId).state());
     assertEquals(ErrorCode.DRIVER_FAILED, cluster.getStatus(jobId).reason().code());
     assertTrue(cluster.getStatus(jobId).reason().message().contains("injected failure"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, RUNNING", "false, FAILED"})
+  void countsOnlyUnannouncedRestartsOfADriversHost(boolean announced, JobState expectedState) {
+    long jobId = cluster.submitJob("");
+    cluster.sendAcknowledged(createAcceptance(cluster.getLease(jobId)));
+    for (int restartCount = 0; restartCount < DriverSupervisor.MAX_ATTEMPT_COUNT; restartCount++) {
+      if (announced) {
+        cluster.sendAcknowledged(new CatalogMessage.ResetAttempts(cluster.getLease(jobId)));
+      }
+      cluster.startWorker(cluster.getDriverHost(jobId).info.id());
+      cluster.advanceTime(500);
+    }
+    assertEquals(expectedState, cluster.getStatus(jobId).state());
+  }
+
+  @Test
+  void changeOfLimitsFencesTheCommitsOfThePreviousPlan() {
+    JobLease lease = cluster.getLease(cluster.submitJob(""));
+    var acceptance = (CatalogMessage.AcceptJob) createAcceptance(lease);
+    cluster.sendAcknowledged(acceptance);
+    cluster.sendAcknowledged(
+        new CatalogMessage.ChangeLimits(lease, acceptance.manifest(), acceptance.plan(), 1));
+    assertEquals(ErrorCode.STALE_EPOCH, cluster.sendRejected(createPublication(lease, "a")));
   }
 
   @Test

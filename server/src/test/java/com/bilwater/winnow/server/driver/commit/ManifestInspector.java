@@ -14,6 +14,7 @@ public final class ManifestInspector {
     Stream<TaskRecord> tasks =
         switch (Manifest.decodeManifest(manifestBytes)) {
           case Manifest.Input input -> input.tasks().stream();
+          case Manifest.Limits _ -> Stream.empty();
           case Manifest.Round round ->
               Stream.concat(round.mapTasks().stream(), round.reduceTasks().stream());
         };

@@ -1,0 +1,79 @@
+package com.bilwater.winnow.server.driver.phase;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.round.Algorithm;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerTable;
+import com.bilwater.winnow.server.driver.commit.Manifest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans an accepted job again if its plan needs workers that are gone or have become smaller.
+ *
+ * <p>The result does not depend on the plan, but the rounds do. So the job repeats them from its
+ * input, under a successor driver.
+ */
+final class Replanner {
+  /** A worker that restarts within this time costs the job none of its rounds. */
+  private static final long REPLAN_DELAY_MILLIS = 30_000;
+
+  private final DriverContext context;
+  private final WorkerTable workers;
+  private @Nullable Planner planner;
+  private @Nullable ClusterLimits limits;
+  private List<ClusterLimits> checkedTiers = List.of();
+
+  Replanner(DriverContext context, WorkerTable workers) {
+    this.context = context;
+    this.workers = workers;
+  }
+
+  /** Records the arguments of the plan that the log has accepted. */
+  void enableReplans(Algorithm algorithm, InputStatistics statistics, ClusterLimits planLimits) {
+    limits = planLimits;
+    planner =
+        new Planner(
+            algorithm,
+            context.assignment.spec(),
+            statistics,
+            planLimits.machineCount(),
+            planLimits.slotCount());
+  }
+
+  /**
+   * Ends the lease with a plan for the reachable workers if the job needs one, and returns whether
+   * it did.
+   */
+  boolean replanIfStalled() {
+    if (planner == null
+        || !context.hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, REPLAN_DELAY_MILLIS)
+        || workers.isMajorityUnreachable()) {
+      return false;
+    }
+    List<ClusterLimits> tiers = workers.listMemoryTiers(worker -> !worker.isLost());
+    if (tiers.equals(checkedTiers)
+        || tiers.getFirst().machineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
+      return false;
+    }
+    checkedTiers = tiers;
+    Planner.Choice choice = planner.findPlan(tiers).orElse(null);
+    if (choice != null && !choice.limits().equals(limits)) {
+      context.logEvent("is planned again for " + choice.limits());
+      context.endJob(
+          new CatalogMessage.ChangeLimits(
+              context.lease,
+              new ManifestPointer.Inline(
+                  Manifest.encodeManifest(new Manifest.Limits(choice.limits()))),
+              choice.plan(),
+              choice.limits().taskMemoryBytes()),
+          () -> {});
+    }
+    return context.isEnding();
+  }
+}

@@ -1,0 +1,79 @@
+package com.bilwater.winnow.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.round.AlgorithmRegistry;
+import com.bilwater.winnow.protocol.api.JobEvent;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An accepted job loses the one worker that has the task memory of its plan. */
+class ReplanTest extends ScriptedScenario {
+  private static final long SMALL_TASK_BYTES = 100 << 20;
+  private static final long LARGE_TASK_BYTES = 4L << 30;
+
+  private SimulatedWorker largeWorker;
+
+  @BeforeEach
+  void killLargeWorkerAfterFirstRound() {
+    startCluster(4, 1, LARGE_DISK_BYTES);
+    cluster.algorithms = new AlgorithmRegistry(List.of(new SyntheticAlgorithm(1, true)));
+    cluster.getWorker("worker-0").killProcess();
+    cluster.taskMemoryBytes = LARGE_TASK_BYTES;
+    cluster.restartWorker(cluster.getWorker("worker-0"), 32);
+    largeWorker = cluster.getWorker("worker-0");
+    loop.advanceTime(1000);
+    delayTasks(_ -> true, 500);
+    submitJob(new JobShape(3, 6, 2, 50, false, 20_000), 1_000_000, 1);
+    waitForAcceptance();
+    waitUntil("a round is committed", () -> getEntry().execution().rounds().size() == 1);
+    assertThat(getTaskMemoryBytes()).isEqualTo(LARGE_TASK_BYTES);
+    largeWorker.killProcess();
+  }
+
+  @Test
+  void plansForTheRemainingWorkersOnceForAllSuccessors() {
+    waitUntil("the job is planned again", () -> getTaskMemoryBytes() == SMALL_TASK_BYTES);
+    waitUntil("a round is committed", () -> getEntry().execution().rounds().size() == 1);
+    sentMessages.clear();
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    waitUntil("the job ends", () -> getEntry().isFinished());
+
+    cluster.restartWorker(largeWorker);
+    assertJobSucceeds();
+    assertThat(getEntry().events()).extracting(JobEvent::type).containsOnlyOnce("REPLANNED");
+    assertThat(getStartedAttempts(task -> task.roundIndex() == 1)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void plansForWorkersThatAnUpgradeMadeSmaller(int algorithmVersion) {
+    cluster.taskMemoryBytes = SMALL_TASK_BYTES - 1;
+    cluster.algorithms =
+        new AlgorithmRegistry(List.of(new SyntheticAlgorithm(algorithmVersion, true)));
+    cluster.getWorkers().stream()
+        .filter(SimulatedWorker::isAlive)
+        .forEach(SimulatedWorker::killProcess);
+    List.copyOf(cluster.getWorkers()).forEach(cluster::restartWorker);
+
+    assertJobSucceeds();
+    assertThat(getTaskMemoryBytes()).isEqualTo(SMALL_TASK_BYTES - 1);
+  }
+
+  @Test
+  void keepsThePlanDuringARestart() {
+    loop.advanceTime(20_000);
+    assertThat(getEntry().isFinished()).isFalse();
+    cluster.restartWorker(largeWorker);
+
+    assertJobSucceeds();
+    assertThat(getEntry().events()).extracting(JobEvent::type).doesNotContain("REPLANNED");
+  }
+
+  private long getTaskMemoryBytes() {
+    return getEntry().execution().acceptance().taskMemoryBytes();
+  }
+}
