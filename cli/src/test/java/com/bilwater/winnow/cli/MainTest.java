@@ -215,8 +215,10 @@ class MainTest {
             0,
             "/",
             exchange -> {
-              boolean listing = exchange.getRequestMethod().equals("GET");
-              exchange.sendResponseHeaders(listing ? listStatus : submissionStatus, -1);
+              boolean submitting =
+                  exchange.getRequestMethod().equals("POST")
+                      && exchange.getRequestURI().getPath().equals("/v1/jobs");
+              exchange.sendResponseHeaders(submitting ? submissionStatus : listStatus, -1);
               exchange.close();
             });
     coordinator.start();
