@@ -25,6 +25,7 @@ class BackupIT {
           0, "cluster configure --retention 90d --max-input-fraction 1 --cluster cluster");
       runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
       JobStatus lost = runForest(runner, 2);
+      runner.runWinnow(0, "cluster configure --max-input-fraction 0.9 --cluster cluster");
       runner.runWinnow(0, "cluster down cluster");
       Files.move(directory.resolve("cluster/data/coordinator-0"), directory.resolve("old-data"));
 

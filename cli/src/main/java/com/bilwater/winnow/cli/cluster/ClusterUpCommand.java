@@ -10,6 +10,7 @@ import com.bilwater.winnow.cli.node.NodeOption;
 import com.bilwater.winnow.cli.node.NodeRole;
 import com.bilwater.winnow.cli.node.NodeSettings;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.server.worker.MemoryBudget;
 import java.io.IOException;
 import java.net.URI;
@@ -95,6 +96,11 @@ final class ClusterUpCommand implements Callable<Integer> {
     System.err.println("Starting " + stoppedCount + " of " + cluster.listNodes().size() + " nodes");
     cluster.startNodes(false);
     cluster.awaitReadiness();
+    if (cluster.isRestoring()) {
+      cluster.saveReplicatedSettings(
+          cluster.createClient(null).updateSettings(SettingsOverrides.NONE));
+    }
+    double inputFraction = LocalCluster.open(directory).getSettings().maxInputFraction();
     output.printResult(
         cluster.createClient(null).getClusterStatus(),
         () ->
@@ -108,7 +114,7 @@ final class ClusterUpCommand implements Callable<Integer> {
                     settings.coordinatorCount(),
                     settings.workerCount(),
                     Units.formatSize(settings.memoryBytes()),
-                    Units.formatDecimal(settings.maxInputFraction(), 3),
+                    Units.formatDecimal(inputFraction, 3),
                     cluster.getCoordinatorUrls().stream()
                         .map(URI::toString)
                         .collect(Collectors.joining(","))));

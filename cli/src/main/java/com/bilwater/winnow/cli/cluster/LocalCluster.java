@@ -95,6 +95,14 @@ public final class LocalCluster {
     return descriptor.settings();
   }
 
+  /**
+   * Returns whether the coordinators start from a backup, whose settings replace the saved ones.
+   */
+  boolean isRestoring() {
+    return getSettings().coordinatorOptions().stream()
+        .anyMatch(option -> NodeSettings.getKey(option).equals(NodeOption.RESTORE.getKey()));
+  }
+
   /** Saves the cluster's current values, so that its coordinators agree when they start again. */
   void saveReplicatedSettings(ReplicatedSettings replicated) throws IOException {
     ClusterSettings saved = getSettings();
@@ -193,7 +201,9 @@ public final class LocalCluster {
               cluster.memoryBytes(),
               NodeCommandLine.MIN_COORDINATOR_MEMORY_BYTES,
               MAX_COORDINATOR_MEMORY_BYTES));
-      settings.setValue(NodeOption.MAX_INPUT_FRACTION, cluster.maxInputFraction());
+      if (!isRestoring()) {
+        settings.setValue(NodeOption.MAX_INPUT_FRACTION, cluster.maxInputFraction());
+      }
       cluster.coordinatorOptions().forEach(settings::applyAssignment);
     } else {
       settings.setValue(NodeOption.ID, node.getId());

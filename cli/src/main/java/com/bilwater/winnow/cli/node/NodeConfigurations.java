@@ -39,11 +39,18 @@ final class NodeConfigurations {
         isTlsEnabled(settings),
         settings.getValue(NodeOption.MEMORY, Units::parseSize),
         new SettingsOverrides(
-            settings.getValue(NodeOption.MAX_INPUT_FRACTION, Double::valueOf),
+            findInputFraction(settings),
             findMillis(settings, NodeOption.RETENTION),
             settings.findValue(NodeOption.MAX_RETAINED_JOBS, Integer::valueOf).orElse(null),
             findMillis(settings, NodeOption.WORKER_TIMEOUT)),
         settings.findValue(NodeOption.RESTORE, Path::of).orElse(null));
+  }
+
+  /** A new cluster has no default fraction, but a backup has its own. */
+  private static @Nullable Double findInputFraction(NodeSettings settings) {
+    return settings.findValue(NodeOption.RESTORE, Path::of).isPresent()
+        ? settings.findValue(NodeOption.MAX_INPUT_FRACTION, Double::valueOf).orElse(null)
+        : settings.getValue(NodeOption.MAX_INPUT_FRACTION, Double::valueOf);
   }
 
   private static @Nullable Long findMillis(NodeSettings settings, NodeOption option) {

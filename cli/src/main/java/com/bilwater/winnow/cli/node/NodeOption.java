@@ -34,7 +34,7 @@ public enum NodeOption {
       "F",
       null,
       "The largest fraction of an input that one machine may hold. It must equal the cluster's"
-          + " value, which 'winnow cluster configure' changes. Required."),
+          + " value, which 'winnow cluster configure' changes. Required without --restore."),
   RETENTION(
       NodeRole.COORDINATOR,
       "DURATION",
