@@ -193,9 +193,16 @@ class TextFuzzTest {
         text.append((irregularity == 5) == (seed % 3 == 0) ? "\n" : "\r\n");
         expected.add(List.of(source, target, weight));
       }
-      MemoryInput input = MemoryInput.createEdges(text.toString()).setOption("format", "text");
-      assertRowsEqual(
-          seed, input.readRows(input.inspectInput(), random.nextInt(100, 400_000)), expected);
+      int splitBytes = random.nextInt(100, 400_000);
+      // Format detection refuses a comment that is also a valid record.
+      String unambiguousText =
+          text.toString().replace(String.join(delimiter, "1", "2", "3\n"), "1" + delimiter + "x\n");
+      for (MemoryInput input :
+          List.of(
+              MemoryInput.createEdges(text.toString()).setOption("format", "text"),
+              MemoryInput.createEdges(unambiguousText))) {
+        assertRowsEqual(seed, input.readRows(input.inspectInput(), splitBytes), expected);
+      }
     }
   }
 

@@ -78,13 +78,18 @@ class MsfPlannerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1e8, 1e6, 16, 0.75, 90",
-    "1e9, 4e6, 250, 0.08, 72",
-    "1e9, 4e6, 1000, 0.02, 72",
-    "3e10, 4e6, 2000, 0.01, 57344"
+    "1e8, 1e6, 16, 0.75, 90, false",
+    "1e9, 4e6, 250, 0.08, 72, true",
+    "1e9, 4e6, 1000, 0.02, 72, false",
+    "3e10, 4e6, 2000, 0.01, 57344, false"
   })
   void contractsAPrefixOfLargeGraphs(
-      double edgeCount, double vertexCount, int workerCount, double fraction, long taskMebibytes) {
+      double edgeCount,
+      double vertexCount,
+      int workerCount,
+      double fraction,
+      long taskMebibytes,
+      boolean joinRunAllowed) {
     MsfPlan plan =
         new MsfPlanner(
                 createSpec("msf", 0, Map.of()),
@@ -93,7 +98,7 @@ class MsfPlannerTest {
             .choosePlan();
 
     Stage map = Objects.requireNonNull(plan.prefix()).stages().getFirst();
-    int copyCount = ((Operation.Select) map.operation()).writesJoinRun() ? 2 : 1;
+    int copyCount = joinRunAllowed && ((Operation.Select) map.operation()).writesJoinRun() ? 2 : 1;
     assertThat(plan.toJobPlan().rounds().getFirst().name()).isEqualTo("select prefix");
     assertThat(plan.toJobPlan().rounds().getFirst().shuffleRecords())
         .isLessThan((long) (copyCount * 7 * vertexCount));

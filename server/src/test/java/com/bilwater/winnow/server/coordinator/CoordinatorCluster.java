@@ -55,6 +55,9 @@ final class CoordinatorCluster implements AutoCloseable {
   private final HttpClient httpClient;
   private final RpcClient<Message> nodeClient;
 
+  /** Whether a coordinator has been started since the constructor returned. */
+  private boolean restarted;
+
   CoordinatorCluster(Path directory, int coordinatorCount, boolean tlsEnabled) throws Exception {
     this.directory = directory;
     this.tlsEnabled = tlsEnabled;
@@ -81,6 +84,7 @@ final class CoordinatorCluster implements AutoCloseable {
       reservations.get(index).close();
       startWithEmptyDisk(index);
     }
+    restarted = false;
   }
 
   void startWithEmptyDisk(int index) throws IOException {
@@ -115,6 +119,7 @@ final class CoordinatorCluster implements AutoCloseable {
   void startNode(
       int index, SettingsOverrides settings, Path backupFile, ClusterCredentials nodeCredentials)
       throws IOException {
+    restarted = true;
     var configuration =
         new CoordinatorConfiguration(
             index,
@@ -220,9 +225,9 @@ final class CoordinatorCluster implements AutoCloseable {
   }
 
   /**
-   * Sends a request to the leader, and checks the response against the OpenAPI description. Like a
-   * client, it retries after a change of leader: a leader that has seen a member restart abandons
-   * its term at its next append, which can follow {@link #waitForLeader}.
+   * Sends a request to the leader, and checks the response against the OpenAPI description. It
+   * retries only after a restart: a leader that has seen a member restart abandons its term at its
+   * next append, which can follow {@link #waitForLeader}.
    */
   HttpResponse<String> callApi(String method, String path, String body, int expectedStatus)
       throws Exception {
@@ -231,6 +236,7 @@ final class CoordinatorCluster implements AutoCloseable {
     do {
       response = sendRequest(waitForLeader(), method, path, body, credentials.getClientToken());
     } while (response.statusCode() != expectedStatus
+        && restarted
         && isFromNonLeader(response)
         && System.nanoTime() < deadlineNanos);
     assertEquals(expectedStatus, response.statusCode(), response.body());

@@ -10,6 +10,16 @@ class RackSpreadTest extends ScriptedScenario {
   private static final int PARTITION_MILLIS = 60_000;
 
   @Test
+  void healthyClusterPublishesEachBlockInSeveralRacks() {
+    startCluster(new SimulatedCluster.Topology(12, 1, 2, 1, LARGE_DISK_BYTES));
+    submitJob(new JobShape(1, 12, 12, 100, false, 8), 10_000_000, 1);
+    assertJobSucceeds();
+
+    assertThat(job.publishedInOneRack).isFalse();
+    assertThat(getEntry().driver().epoch()).isEqualTo(1);
+  }
+
+  @Test
   void movesAReplicaToASecondRackAfterAPartition() {
     publishDuringPartition();
     loop.advanceTime(PARTITION_MILLIS);

@@ -125,9 +125,10 @@ final class Simulation {
     for (JobEntry entry : cluster.catalog.getJobs()) {
       JobCounters counters = entry.execution().counters();
       long attemptCount = cluster.getJob(entry.id()).executedAttemptCount;
-      // The repair that moves a replica to a second rack takes an epoch, but is not a driver.
+      // The cap can exclude the other racks. The repair that follows takes an epoch.
+      SimulatedJob job = cluster.getJob(entry.id());
       long driverCount =
-          cluster.getJob(entry.id()).publishedInOneRack
+          job.publishedInOneRack && job.capRecords < Long.MAX_VALUE
               ? entry.events().stream()
                   .filter(event -> event.type().equals("DRIVER_ASSIGNED"))
                   .count()
