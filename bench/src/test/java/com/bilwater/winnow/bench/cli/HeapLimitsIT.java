@@ -69,6 +69,19 @@ class HeapLimitsIT {
   }
 
   @Test
+  void queuesConcurrentWideJobs() throws Exception {
+    writePoints(20);
+    writeBatch(32, "\"type\": \"kmeans\", \"input\": \"points.csv\", \"k\": 2");
+
+    String summary =
+        runner
+            .runWinnow(0, "batch jobs.json --cluster cluster --output results --retry-timeout 10s")
+            .readStdout();
+
+    assertThat(summary).contains("32 of 32 jobs succeeded");
+  }
+
+  @Test
   void queuesConcurrentWideJobsBesideWideDownloads() throws Exception {
     writePoints(110);
     JobStatus published = runJob("kmeans --input points.csv --k 100");
