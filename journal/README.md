@@ -27,6 +27,7 @@ and [Benchmarks](../docs/benchmarks.md) has the current figures.
 | [code-review](code-review.md) | A model's independent review of the server and client code |
 | [independent-check-2](independent-check-2.md) | The second independent check of the promises |
 | [independent-check-3](independent-check-3.md) | A model's check of the promises under dispatchers, exports and the early digest |
+| [test-review](test-review.md) | A model's review of weakened and changed tests |
 
 ## Input
 

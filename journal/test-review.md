@@ -1,0 +1,54 @@
+# Review of changed tests
+
+A model that wrote none of these changes reviewed the tests that were weakened before 2.0.0, and every removed or changed line of a test or
+harness from 2.0.0 (42de81d4) to d278e1b4. Added tests were not reviewed. The last column says what a verdict rests on:
+a **run** of the test, a **mutation** of the product, or only **reading**. Nothing was run on real processes.
+
+| Test | Verdict | Basis |
+|---|---|---|
+| `InvariantChecker`: 2 replicas of a result beside a degraded machine (93069bb1) | **Weaker, and not restored**, because the product breaks the old promise; see below. The old check fails 1 of 50 degraded seeds (48) and none of the other 720. The present one catches a driver that always publishes 2 replicas in 10 of 10 seeds | Run, mutation |
+| `Simulation`: a second epoch after a publication in one rack (51d35bdc) | **Was weaker; mostly restored.** A driver that ignores racks passed 150 seeds and `RackSpreadTest`; the old check failed 3 of them. The old check also fails 1 of 1,000 fault-free seeds (1167, fraction 0.55), so the exception remains, but only for a job with a cap. `RackSpreadTest.healthyClusterPublishesEachBlockInSeveralRacks` is new and catches the mutation | Run, mutation |
+| `InputMonitorTest.refusesTheJobAtItsDeadline` (afec9d35) | **Was weaker; tightened.** The old bound of 60.2 s fails, because three workers are now probed in turn. The bound is now 60.3 s, the least that passes, instead of 60.7 s, and the job must still wait at 59.95 s instead of 59.2 s | Run |
+| `LargeLoadTest` (0b4aa114) | **Weaker, and not restored.** 26 of 32 writers have the old balance, and 24 are required; a writer spares a successor that is behind. It catches both mutations: further successors that need two thirds of their capacity free, and at most two successors. It concerns speed only | Run, mutation |
+| `MsfPlannerTest` (e1e8cdb0) | **Was weaker; restored for 3 of 4 cases.** Any plan could double its own bound. Only the case of 250 workers, which shuffles 12 records per vertex, still may | Run |
+| `CoordinatorCluster.callApi` (4c96fb2a) | **Was weaker; restored until a coordinator restarts.** It had retried every `CLUSTER_UNAVAILABLE`. After a restart it still does, because the leader may then abandon its term | Run |
+| Seeds 3024766, 3026094, 3072910 (266253c1) | The scripted scenarios are the better tests. The seeds keep all invariants, but 3026094 no longer has its recorded outcome. The mutations of that commit were not repeated | Run of the seeds |
+| `TextFuzzTest` | **Was weaker; restored.** `format=text` had replaced format detection. Each seed now also runs with detection, and with comments that are not valid records | Run |
+| `HeapLimitsIT.queuesConcurrentWideJobs` | **Was weaker in one limit; restored.** Its replacement adds downloads, but has no `--retry-timeout 10s`. Both now run | Run |
+| `DispatchServiceTest.rejectsACallThatAPausedDispatcherHasDelayed` | Removed with the expiry of calls. `TaskServiceTest.rejectsALateStartOfAForgottenAttempt` is as strict for its purpose, and fails without the guard. Other late calls are no longer rejected by age | Mutation |
+| `InputListerTest` | As strict. Two cases fail with one more permit | Mutation |
+| `JobLifeCycleTest.limitsTheTotalSizeOfLargeOptions` | Moved to `CatalogBudgetTest`. The limit is now in bytes, so a range of bytes replaces the exact job count; the error code and the acceptance of a small job remain | Reading |
+| `DiskProberTest` | As strict. The file scan moved to `HealthAgentTest` with its mechanism | Reading |
+| `S3FaultTest` | As strict. The count is exact, and the third request is the check of `_temporary`. Paging through the siblings would exceed it | Reading |
+| `InvalidRowTest`, `PointTextTest` | The old expectations were wrong: they ignored a row of nulls. The new ones are exact, and `EmptyRowTest`, which is new, has the removed input's case | Reading |
+| `MainTest` | As strict. One message is more specific. An edge that resembles a header needs `--format rfc4180`; the result row still equals its header | Reading |
+| `NamedVertexAlgorithmTest.runLoaded` | As strict. It still allows exactly one discarded round, now after `count vertices` | Reading |
+| `SimulatedStorage` | As strict. It keeps irreplaceable blocks as `BlockStore` does, and every deletion still passes the checker | Reading |
+| `WorkEvaluator` | A stub of S3 writes replaces an exception that no job reached. No assertion is lost | Reading |
+| `InvariantChecker` since 2.0.0, `ClusterCommandsIT`, `UpgradeIT`, `DataDirectoryTest`, `GraphCheckerTest`, `GeneratedNightVerifier` | Stricter | Reading |
+| `InvariantChecker` for `ChangeLimits` | No check is lost: the record discards rounds as `ReplanJob` does. The replicas of its new manifest are not checked | Reading |
+| `WebPageIT`, `JobRemovalTest`, `MockCluster`, `LeaderHarness`, `CoordinatorNodeTest` | As strict or stricter. The set-up of `WebPageIT` waits for the table's header instead of one job's name | Reading |
+| `MockS3Server` | As strict. It also enforces preconditions of `PUT` and `DELETE` | Reading |
+| `RaftCluster` | As strict. A starting member may send, as a real one can; isolation still applies to it | Reading |
+| `CatalogRecoveryTest`, `CoordinatorCluster.sendAcknowledged`, `ClusterSettingsTest` | As strict. They follow the registration's new step and skip a new file; their assertions are unchanged | Reading |
+| `BlockTableTest`, `WinnowClientTest`, `InputListingTest` | Their fixtures changed, and the expected outcomes did not. The stub of `BlockTableTest` permits three more methods | Reading |
+| `Fault`, `FaultSchedule`, `FaultInjector` | As strict. The seeded campaigns of `FaultCampaignIT` name their kinds, so the new kinds change none of their schedules | Reading |
+| `S3OutputTest`, `S3InputTest`, `LocalInputTest`, `RemotePartSourceTest`, `test_listing.py`, `test_client.py`, `alerts-test.yml` and all others | Only signatures, constructors, fixtures and added cases | Reading |
+
+## The promise that no longer holds
+
+Release 1.0.0 promised for a result: "3, fsynced; 2 if only 2 machines are up", and the same for manifests. Since 2.0.0 a degraded machine
+does not count, although it is up. With fewer than three healthy machines a result is published on two, and losing both before the repair loses it.
+`DegradedPublicationTest.publishesThreeReplicas` shows this and is marked as expected to fail.
+
+Counting degraded machines again is a change of one expression in `WorkerTable`, and does not affect a healthy cluster. It was tried in the simulation, on three
+machines with one degraded, and with a job that takes 0.5 s. With a slow disk, a slow link or a lossy link, the job published 3 replicas after 6 to 9 s. With a failing or hung disk
+it failed with `INSUFFICIENT_WORKERS`, and with a link of 10 kB/s it had not ended after 900 s. That exchanges a missing replica for a lost job, so it was not kept.
+A bounded wait for the third replica would cover the first three faults, but would not restore the promise. It was not tried.
+
+The guarantees of 1.0.0 do not mention racks, so a publication in one rack breaks none of them.
+
+## Not explained
+
+Fault-free seed 1295 (`Simulation.runScenario(FAULT_FREE, 1295)` at e658b359) fails the check for wasted work, with one speculative task and one rerun.
+It is not among the seeds that CI runs with this scenario, and was the only such failure in 1,000. Its cause was not investigated.
