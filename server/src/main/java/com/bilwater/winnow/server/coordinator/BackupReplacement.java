@@ -4,12 +4,13 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHistory;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
 import com.bilwater.winnow.server.coordinator.raft.BackupFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 
-/** Keeps the backup of a lost catalog from being replaced by one of its empty successor. */
+/** Keeps the backup of a lost catalog from being replaced by one of an empty or older catalog. */
 public final class BackupReplacement {
   private BackupReplacement() {}
 
@@ -30,6 +31,20 @@ public final class BackupReplacement {
                + " they have lost their data, restore it; otherwise move it away or choose another"
                + " file")
               .formatted(outputFile, previousId, history.catalogId()));
+    }
+    if (previousId == history.catalogId()
+        && readVersions(newFile).isLost(readVersions(outputFile).lastVersion())) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          ("%s has changes that the coordinators lack, so it was kept. Start them on their current"
+                  + " data, or restore it; otherwise move it away or choose another file")
+              .formatted(outputFile));
+    }
+  }
+
+  private static CatalogVersions readVersions(Path file) throws IOException {
+    try (InputStream snapshot = BackupFile.openSnapshot(file)) {
+      return CatalogFormat.readVersions(snapshot);
     }
   }
 

@@ -268,6 +268,27 @@ class CatalogHistoryTest {
         .hasMessageContaining("is a backup of catalog");
   }
 
+  @Test
+  void keepsABackupWithChangesThatARollbackLost() throws Exception {
+    Path current = directory.resolve("current");
+    Path older = directory.resolve("older");
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      submitJob(cluster);
+      cluster.stopNodes();
+      cluster.saveDisk(0);
+      cluster.startNode(0, SETTINGS, null);
+      submitJob(cluster);
+      cluster.downloadBackup(current);
+      cluster.stopNodes();
+      cluster.startWithSavedDisk(0);
+      cluster.downloadBackup(older);
+    }
+
+    BackupReplacement.checkReplacement(current, older);
+    assertThatThrownBy(() -> BackupReplacement.checkReplacement(older, current))
+        .hasMessageContaining("has changes that the coordinators lack");
+  }
+
   private WorkerNode startWorker(CoordinatorCluster cluster) throws Exception {
     return cluster.startWorker(directory.resolve("credentials"));
   }

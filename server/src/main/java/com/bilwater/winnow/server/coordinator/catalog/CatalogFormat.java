@@ -97,6 +97,13 @@ public final class CatalogFormat {
         CatalogHistory.LEGACY);
   }
 
+  /** Reads only the versions of a snapshot. */
+  public static CatalogVersions readVersions(InputStream input) throws IOException {
+    return Objects.requireNonNullElse(
+        readValue(new DataInputStream(input), Catalog.Header.class).versions(),
+        CatalogVersions.NONE);
+  }
+
   private static <T> void writeValue(DataOutputStream output, Class<T> type, T value)
       throws IOException {
     byte[] bytes = encodeValue(type, value);
