@@ -18,5 +18,7 @@ still undone silently. If workers without evidence let the older copy change a j
 **Tests.** `CatalogHistoryTest.stopsForARollbackThatLostNoSubmission` and `assignsNoDriverWhileAWorkerShowsARollback`. Both failed with the checks disabled.
 
 **Script.** It exits with 0. An earlier run, at a load average near 200, timed out at the first ordinary restart, before its trigger.
+The snapshot form of `resumed_job_wrong_download` (bug 24) now exits with 2 while it waits for workers to be `UP`, presumably because they
+are rejected. No adapted copy was run.
 
 **Cost.** Up to two synced writes of a small file per second and worker while jobs change. Most disk snapshots now need `cluster recover`.
