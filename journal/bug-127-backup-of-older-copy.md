@@ -10,6 +10,6 @@
 
 **Test.** `CatalogHistoryTest.keepsABackupWithChangesThatARollbackLost` failed before the fix.
 
-**Script.** It has not been seen to pass.
+**Script.** It exits with 0.
 
 **Cost.** None. Backups of earlier releases have no version, and are not protected.
