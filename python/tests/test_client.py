@@ -208,7 +208,7 @@ class ClientTest(unittest.TestCase):
         job = Client(self.serve_requests(Handler), self.directory).submit_job("msf", export, wait_for_input="1m")
         first, second = (json.loads(body) for body in request_bodies if body)
         self.assertEqual((job.state, first["manifest_entry"]["wait_for_input"]), ("ACCEPTED", "1m"))
-        self.assertEqual(first, dict(second, upload=None))
+        self.assertEqual(dict(first, upload=first["upload"]["files"]), dict(second, upload=[]))
         self.assertEqual([file["location"] for file in second["upload"]["files"]], [str(export / "part.csv")])
 
     def test_refuses_table_with_transaction_log(self) -> None:

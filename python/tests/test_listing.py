@@ -6,9 +6,11 @@ import os
 import tempfile
 import unittest
 from pathlib import Path
+from unittest.mock import patch
 
 from winnow import WinnowError
 from winnow.listing import has_marker, list_parts
+from winnow.upload import LocalInput
 
 
 class ListingTest(unittest.TestCase):
@@ -70,6 +72,30 @@ class ListingTest(unittest.TestCase):
         self.assertTrue(has_marker(str(directory)))
         os.utime(directory / "_SUCCESS", (0, 0))
         self.assertFalse(has_marker(str(directory)))
+
+    def test_reports_no_marker_while_an_export_renames_a_part(self) -> None:
+        directory = self.create_directory("part-0.tmp", "_SUCCESS")
+
+        def rename_part(path: Path) -> bool:
+            if path.name == "part-0.tmp":
+                path.rename(directory / "part-0")
+            return path.is_dir()
+
+        with patch("winnow.listing._is_directory", rename_part):
+            self.assertFalse(has_marker(str(directory)))
+        self.assertTrue((directory / "part-0").exists())
+
+    def test_offers_the_time_of_an_unfinished_export(self) -> None:
+        directory = self.create_directory("part-0")
+        os.utime(directory / "part-0", (5, 5))
+        upload = LocalInput(str(directory), None, True).find_upload()
+        self.assertEqual(upload and (upload.offer["files"], upload.offer["unfinished_export_millis"]), ([], 5000))
+
+    def test_refuses_a_dangling_link_that_may_lead_to_parts(self) -> None:
+        directory = self.create_directory()
+        (directory / "disk").symlink_to("absent")
+        with self.assertRaisesRegex(WinnowError, "disk has no target"):
+            list_parts(f"{directory}/*/*.csv")
 
     def test_refuses_a_part_with_two_compressions(self) -> None:
         with self.assertRaisesRegex(WinnowError, "part-0.zst"):

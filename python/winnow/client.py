@@ -159,7 +159,8 @@ class Client:
         request_id = self._request_ids_by_job_id[job.id] = job.document["request_id"]
         while job.is_waiting_for_input:
             job = self._poll_job(job.id, request_id, "accepted", POLL_SECONDS)
-            if not job.is_waiting_for_input:
+            # The workers may have found the marker first, and the side files may have changed before it.
+            if not (job.is_waiting_for_input or (job.state == "LOADING" and upload and upload.offer["side_files"])):
                 break
             previous_offer = upload.offer if upload else None
             try:

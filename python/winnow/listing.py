@@ -30,7 +30,23 @@ def has_marker(location: str) -> bool:
     marker = _resolve_marker(Path(location))
     if _find_metadata(marker) is None:
         return False
-    return _is_current(marker, _find_parts(location, _Listing(location).scan_parts))
+    try:
+        return _is_current(marker, _find_parts(location, _Listing(location).scan_parts))
+    except FileNotFoundError as error:
+        if os.path.lexists(error.filename):
+            raise
+        # A running export has renamed an entry.
+        return False
+
+
+def find_export_millis(location: str) -> int | None:
+    """Returns when an export that has begun was last written, or None if there is none."""
+    try:
+        return max((part.stat().st_mtime_ns // 1_000_000 for part in list_parts(location)), default=None)
+    except (OSError, WinnowError) as error:
+        if isinstance(error, WinnowError) and error.code == "INPUT_INCOMPLETE":
+            return _resolve_marker(Path(location)).parent.stat().st_mtime_ns // 1_000_000
+        return None
 
 
 def _is_current(marker: Path, parts: list[Path]) -> bool:
@@ -204,6 +220,8 @@ class _Listing:
                 self._directory_parts.append(entry)
             if entry.stat().st_size > 0 and all(pattern.matches_any_ending for pattern in patterns):
                 self._implicit_parts.append(entry)
+        elif is_link and state.enter_directory(entry.name).segments and _find_metadata(entry) is None:
+            raise WinnowError("INPUT_UNREADABLE", f"The symbolic link {entry} has no target, and may lead to parts")
 
 
 def _check_same_kind(location: str, parts: list[Path]) -> None:

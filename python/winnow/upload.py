@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .listing import has_marker, list_parts
+from .listing import find_export_millis, has_marker, list_parts
 from .model import WinnowError
 from .transport import TransientError, Transport
 
@@ -23,7 +23,7 @@ MAX_CONCURRENT_CHUNKS = 4
 class Upload:
     """The files that a client offers, with the sizes and versions that they must keep."""
 
-    def __init__(self, paths: list[Path], side_paths: list[Path]) -> None:
+    def __init__(self, paths: list[Path], side_paths: list[Path], unfinished_export_millis: int | None = None) -> None:
         self._files = {str(path): _describe_file(path) for path in paths + side_paths}
         self.offer: dict[str, object] = {
             "files": [self._files[str(path)] for path in paths],
@@ -31,6 +31,7 @@ class Upload:
             "forced": False,
             "change_time_sum": _sum_change_times(paths),
             "side_change_time_sum": _sum_change_times(side_paths),
+            "unfinished_export_millis": unfinished_export_millis,
         }
 
     def send_chunks(self, transport: Transport, chunks: list[dict[str, Any]], timeout: float) -> None:
@@ -71,13 +72,14 @@ class Upload:
         return data
 
 
-@dataclass(frozen=True)
+@dataclass
 class LocalInput:
     """The locations of a job, which are absolute."""
 
     location: str
     side_location: str | None
     marker_required: bool
+    _export_millis: int | None = None
 
     def find_upload(self) -> Upload | None:
         """Returns None if there is nothing to offer. Until a required _SUCCESS exists, only side files are offered."""
@@ -91,6 +93,11 @@ class LocalInput:
                 if paths or not self.marker_required or error.code != "INPUT_INCOMPLETE":
                     raise
                 side_paths = []
+            if self.marker_required and not paths and _is_visible(self.location):
+                # An older marker on the workers is another export's.
+                self._export_millis = self._export_millis or find_export_millis(self.location)
+                if self._export_millis:
+                    return Upload([], side_paths, self._export_millis)
             if len(paths + side_paths) > MAX_OFFERED_FILES:
                 # Only the workers can read so many files.
                 paths = []

@@ -128,7 +128,7 @@ public final class StartupTraining {
         ResultPartList.Part part = new ResultPartList.Part(0, 1, List.of(url));
         body = ApiJson.GSON.toJson(new ResultPartList(List.of(part))).getBytes(UTF_8);
       } else {
-        boolean isSubmission = exchange.getRequestMethod().equals("POST");
+        boolean isSubmission = exchange.getRequestMethod().equals("POST") && path.endsWith("/jobs");
         if (isSubmission) {
           String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
           requestId.set(ApiJson.GSON.fromJson(request, SubmitRequest.class).requestId());

@@ -6,7 +6,9 @@ import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import java.io.File;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ final class OfferLister {
   private final JobSpec spec;
   private final boolean forced;
   private @Nullable Long firstFailureNanos;
+  private @Nullable Long unfinishedExportMillis;
 
   OfferLister(JobSpec spec, boolean forced) {
     this.spec = spec;
@@ -37,7 +40,13 @@ final class OfferLister {
     try {
       List<InputFile> files = waiting ? listMarkedFiles() : listFiles(spec.input());
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
-      return files.isEmpty() && sideFiles.isEmpty() && !(forced && isLocal(spec.input()))
+      if (waiting && files.isEmpty() && unfinishedExportMillis == null) {
+        unfinishedExportMillis = findExportMillis();
+      }
+      return files.isEmpty()
+              && sideFiles.isEmpty()
+              && unfinishedExportMillis == null
+              && !(forced && isLocal(spec.input()))
           ? null
           : new UploadOffer(
               files,
@@ -45,10 +54,28 @@ final class OfferLister {
               forced,
               null,
               ChangeTimes.computeSum(files),
-              ChangeTimes.computeSum(sideFiles));
+              ChangeTimes.computeSum(sideFiles),
+              files.isEmpty() ? unfinishedExportMillis : null);
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
+    }
+  }
+
+  /** Returns when an export that has begun was last written, or null if this client sees none. */
+  private @Nullable Long findExportMillis() {
+    try {
+      return listFiles(spec.input()).stream()
+          .map(file -> new File(file.location()).lastModified())
+          .max(Long::compare)
+          .orElse(null);
+    } catch (WinnowException failure) {
+      return failure.getCode() == ErrorCode.INPUT_INCOMPLETE
+          ? SuccessMarker.resolvePath(Path.of(spec.input()))
+              .resolveSibling("")
+              .toFile()
+              .lastModified()
+          : null;
     }
   }
 

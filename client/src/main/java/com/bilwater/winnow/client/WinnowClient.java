@@ -140,7 +140,11 @@ public final class WinnowClient {
         // The job is loading another listing, or the coordinator is of release 2.0.0.
         throw new WinnowException(offer.failure());
       }
-      if (status.isWaitingForInput()) {
+      // The workers may have found the marker first, and the side files may have changed before it.
+      boolean offerFromWait =
+          spec.waitForInputSeconds() != null && offer != null && offer.files().isEmpty();
+      if (status.isWaitingForInput()
+          || (offerFromWait && status.progress() != null && status.progress().uploadRequired())) {
         UploadOffer previousOffer = offer;
         offer = offers.findOffer();
         if (offer != null && (!offer.files().isEmpty() || !offer.equals(previousOffer))) {

@@ -50,7 +50,10 @@ class OfferListerTest {
     assertThat(findOffer(job, false).files()).hasSize(1);
 
     Files.setLastModifiedTime(marker, FileTime.fromMillis(0));
-    assertThat(findOffer(job, false)).isNull();
+    UploadOffer offer = findOffer(job, false);
+    assertThat(offer.files()).isEmpty();
+    assertThat(offer.unfinishedExportMillis())
+        .isEqualTo(directory.resolve("a.csv").toFile().lastModified());
   }
 
   @Test

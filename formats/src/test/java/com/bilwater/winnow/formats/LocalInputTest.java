@@ -307,4 +307,14 @@ class LocalInputTest {
     MemoryInput.assertRefused(
         () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_NOT_FOUND, "worker://");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/volume/export", "/volume/*/*.csv", "/*/*.csv"})
+  void refusesADanglingLinkThatMayLeadToWorkerParts(String suffix) throws IOException {
+    Files.createSymbolicLink(root.resolve("volume"), Path.of("absent"));
+    MemoryInput.assertRefused(
+        () -> store.listFiles("worker://" + root + suffix),
+        ErrorCode.INPUT_UNREADABLE,
+        "volume has no target");
+  }
 }

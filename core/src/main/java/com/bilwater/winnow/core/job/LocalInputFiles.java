@@ -159,6 +159,20 @@ public final class LocalInputFiles {
     }
   }
 
+  /** Throws if {@code path} is below a symbolic link without a target, as after a missed mount. */
+  public static void requireNoDanglingLink(Path path) {
+    for (Path entry = path;
+        entry != null && !FileLookup.isPresent(entry);
+        entry = entry.getParent()) {
+      if (FileLookup.isPresent(entry, LinkOption.NOFOLLOW_LINKS)) {
+        throw new WinnowException(
+            ErrorCode.INPUT_UNREADABLE,
+            "The symbolic link %s has no target, and may lead to parts; mount its target, or remove it"
+                .formatted(entry));
+      }
+    }
+  }
+
   private static Optional<Instant> findModificationTime(Path path, LinkOption... options) {
     return FileLookup.findAttributes(path, options)
         .map(attributes -> attributes.lastModifiedTime().toInstant());
@@ -278,6 +292,8 @@ public final class LocalInputFiles {
       BasicFileAttributes attributes = Files.readAttributes(entry, BasicFileAttributes.class);
       pattern.addFile(
           describeFile(entry, attributes), attributes.lastModifiedTime().toInstant(), state, name);
+    } else if (link && pattern.isRecording() && state.enterDirectory(name).hasSegments()) {
+      requireNoDanglingLink(entry);
     }
   }
 }

@@ -1,6 +1,9 @@
 package com.bilwater.winnow.formats.source;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,11 +57,18 @@ public final class InputStores implements InputStore {
     if (!location.startsWith(WorkerPartMode.SCHEME)) {
       return store.listFiles(location, maxListingBytes);
     }
-    return store
-        .listFiles(location.substring(WorkerPartMode.SCHEME.length()), maxListingBytes)
-        .stream()
-        .map(LocalFileSource::addInode)
-        .toList();
+    String path = location.substring(WorkerPartMode.SCHEME.length());
+    try {
+      return store.listFiles(path, maxListingBytes).stream()
+          .map(LocalFileSource::addInode)
+          .toList();
+    } catch (WinnowException failure) {
+      // Only here does an absent input count as no parts.
+      if (failure.getCode() == ErrorCode.INPUT_NOT_FOUND) {
+        LocalInputFiles.requireNoDanglingLink(Path.of(path));
+      }
+      throw failure;
+    }
   }
 
   @Override

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the client cannot provide its files; it refuses a job that is new, waits for
  *     its input, or is LOADING these files
  * @param changeTimeSum the {@link ChangeTimes} of {@code files}, which the workers' must equal too
+ * @param unfinishedExportMillis when an export that the client sees without a marker was last
+ *     written; an older marker on the workers is another export's
  */
 public record UploadOffer(
     List<InputFile> files,
@@ -22,15 +24,23 @@ public record UploadOffer(
     boolean forced,
     @Nullable Reason failure,
     @Nullable Long changeTimeSum,
-    @Nullable Long sideChangeTimeSum) {
+    @Nullable Long sideChangeTimeSum,
+    @Nullable Long unfinishedExportMillis) {
   public static final UploadOffer EMPTY = new UploadOffer(List.of(), List.of(), false);
 
   public UploadOffer(List<InputFile> files, List<InputFile> sideFiles, boolean forced) {
-    this(files, sideFiles, forced, null, null, null);
+    this(files, sideFiles, forced, null, null, null, null);
   }
 
   public UploadOffer withFailure(Reason newFailure) {
-    return new UploadOffer(files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum);
+    return new UploadOffer(
+        files,
+        sideFiles,
+        forced,
+        newFailure,
+        changeTimeSum,
+        sideChangeTimeSum,
+        unfinishedExportMillis);
   }
 
   public long getListingBytes() {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.job.InputFile;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests with which a driver has workers run tasks and list input parts, and their replies.
@@ -45,8 +46,13 @@ public sealed interface TaskMessage extends Message {
    */
   record Activity(JobActivity activity, int backlogBlockCount) implements TaskMessage {}
 
-  /** Fails with {@code INPUT_NOT_READY} unless the worker sees the input's {@code _SUCCESS}. */
-  record CheckMarker(long jobId, String location) implements TaskMessage {}
+  /**
+   * Fails with {@code INPUT_NOT_READY} unless the worker sees the input's {@code _SUCCESS}.
+   *
+   * @param clientExportMillis if set, the marker of a plain path must not be older
+   */
+  record CheckMarker(long jobId, String location, @Nullable Long clientExportMillis)
+      implements TaskMessage {}
 
   /** Asks for the {@link PartList} of a path on the worker's own disk. */
   record ListParts(String path, boolean markerRequired) implements TaskMessage {}
@@ -57,9 +63,15 @@ public sealed interface TaskMessage extends Message {
   /** Asks for an {@link Message.Ack} whose body is a range of a part on the worker's own disk. */
   record ReadPart(InputFile file, long position, int byteCount) implements TaskMessage {}
 
-  /**
-   * Answers {@link CheckMarker} if the marker is beside a {@code worker://} path. That suffices
-   * only if the path is a file on some worker.
-   */
-  record SiblingMarker(boolean filePresent) implements TaskMessage {}
+  /** Answers {@link CheckMarker} for a {@code worker://} input whose marker is at this time. */
+  record WorkerMarker(Content content, long markerMillis) implements TaskMessage {
+    /** What the worker has at the input's path. */
+    public enum Content {
+      FILE,
+      PARTS,
+      NO_PARTS,
+      /** The marker is beside the path, which suffices only if that is a file on some worker. */
+      NO_PATH
+    }
+  }
 }

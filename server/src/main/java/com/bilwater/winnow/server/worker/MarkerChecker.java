@@ -8,9 +8,12 @@ import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker.Content;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -40,6 +43,9 @@ final class MarkerChecker {
               return checkWorkerMarker(request.location());
             }
             requireCurrentMarker(request.location());
+            if (request.clientExportMillis() != null && request.location().startsWith("/")) {
+              requireMarkerAfter(request.location(), request.clientExportMillis());
+            }
             return new Message.Ack();
           });
     } finally {
@@ -55,13 +61,39 @@ final class MarkerChecker {
       if (failure.getCode() == ErrorCode.INPUT_NOT_READY
           && !FileLookup.isPresent(Path.of(path))
           && hasMarker(SuccessMarker.toFileGlob(location))) {
-        return new TaskMessage.SiblingMarker(false);
+        return describeMarker(Content.NO_PATH, SuccessMarker.toFileGlob(path));
       }
       throw failure;
     }
-    return Files.isRegularFile(Path.of(path))
-        ? new TaskMessage.SiblingMarker(true)
-        : new Message.Ack();
+    return describeMarker(
+        Files.isRegularFile(Path.of(path))
+            ? Content.FILE
+            : hasParts(location) ? Content.PARTS : Content.NO_PARTS,
+        path);
+  }
+
+  private static Message describeMarker(Content content, String path) {
+    return new TaskMessage.WorkerMarker(
+        content, SuccessMarker.resolvePath(Path.of(path)).toFile().lastModified());
+  }
+
+  private boolean hasParts(String location) {
+    try {
+      return !inputs.listFiles(location, 0).isEmpty();
+    } catch (WinnowException failure) {
+      // The first part exceeds the limit of this listing.
+      return failure.getCode() != ErrorCode.INPUT_NOT_FOUND;
+    }
+  }
+
+  private static void requireMarkerAfter(String location, long clientExportMillis) {
+    Path marker = SuccessMarker.resolvePath(Path.of(location));
+    try {
+      new SuccessMarker(marker.toString(), Files.getLastModifiedTime(marker).toInstant())
+          .requireCurrent("the client's files", Instant.ofEpochMilli(clientExportMillis));
+    } catch (IOException _) {
+      throw SuccessMarker.createNotReady(marker.toString());
+    }
   }
 
   private boolean hasMarker(String location) {

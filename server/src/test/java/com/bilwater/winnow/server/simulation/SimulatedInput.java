@@ -120,7 +120,13 @@ final class SimulatedInput {
   @Nullable UploadOffer createUploadOffer() {
     return location == Location.CLIENT
         ? new UploadOffer(
-            parts.values().stream().map(Part::file).toList(), List.of(), false, null, 7L, null)
+            parts.values().stream().map(Part::file).toList(),
+            List.of(),
+            false,
+            null,
+            7L,
+            null,
+            null)
         : null;
   }
 

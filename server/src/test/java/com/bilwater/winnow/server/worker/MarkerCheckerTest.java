@@ -8,6 +8,8 @@ import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker;
+import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker.Content;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,19 +31,40 @@ class MarkerCheckerTest {
   void reportsAMarkerBesideAWorkerFile(String name) throws IOException {
     var stores = new InputStores(List.of(directory.toString()), List.of(), Map.of());
     var checker = new MarkerChecker(stores, calls);
-    var request = new TaskMessage.CheckMarker(1, "worker://" + directory.resolve(name));
+    var request = new TaskMessage.CheckMarker(1, "worker://" + directory.resolve(name), null);
     assertThatThrownBy(() -> checker.checkMarker(request))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_READY);
 
-    Files.createFile(directory.resolve("_SUCCESS"));
+    long markerMillis = Files.createFile(directory.resolve("_SUCCESS")).toFile().lastModified();
     // The marker of a glob is in the directory in which it starts.
     assertThat(checker.checkMarker(request))
-        .isEqualTo(name.contains("*") ? new Message.Ack() : new TaskMessage.SiblingMarker(false));
+        .isEqualTo(
+            new WorkerMarker(
+                name.contains("*") ? Content.NO_PARTS : Content.NO_PATH, markerMillis));
 
     Files.createFile(directory.resolve(name));
     Files.createFile(directory.resolve("e1a.csv"));
-    assertThat(checker.checkMarker(request)).isEqualTo(new TaskMessage.SiblingMarker(true));
+    assertThat(checker.checkMarker(request))
+        .isEqualTo(new WorkerMarker(Content.FILE, markerMillis));
     assertThat(stores.listFiles(SuccessMarker.toFileGlob(request.location())))
         .isEqualTo(stores.listFiles(request.location()));
+  }
+
+  @Test
+  void ignoresAMarkerFromBeforeTheClientsExport() throws IOException {
+    var checker =
+        new MarkerChecker(
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+    Files.writeString(directory.resolve("part.csv"), "1,2\n");
+    long markerMillis = Files.createFile(directory.resolve("_SUCCESS")).toFile().lastModified();
+
+    assertThat(checker.checkMarker(new TaskMessage.CheckMarker(1, "worker://" + directory, null)))
+        .isEqualTo(new WorkerMarker(Content.PARTS, markerMillis));
+    assertThat(
+            checker.checkMarker(new TaskMessage.CheckMarker(1, directory.toString(), markerMillis)))
+        .isEqualTo(new Message.Ack());
+    var request = new TaskMessage.CheckMarker(1, directory.toString(), markerMillis + 3_600_000);
+    assertThatThrownBy(() -> checker.checkMarker(request))
+        .hasMessageContaining("the client's files");
   }
 }

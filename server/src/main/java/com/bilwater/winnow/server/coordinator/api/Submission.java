@@ -46,7 +46,8 @@ record Submission(
                     upload.forced(),
                     checkFailure(upload.failure()),
                     upload.changeTimeSum(),
-                    upload.sideChangeTimeSum())),
+                    upload.sideChangeTimeSum(),
+                    upload.unfinishedExportMillis())),
         batchRunId);
   }
 

@@ -66,7 +66,8 @@ public final class CatalogHeap {
         offer.forced(),
         offer.failure(),
         offer.changeTimeSum(),
-        offer.sideChangeTimeSum());
+        offer.sideChangeTimeSum(),
+        offer.unfinishedExportMillis());
   }
 
   /**

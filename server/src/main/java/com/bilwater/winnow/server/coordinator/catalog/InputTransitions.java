@@ -58,6 +58,13 @@ final class InputTransitions {
           ? job.withInput(null, offer)
           : JobTransitions.applyOffer(job, offer, time);
     }
+    if (changed
+        && stored != null
+        && stored.files().isEmpty()
+        && job.submission().inputTime() != null) {
+      // The workers found the marker first, and the stored side files are from before it.
+      return job.withInput(job.submission().inputTime(), offer);
+    }
     if (changed) {
       return JobTransitions.endJob(
           job,
@@ -77,13 +84,13 @@ final class InputTransitions {
         && !Set.copyOf(stored).equals(Set.copyOf(offered));
   }
 
-  /** Keeps the offer of a side input when a driver returns the job to its wait for input. */
+  /** Keeps the offer from the wait when a driver returns the job to its wait for input. */
   static JobEntry retainSideOffer(JobEntry previous, JobEntry job) {
     UploadOffer offer = previous.execution().upload();
     return job.isWaitingForInput()
             && offer != null
             && offer.files().isEmpty()
-            && !offer.sideFiles().isEmpty()
+            && (!offer.sideFiles().isEmpty() || offer.unfinishedExportMillis() != null)
         ? job.withInput(null, offer)
         : job;
   }

@@ -7,6 +7,8 @@ import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker;
+import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker.Content;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -18,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +38,15 @@ final class InputMonitor {
   /** A location that this many workers reject, or a marker that they miss, is itself at fault. */
   private static final int MAX_TRIED_WORKERS = 8;
 
+  /** A worker without parts has none to compare its marker with, so the others' markers count. */
+  private static final long MAX_MARKER_SPREAD_MILLIS = 3_600_000;
+
   /** What this leader has observed of one job's marker. */
   private static final class MarkerState {
     /** For parts on the workers' disks, the workers that need no further probe. */
     final Set<String> checkedWorkerIds = new HashSet<>();
 
-    /** The checked workers that lack the input, but have a marker beside its path. */
-    final Set<String> siblingWorkerIds = new TreeSet<>();
-
-    /** Whether some worker has the input as a single file. */
-    boolean singleFile;
+    final Map<String, WorkerMarker> markersByWorkerId = new TreeMap<>();
 
     String subject;
     long nextProbeMillis = Long.MIN_VALUE;
@@ -172,20 +173,34 @@ final class InputMonitor {
   }
 
   private void finishProbes(JobEntry job, MarkerState state) {
-    if (state.singleFile || state.siblingWorkerIds.isEmpty()) {
-      releaseJob(job, "the workers");
-      return;
+    Map<String, WorkerMarker> markers = state.markersByWorkerId;
+    boolean singleFile =
+        markers.values().stream().anyMatch(marker -> marker.content() == Content.FILE);
+    long newestMillis =
+        markers.values().stream().mapToLong(WorkerMarker::markerMillis).max().orElse(0);
+    for (Map.Entry<String, WorkerMarker> entry : List.copyOf(markers.entrySet())) {
+      Content content = entry.getValue().content();
+      // The path may be a directory that this worker has not created yet.
+      boolean lacksPath = content == Content.NO_PATH && !singleFile;
+      boolean stale =
+          (content == Content.NO_PATH || content == Content.NO_PARTS)
+              && entry.getValue().markerMillis() < newestMillis - MAX_MARKER_SPREAD_MILLIS;
+      if (lacksPath || stale) {
+        state.subject =
+            "the %s of %s on every worker; %s %s"
+                .formatted(
+                    SuccessMarker.NAME,
+                    job.submission().spec().input(),
+                    entry.getKey(),
+                    lacksPath ? "lacks that path" : "has no parts, and an earlier export's marker");
+        state.missing = true;
+        state.checkedWorkerIds.remove(entry.getKey());
+      }
     }
-    // The path may be a directory that these workers have not created yet.
-    state.subject =
-        "the %s of %s on every worker; %s lacks that path"
-            .formatted(
-                SuccessMarker.NAME,
-                job.submission().spec().input(),
-                state.siblingWorkerIds.iterator().next());
-    state.missing = true;
-    state.checkedWorkerIds.removeAll(state.siblingWorkerIds);
-    state.siblingWorkerIds.clear();
+    markers.keySet().retainAll(state.checkedWorkerIds);
+    if (!state.missing) {
+      releaseJob(job, "the workers");
+    }
   }
 
   private static boolean isOnEveryWorker(JobEntry job) {
@@ -193,10 +208,14 @@ final class InputMonitor {
   }
 
   private void sendProbe(JobEntry job, MarkerState state, WorkerInfo worker) {
+    UploadOffer offer = job.execution().upload();
     state.pendingCount++;
     environment.callWorker(
         worker,
-        new TaskMessage.CheckMarker(job.id(), job.submission().spec().input()),
+        new TaskMessage.CheckMarker(
+            job.id(),
+            job.submission().spec().input(),
+            offer == null ? null : offer.unfinishedExportMillis()),
         PROBE_TIMEOUT_MILLIS,
         reply -> {
           state.pendingCount--;
@@ -216,11 +235,8 @@ final class InputMonitor {
       state.missing = true;
     } else {
       state.checkedWorkerIds.add(worker.id());
-      if (reply instanceof TaskMessage.SiblingMarker(boolean filePresent)) {
-        state.singleFile |= filePresent;
-        if (!filePresent) {
-          state.siblingWorkerIds.add(worker.id());
-        }
+      if (reply instanceof WorkerMarker marker) {
+        state.markersByWorkerId.put(worker.id(), marker);
       }
       if (!state.missing) {
         state.nextProbeMillis = Long.MIN_VALUE;

@@ -15,7 +15,8 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobAssignment;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
-import com.bilwater.winnow.protocol.message.TaskMessage.SiblingMarker;
+import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker;
+import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker.Content;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InputMonitorTest {
   private static final UploadOffer FILES =
@@ -123,11 +126,14 @@ class InputMonitorTest {
   @Test
   void acceptsASiblingMarkerOnlyIfSomeWorkerHasTheFile() {
     long jobId = submitJob("worker:///input", null);
-    harness.workers.values().forEach(worker -> worker.markerReply = new SiblingMarker(false));
+    harness
+        .workers
+        .values()
+        .forEach(worker -> worker.markerReply = new WorkerMarker(Content.NO_PATH, 0));
     createMarker("a", "b", "c");
     assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("lacks that path");
 
-    harness.workers.get("c").markerReply = new SiblingMarker(true);
+    harness.workers.get("c").markerReply = new WorkerMarker(Content.FILE, 0);
     harness.advanceTime(3_500);
     assertThat(harness.assignments).hasSize(1);
   }
@@ -187,5 +193,41 @@ class InputMonitorTest {
     assertThat(second.late()).isFalse();
     harness.advanceTime(30_000);
     assertThat(harness.getStatus(jobId).late()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FILE, NO_PATH", "PARTS, NO_PARTS"})
+  void ignoresTheOldMarkerOfAWorkerWithoutParts(Content finished, Content unfinished) {
+    long dayMillis = Duration.ofDays(1).toMillis();
+    long jobId = submitJob("worker:///input", null);
+    harness
+        .workers
+        .values()
+        .forEach(worker -> worker.markerReply = new WorkerMarker(finished, dayMillis));
+    harness.workers.get("c").markerReply = new WorkerMarker(unfinished, 0);
+    createMarker("a", "b", "c");
+    assertThat(harness.assignments).isEmpty();
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("c has no parts");
+
+    harness.workers.get("c").markerReply = new WorkerMarker(unfinished, dayMillis - 600_000);
+    harness.advanceTime(3_500);
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  void replacesTheSideFilesOfTheWaitAfterTheWorkersEndedIt() {
+    long jobId =
+        submitJob(
+            "/input",
+            new UploadOffer(List.of(), List.of(new InputFile("/centers", 4, "1")), false));
+    createMarker("a", "b", "c");
+    assertThat(harness.assignments).hasSize(1);
+
+    List<InputFile> sideFiles = List.of(new InputFile("/centers", 4, "2"));
+    submitJob("/input", new UploadOffer(FILES.files(), sideFiles, false));
+    harness.advanceTime(3_500);
+
+    assertThat(harness.getStatus(jobId).state()).isEqualTo(JobState.LOADING);
+    assertThat(harness.assignments.getLast().upload().sideFiles()).isEqualTo(sideFiles);
   }
 }
