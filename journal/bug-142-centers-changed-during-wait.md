@@ -8,7 +8,7 @@
 
 **Fix.** The client lists again after such a release, and the catalog starts the load again with the new offer.
 
-**Still open.** If the client has ended, the job waits for an upload of the old file and is refused. Reading the workers' file instead would bring back bug 25, because nothing shows that it is the client's. `InputMonitorTest.dropsTheSideFilesOfTheWaitWithoutAClient` is marked as expected to fail.
+**Still open.** If the client has ended, the job waits for an upload of the old file and is refused. Reading the workers' file instead would bring back bug 25, because nothing shows that it is the client's. `ClusterCommandsIT.waitingJobWithoutAClientReadsCentersThatWereRewritten` is marked as expected to fail.
 
 **Tests.** `InputMonitorTest.replacesTheSideFilesOfTheWaitAfterTheWorkersEndedIt` fails with the restart disabled. The tester's script exits with 0 with `--running-client`.
 

@@ -28,12 +28,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The command-line contract on a local cluster of real processes. */
 class ClusterCommandsIT {
@@ -171,6 +173,33 @@ class ClusterCommandsIT {
     for (String name : List.of("waiting/shared.csv", "waiting/parts.csv", "uploaded.csv")) {
       assertThat(Files.readAllLines(directory.resolve(name))).hasSize(3);
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void waitingJobWithoutAClientReadsCentersThatWereRewritten() throws Exception {
+    Path export = Files.createDirectories(directory.resolve("late-points"));
+    Path centers = Files.writeString(directory.resolve("late-centers.csv"), "x,y\n0,0\n");
+    Execution client =
+        runner.startProgram(
+            CommandRunner.WINNOW,
+            "submit kmeans --k 1 --input late-points --initial-centers late-centers.csv"
+                + " --wait-for-input 5m --request-id late --cluster cluster",
+            Map.of());
+    CommandRunner.waitUntil(() -> client.readStderr().contains("waiting for"));
+    client.process().destroyForcibly().waitFor();
+
+    Files.writeString(centers, "x,y\n1.5,1.5\n");
+    Files.writeString(export.resolve("part-0.csv"), "x,y\n1,1\n2,2\n");
+    Files.createFile(export.resolve("_SUCCESS"));
+
+    Callable<String> status =
+        () -> runner.runWinnow(0, "list --request-id late --json --cluster cluster").readStdout();
+    CommandRunner.waitUntil(
+        () -> status.call().matches("(?s).*(SUCCEEDED|\"upload_required\": true).*"));
+    String finalStatus = status.call();
+    runner.runWinnow(0, "cancel --request-id late --cluster cluster");
+    assertThat(finalStatus).contains("SUCCEEDED");
   }
 
   @Test
