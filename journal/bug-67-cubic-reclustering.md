@@ -10,6 +10,6 @@
 
 **Failed attempt.** Limiting the batches from the start needed fewer searches, 13 to 25, but changed the labels of an ordinary input of 32 dimensions. With the threshold, the labels of that input and of one with 2 dimensions are unchanged.
 
-**Tests.** `WardMergingTest.searchesAreLinearInThePointCount` failed before the fix. The script exits with 0, but narrowly on a heavily loaded machine: 125 s against 13 s for random rows, with a limit of 10 times. Ties also rule out the single-precision search.
+**Tests.** `WardMergingTest.searchesAreLinearInThePointCount` failed before the fix. The script exits with 0, but narrowly on a heavily loaded machine: 125 s against 13 s for random rows, with a limit of 10 times. [Bug 145](bug-145-wide-ties.md) removed most of that, and changed the batches' minimum size after the counts above were taken.
 
 **Cost.** Inputs beyond the threshold can get other centers, so the k-means version is 6, and unfinished k-means jobs start again at the upgrade.

@@ -307,7 +307,7 @@ public final class ClusteringChecker implements Checker {
         } else {
           addPoint(getGroup(points.nearestCenters[row], false), weight, squaredDistance);
         }
-        if (squaredDistance < Double.MIN_NORMAL && !schema.geographic()) {
+        if (squaredDistance < Double.MIN_NORMAL && scale < 1) {
           requireCenterAtPoint(firstRow + row);
         }
         cost += weight == 0 ? 0 : weight * squaredDistance;
@@ -315,7 +315,7 @@ public final class ClusteringChecker implements Checker {
       sums[sums.length - 1] += cost;
     }
 
-    /** The cluster publishes no result with a positive distance whose square underflows. */
+    /** The cluster publishes no result with a distance whose square underflows by its scaling. */
     private void requireCenterAtPoint(int row) {
       convertPoint(columns, row, point);
       if (!positions.contains(point)) {

@@ -7,10 +7,12 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobSpec;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs whose values span more orders of magnitude than their squares and products can. */
 class UnderflowTest {
@@ -88,5 +90,22 @@ class UnderflowTest {
         KMeansJobs.runJob(JobInput.createPoints(points, probabilities, false), SPEC);
 
     KMeansJobs.assertValidResult(outcome, points, probabilities, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void acceptsSaturatedProbabilities(int centerCount) {
+    double[][] points = new double[2][ROW_COUNT];
+    for (int row = 0; row < ROW_COUNT; row++) {
+      points[row % 2][row] = 1;
+      points[1 - row % 2][row] = row * 1e-200;
+    }
+
+    JobOutcome outcome =
+        KMeansJobs.runJob(
+            JobInput.createPoints(points, null, false), KMeansJobs.createSpec(centerCount, 1));
+
+    assertThat(Arrays.stream(outcome.getResult().getLongs(3)).filter(count -> count > 0))
+        .containsExactly(150L, 150L);
   }
 }

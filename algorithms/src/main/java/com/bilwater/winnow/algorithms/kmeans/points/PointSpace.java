@@ -30,6 +30,8 @@ public record PointSpace(
   /** The largest binary exponent of a scaled input coordinate. */
   static final int MAX_EXPONENT = 440;
 
+  private static final int MAX_NEGLIGIBLE_EXPONENT = 64;
+
   public static PointSpace create(InputStatistics statistics) {
     InputSchema schema = statistics.schema();
     int columnCount = schema.getCoordinateCount();
@@ -120,7 +122,10 @@ public record PointSpace(
 
   /** Returns a weighted sum of squared distances in {@link #getCostUnit}; it can be infinite. */
   public double convertCost(double cost) {
-    underflowCheck.checkSum(cost, weighted);
+    // Otherwise a cost near the underflow threshold is as negligible in the input's unit.
+    if (-2 * coordinateExponent - weightExponent > MAX_NEGLIGIBLE_EXPONENT) {
+      underflowCheck.checkSum(cost, weighted);
+    }
     double factor = geographic ? Sphere.RADIUS_KM * Sphere.RADIUS_KM : 1;
     return Math.scalb(cost * factor, -2 * coordinateExponent - weightExponent);
   }

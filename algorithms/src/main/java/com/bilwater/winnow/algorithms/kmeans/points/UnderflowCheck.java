@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.kmeans.points;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import java.util.stream.IntStream;
 
 /**
  * Ends a job whose result would depend on values that underflow in its {@link PointSpace}. Tiny
@@ -22,18 +23,39 @@ public record UnderflowCheck(double extremeCoordinate, double maxWeight) {
 
   private static final double MIN_SQUARED_DISTANCE = 0x1p-960;
 
-  /** Throws if a searched point differs from its center by a distance whose square underflows. */
+  /**
+   * Throws if a searched point differs from its center by a distance whose square underflows, and
+   * either only the scaling makes it so small, or another center is as near.
+   */
   public void checkDistances(PointBatch batch, PointSet centers) {
+    double[] center = new double[batch.coordinates.length];
+    double[] other = new double[center.length];
     for (int row = 0; row < batch.rowCount; row++) {
       if (batch.squaredDistances[row] < MIN_SQUARED_DISTANCE) {
-        for (int dimension = 0; dimension < batch.coordinates.length; dimension++) {
-          if (batch.coordinates[dimension][row]
-              != centers.getCoordinate(batch.nearestCenters[row], dimension)) {
-            throw createCoordinateError();
-          }
+        centers.getPoint(batch.nearestCenters[row], center);
+        if (differs(center, batch.getPoint(row, other))
+            && (Math.getExponent(extremeCoordinate) > PointSpace.MAX_EXPONENT
+                || hasNeighbor(center, centers, other))) {
+          throw createCoordinateError();
         }
       }
     }
+  }
+
+  private static boolean differs(double[] first, double[] second) {
+    return IntStream.range(0, first.length).anyMatch(axis -> first[axis] != second[axis]);
+  }
+
+  private static boolean hasNeighbor(double[] center, PointSet centers, double[] buffer) {
+    for (int index = 0; index < centers.getCount(); index++) {
+      double[] other = centers.getPoint(index, buffer);
+      if (IntStream.range(0, center.length)
+              .allMatch(axis -> Math.abs(center[axis] - other[axis]) < MIN_COORDINATE)
+          && differs(center, other)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Throws if a scaled sum of weights or costs is positive but near the underflow threshold. */

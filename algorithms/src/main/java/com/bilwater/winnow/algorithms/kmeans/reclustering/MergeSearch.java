@@ -151,7 +151,9 @@ final class MergeSearch {
       } else {
         Arrays.setAll(undecidedRows, row -> row);
       }
-      if (denseSearch != null && undecidedCount >= ExactScan.MIN_ROW_COUNT) {
+      // In over 1,000 dimensions, a full batch is smaller than MIN_ROW_COUNT.
+      if (denseSearch != null
+          && undecidedCount >= Math.min(ExactScan.MIN_ROW_COUNT, undecidedRows.length)) {
         exactScan = exactScan == null ? new ExactScan(context, clusters) : exactScan;
         exactScan.findMergePartners(batch, undecidedRows, undecidedCount);
       } else {

@@ -3,6 +3,7 @@ package com.bilwater.winnow.algorithms.kmeans.reclustering;
 import com.bilwater.winnow.algorithms.kmeans.points.IntArray;
 import com.bilwater.winnow.algorithms.kmeans.points.KeyedIndexes;
 import com.bilwater.winnow.algorithms.kmeans.points.PointSet;
+import com.bilwater.winnow.algorithms.kmeans.search.ExactScan;
 import com.bilwater.winnow.algorithms.kmeans.search.PointTree;
 import com.bilwater.winnow.core.round.TaskContext;
 import com.bilwater.winnow.core.round.TaskMemory;
@@ -83,7 +84,7 @@ final class WardMerging {
    */
   private boolean isCascading() {
     return searchCount > UNGUARDED_SEARCHES_PER_POINT * clusters.getCount()
-        && pendingCount >= SEARCHES_PER_MERGE * (batchMergeCount + 1);
+        && pendingCount >= ExactScan.MIN_ROW_COUNT + SEARCHES_PER_MERGE * batchMergeCount;
   }
 
   private void requestPartner(int cluster) {
