@@ -1,5 +1,6 @@
 """Replaces the files of an earlier result."""
 
+import json
 import tempfile
 import unittest
 from pathlib import Path
@@ -14,22 +15,24 @@ class TablesTest(unittest.TestCase):
         self.addCleanup(temporary_directory.cleanup)
         self.directory = Path(temporary_directory.name)
         (self.directory / "client.token").write_text("token\n")
-        self.client = Client("http://127.0.0.1:1", self.directory)
+        self.client = Client("http://127.0.0.1:1", self.directory, retry_timeout=0)
         (self.directory / "client.token").unlink()
         self.download_tables("old", ["result", "components"])
 
     def download_tables(self, text: str, names: list[str], failing_name: str = "", input_name: str = "links") -> None:
-        def write_table(job: Job, file: Path, table: str = "result") -> None:
-            if table == failing_name:
+        def write_table(transport: object, job_path: str, table_name: str, table: object, file: Path) -> None:
+            if table_name == failing_name:
                 raise OSError("The disk is full")
             file.write_text(text)
 
-        tables = [{"name": name, "record_count": 1, "digest": ""} for name in names]
+        with patch("winnow.client.download_table", write_table):
+            self.client.download_tables(self.create_job(names, input_name), self.directory / "forest.csv")
+
+    def create_job(self, names: list[str], input_name: str) -> Job:
+        tables = [{"name": name, "record_count": 1, "digest": name} for name in names]
         document = {"id": "7", "name": "job", "type": "msf", "state": "SUCCEEDED", "reason": None, "progress": None}
         document["input_location"] = str(self.directory / input_name)
-        job = Job.from_json({**document, "result": {"tables": tables}})
-        with patch.object(self.client, "download_result", write_table):
-            self.client.download_tables(job, self.directory / "forest.csv")
+        return Job.from_json({**document, "result": {"tables": tables}})
 
     def read_files(self) -> dict[str, str]:
         files = (path for path in self.directory.rglob("*") if path.is_file())
@@ -62,3 +65,27 @@ class TablesTest(unittest.TestCase):
     def test_moves_an_extra_table_that_the_result_lacks(self) -> None:
         self.download_tables("new", ["result"])
         self.assertEqual(self.read_files(), {"forest.csv": "new", "_previous/forest.components.csv": "old"})
+
+    def test_keeps_a_manifest_only_if_its_extra_table_is_equal_too(self) -> None:
+        manifest_file = self.directory / "_MANIFEST.json"
+        for digest, components_listed in (("components", True), ("other", True), ("components", False)):
+            names = ["components"] if components_listed else []
+            tables = [{"file": "forest.csv", "digest": "result"}, {"file": "forest.components.csv", "digest": digest}]
+            manifest_file.write_text(json.dumps({"jobs": [{**tables[0], "tables": tables}]}))
+            self.download_tables("new", ["result", *names])
+            self.assertEqual(manifest_file.exists(), [digest] == names)
+
+    def test_refuses_a_new_file_that_the_input_would_select(self) -> None:
+        (self.directory / "out").mkdir()
+        (self.directory / "links").mkdir()
+        (self.directory / "links/directory").symlink_to("../out")
+        (self.directory / "links/file.csv").symlink_to("../out/new.csv")
+        for name in ("out", "out/new.csv", "o*/*.csv", "**/{a,new}.csv", "out/../out", "links", "links/f*", "links/*/n*"):
+            for method_name in ("download_result", "download_tables"):
+                with self.subTest(name), self.assertRaisesRegex(WinnowError, "is an input of"):
+                    getattr(self.client, method_name)(self.create_job(["result"], name), self.directory / "out/new.csv")
+
+    def test_accepts_an_output_beside_the_input(self) -> None:
+        for input_name in ("part-*.csv", "*/*.csv", "forest", "{1..2000}"):
+            self.download_tables(input_name, ["result"], input_name=input_name)
+            self.assertEqual(self.read_files()["forest.csv"], input_name)

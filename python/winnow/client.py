@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 
 from .download import download_table
 from .model import Job, WinnowError
-from .tables import replace_tables
+from .tables import replace_tables, require_outside_input
 from .transport import RetrySchedule, TransientError, Transport
 from .upload import LocalInput, Upload, resolve_location
 
@@ -135,15 +135,19 @@ class Client:
     def download_result(self, job: Job, output_file: str | Path, table: str = "result") -> None:
         """Writes a table as Parquet if output_file ends in .parquet, else as CSV.
 
-        output_file appears atomically, and only if it matches the published digest.
+        output_file appears atomically, and only if it matches the published digest. It must be outside the job's input.
         """
-        if table not in job.tables:
-            raise WinnowError("INVALID_PARAMETER", f"Job {job.id} is {job.state} and has no table '{table}'")
-        download_table(self._transport, _get_job_path(job.id), table, job.tables[table], output_file)
+        require_outside_input(job, [Path(output_file)])
+        self._download_table(job, output_file, table)
 
     def download_tables(self, job: Job, output_file: str | Path) -> None:
         """Writes the primary table to NAME.csv, last, and any other to NAME.TABLE.csv, as the commands do."""
-        replace_tables(job, Path(output_file), lambda file, table: self.download_result(job, file, table))
+        replace_tables(job, Path(output_file), lambda file, table: self._download_table(job, file, table))
+
+    def _download_table(self, job: Job, output_file: str | Path, table: str) -> None:
+        if table not in job.tables:
+            raise WinnowError("INVALID_PARAMETER", f"Job {job.id} is {job.state} and has no table '{table}'")
+        download_table(self._transport, _get_job_path(job.id), table, job.tables[table], output_file)
 
     def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
         request = dict(members, request_id=request_id or str(uuid.uuid4()))

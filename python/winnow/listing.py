@@ -8,6 +8,7 @@ import os
 import re
 import stat
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from .globs import GLOB_CHARACTER, WHOLE_DIRECTORY, GlobState
@@ -100,6 +101,14 @@ def _find_parts(location: str, list_directory: Callable[[Path, GlobState], list[
     return list_directory(base, GlobState.parse_glob(glob))
 
 
+def list_links(location: str) -> list[Path]:
+    """Returns the symbolic links that a listing of location encounters before it ends or fails."""
+    listing = _Listing(location)
+    with suppress(OSError, WinnowError):
+        _find_parts(location, listing.scan_parts)
+    return listing.links
+
+
 class _Listing:
     """Lists a file that symbolic links give several paths once, under a path without links if there is one."""
 
@@ -113,7 +122,7 @@ class _Listing:
         self._directory_parts: list[Path] = []
         self._table_logs: dict[Path, GlobState] = {}
         self._pending_links: list[tuple[str, int, Path, GlobState]] = []
-        self._link_count = 0
+        self.links: list[Path] = []
         self._visited_targets: set[tuple[Path, GlobState]] = set()
 
     def collect_parts(self, base: Path, state: GlobState) -> list[Path]:
@@ -200,8 +209,8 @@ class _Listing:
             if not selected and not state.enter_directory(entry.name).segments:
                 continue
             if entry.is_symlink():
-                self._link_count += 1
-                heapq.heappush(self._pending_links, (str(entry), self._link_count, real_directory, state))
+                self.links.append(entry)
+                heapq.heappush(self._pending_links, (str(entry), len(self.links), real_directory, state))
             else:
                 self._visit_entry(entry, real_directory / entry.name, state, is_link=False)
 

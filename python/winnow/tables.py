@@ -13,8 +13,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .download import resolve_target
-from .listing import list_parts
 from .model import Job, WinnowError
+from .selection import InputMatcher, list_aliases
 
 EXTRA_TABLE_NAMES = ["components", "unmatched", "assignments"]
 # A file lock does not exclude the threads of its own process.
@@ -25,23 +25,28 @@ def replace_tables(job: Job, primary_file: Path, download_table: Callable[[Path,
     """Downloads every table to a hidden file, and then renames them, the primary table last."""
     names = [*(name for name in job.tables if name != "result"), "result"]
     suffix = ".parquet" if primary_file.name.lower().endswith(".parquet") else ""
-    targets = [resolve_target(_get_file(primary_file, name)) for name in names]
-    input_files = _list_input_files(job)
-    if conflicts := input_files.intersection(targets):
-        raise WinnowError("INVALID_PARAMETER", f"{min(conflicts)} is an input of job {job.id}; choose another output_file")
+    files = [_get_file(primary_file, name) for name in names]
+    targets = [resolve_target(file) for file in files]
+    job_input = require_outside_input(job, files)
     staged_files = [target.with_name(f".winnow-{uuid.uuid4().hex}.tmp{suffix}") for target in targets]
     try:
         for staged_file, name in zip(staged_files, names):
             download_table(staged_file, name)
         with _RENAME_LOCK, _lock_renames(primary_file.parent):
+            for name, file, target in zip(names, files, targets):
+                _save_manifest(file, job.tables[name].digest)
+                _save_manifest(target, job.tables[name].digest)
             # The target of a symbolic link has other files beside it.
             for file in (primary_file, targets[-1]):
-                _save_manifest(file, job.tables["result"].digest)
                 # Without a primary table, a file with the name of an extra table is no earlier result.
-                kept_files = input_files.union(targets if file.exists() else [])
                 for name in EXTRA_TABLE_NAMES if file.exists() else names[:-1]:
                     extra_file = _get_file(file, name)
-                    if extra_file.is_file() and extra_file.resolve() not in kept_files:
+                    if not extra_file.is_file() or job_input.can_select(list_aliases(extra_file)):
+                        continue
+                    if extra_file.resolve() not in targets:
+                        _save_manifest(extra_file, None)
+                        _save_file(extra_file)
+                    elif not file.exists():
                         _save_file(extra_file)
             saved_files = [_save_file(target) for target in reversed(targets) if len(names) > 1 and target.exists()]
             for staged_file, target in zip(staged_files, targets):
@@ -59,21 +64,25 @@ def _get_file(primary_file: Path, table_name: str) -> Path:
     return primary_file if table_name == "result" else primary_file.with_suffix(f".{table_name}{primary_file.suffix}")
 
 
-def _list_input_files(job: Job) -> set[Path]:
-    """The client may run on a worker's machine, so a worker:// path counts as local."""
-    location = job.document.get("input_location", "").removeprefix("worker://")
-    with suppress(OSError, WinnowError):
-        if location.startswith("/"):
-            return {part.resolve() for part in list_parts(location)}
-    return set()
+def require_outside_input(job: Job, files: list[Path]) -> InputMatcher:
+    """Raises WinnowError if the job's input would select one of files, and returns its matcher."""
+    location = job.document.get("input_location")
+    job_input = InputMatcher(location)
+    for file in files:
+        if job_input.can_select(list_aliases(file)):
+            message = f"{file} is an input of job {job.id}, which reads {location}; choose another output_file"
+            raise WinnowError("INVALID_PARAMETER", message)
+    return job_input
 
 
-def _save_manifest(primary_file: Path, digest: str) -> None:
-    """Moves a batch's manifest that gives primary_file another digest."""
-    manifest_file = primary_file.with_name("_MANIFEST.json")
-    with suppress(FileNotFoundError, ValueError, KeyError, TypeError):
+def _save_manifest(file: Path, digest: str | None) -> None:
+    """Moves a batch's manifest that lists file with another digest; None is a removal."""
+    manifest_file = file.with_name("_MANIFEST.json")
+    with suppress(FileNotFoundError, ValueError, KeyError, TypeError, AttributeError):
         entries = json.loads(manifest_file.read_bytes())["jobs"]
-        if any(entry["file"] == primary_file.name and entry["digest"] != digest for entry in entries):
+        # Releases before 3.0.0 wrote no tables.
+        tables = (table for entry in entries for table in entry.get("tables") or [entry])
+        if any(table["file"] == file.name and table["digest"] != digest for table in tables):
             _save_file(manifest_file)
 
 

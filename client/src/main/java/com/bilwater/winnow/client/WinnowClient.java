@@ -360,9 +360,24 @@ public final class WinnowClient {
 
   /**
    * Atomically writes a table of a succeeded job to {@code outputFile}: as Parquet if the file name
-   * ends in {@code .parquet}, else as CSV. Both are checked against the published digest.
+   * ends in {@code .parquet}, else as CSV. Both are checked against the published digest. Throws
+   * {@code INVALID_PARAMETER} for a file that the job's input would select.
    */
   public void downloadTable(JobStatus job, String tableName, Path outputFile)
+      throws IOException, InterruptedException {
+    String input = job.inputLocation();
+    if (input != null
+        && new InputMatcher(input).canSelect(InputMatcher.listAliases(outputFile.toString()))) {
+      throw new WinnowException(
+          ErrorCode.INVALID_PARAMETER,
+          "%s is an input of job %s, which reads %s; choose another outputFile"
+              .formatted(outputFile, job.id(), input));
+    }
+    stageTable(job, tableName, outputFile);
+  }
+
+  /** As {@link #downloadTable} for a temporary file, without listing the job's input. */
+  public void stageTable(JobStatus job, String tableName, Path outputFile)
       throws IOException, InterruptedException {
     List<JobStatus.Table> tables = job.result() == null ? List.of() : job.result().tables();
     JobStatus.Table table =

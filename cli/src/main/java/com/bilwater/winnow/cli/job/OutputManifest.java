@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,19 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
 
   OutputManifest {
     jobs = List.copyOf(jobs);
+  }
+
+  /** Omits the extra tables of an entry without {@code tables}. */
+  Map<String, String> getDigestsByFile() {
+    Map<String, String> digestsByFile = new HashMap<>();
+    for (Entry job : jobs) {
+      for (Table table : job.listTables()) {
+        if (table.digest() != null) {
+          digestsByFile.put(table.file(), table.digest());
+        }
+      }
+    }
+    return digestsByFile;
   }
 
   static OutputManifest readManifest(Path file) throws IOException {

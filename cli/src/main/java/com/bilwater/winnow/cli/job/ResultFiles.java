@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a job's tables to files: the primary table to NAME.csv, any other to NAME.TABLE.csv. */
 final class ResultFiles {
@@ -101,10 +102,20 @@ final class ResultFiles {
       }
       try (OutputLock _ = OutputLock.lockRenames(getDirectory(primaryFile))) {
         // The target of a symbolic link has other files beside it.
+        List<Path> obsoleteFiles = new ArrayList<>();
         for (Path file : List.of(primaryFile, targets.getFirst())) {
-          saveManifest(file, result.digest());
-          new PreviousDirectory(getDirectory(file))
-              .saveFiles(inputs.excludeInputs(listObsoleteFiles(job.type(), file, targets)));
+          obsoleteFiles.addAll(inputs.excludeInputs(listObsoleteFiles(job.type(), file, targets)));
+        }
+        for (JobStatus.Table table : result.tables()) {
+          Path file = getTableFile(primaryFile, table.name());
+          saveManifest(file, table.digest());
+          saveManifest(AtomicFile.resolveTarget(file), table.digest());
+        }
+        for (Path file : obsoleteFiles) {
+          if (!targets.contains(file.toAbsolutePath())) {
+            saveManifest(file, null);
+          }
+          new PreviousDirectory(getDirectory(file)).saveFiles(List.of(file));
         }
         replaceFiles(targets.size() == 1 ? List.of() : inputs.excludeInputs(targets), tables);
       }
@@ -115,15 +126,14 @@ final class ResultFiles {
     return Objects.requireNonNull(file.toAbsolutePath().getParent());
   }
 
-  /** Moves a batch's manifest that gives {@code primaryFile} another digest. */
-  private static void saveManifest(Path primaryFile, String digest) throws IOException {
-    Path manifestFile = primaryFile.resolveSibling(OutputManifest.FILE_NAME);
+  /** Moves a batch's manifest that lists {@code file} with another digest; null is a removal. */
+  private static void saveManifest(Path file, @Nullable String digest) throws IOException {
+    Path manifestFile = file.resolveSibling(OutputManifest.FILE_NAME);
     OutputManifest manifest = OutputManifest.readManifest(manifestFile);
-    String name = String.valueOf(primaryFile.getFileName());
-    if (manifest.jobs().stream()
-        .anyMatch(job -> name.equals(job.file()) && !digest.equals(job.digest()))) {
-      new WrittenFiles(getDirectory(primaryFile)).loadFiles(manifest);
-      new PreviousDirectory(getDirectory(primaryFile)).saveFiles(List.of(manifestFile));
+    String listedDigest = manifest.getDigestsByFile().get(String.valueOf(file.getFileName()));
+    if (listedDigest != null && !listedDigest.equals(digest)) {
+      new WrittenFiles(getDirectory(file)).loadFiles(manifest);
+      new PreviousDirectory(getDirectory(file)).saveFiles(List.of(manifestFile));
     }
   }
 

@@ -31,7 +31,7 @@ final class StagedTables implements Closeable {
                     format == ResultFormat.PARQUET ? "tmp.parquet" : "tmp"));
     stagedFilesByTarget.put(target.toAbsolutePath(), file);
     file.toFile().deleteOnExit();
-    client.downloadTable(job, tableName, file);
+    client.stageTable(job, tableName, file);
     return file;
   }
 

@@ -1,9 +1,12 @@
 package com.bilwater.winnow.cli.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -303,5 +306,43 @@ class LocalOutputTest {
                     + (option.isEmpty() ? "" : " " + option)))
         .isEqualTo(ExitStatus.FAILURE);
     assertThat(getFile(expectedFile)).hasContent("earlier");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void manifestStaysOnlyIfItsExtraTableIsEqualToo(boolean digestEqual, boolean componentsListed)
+      throws IOException {
+    assertThat(runBatch("1", COMPONENTS)).isZero();
+    Path manifest = getFile("_MANIFEST.json");
+    if (!digestEqual) {
+      String digest =
+          OutputManifest.readManifest(manifest).jobs().getFirst().listTables().getLast().digest();
+      Files.writeString(manifest, Files.readString(manifest).replace(digest, "other"));
+    }
+    // The same request id gives an equal primary table.
+    cluster.jobsByRequestId.clear();
+    String options = " --request-id 1/forest" + (componentsListed ? " --list-components" : "");
+
+    assertThat(cluster.runCommand(RUN + options)).isZero();
+    assertThat(Files.exists(manifest)).isEqualTo(digestEqual && componentsListed);
+  }
+
+  @Test
+  void runMovesAManifestWhoseExtraTableIsItsOutput() throws IOException {
+    assertThat(runBatch("1", COMPONENTS)).isZero();
+    assertThat(cluster.runCommand(RUN.replace("forest", "forest.components"))).isZero();
+    assertThat(getFile("_MANIFEST.json")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"out", "out/forest.csv"})
+  void libraryRefusesAnOutputThatTheInputSelects(String input) throws Exception {
+    assertThat(cluster.runCommand("submit msf --input DIR/" + input)).isZero();
+    WinnowClient client = cluster.createClient();
+    JobStatus job = client.getJob("1");
+
+    assertThatThrownBy(() -> client.downloadResult(job, getFile("forest.csv")))
+        .hasMessageContaining("is an input of job 1");
+    assertThat(listFiles()).isEmpty();
   }
 }

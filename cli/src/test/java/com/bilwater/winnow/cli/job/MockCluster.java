@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.bilwater.winnow.cli.Algorithms;
 import com.bilwater.winnow.cli.Main;
+import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -14,12 +15,14 @@ import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.BatchRun;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.google.gson.JsonObject;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,6 +75,10 @@ final class MockCluster implements AutoCloseable {
         (arguments + " --credentials DIR --cluster " + getUrl())
             .replace("DIR", directory.toString())
             .split(" "));
+  }
+
+  WinnowClient createClient() throws IOException {
+    return new WinnowClient(List.of(URI.create(getUrl())), ClientCredentials.load(directory), null);
   }
 
   private String getUrl() {
