@@ -11,12 +11,39 @@ import json
 import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 from typing import Any
 
 from winnow import Client, WinnowError
+from winnow.selection import InputMatcher, list_aliases
+from winnow.tables import EXTRA_TABLE_NAMES
+from winnow.upload import resolve_location
 
 MAX_CONCURRENT_JOBS = 128
+
+
+def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Path, output_directory: str) -> None:
+    """Exits if a job would write what another job writes or reads. A job may start from its own result."""
+    get_matcher = cache(InputMatcher)
+    readers = [
+        (entry, get_matcher(resolve_location(entry[key], input_directory)))
+        for entry in entries
+        for key in ("input", "initial_centers", "initial-centers")
+        if entry.get(key)
+    ]
+    locations = set()
+    for entry in entries:
+        name = entry.get("name")
+        stem, suffix = os.path.splitext(entry.get("output") or f"{output_directory}/{name}.csv")
+        for location in (stem + suffix, *(f"{stem}.{table_name}{suffix}" for table_name in EXTRA_TABLE_NAMES)):
+            if location in locations:
+                sys.exit(f"Two jobs would write {location}; rename job '{name}'")
+            locations.add(location)
+            aliases = list_aliases(location)
+            for reader, matcher in readers:
+                if reader is not entry and matcher.can_select(aliases):
+                    sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
 
 
 def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output_directory: str, date: str) -> bool:
@@ -40,11 +67,10 @@ def run_job(client: Client, entry: dict[str, Any], input_directory: Path, output
 def run_night(manifest_file: Path, output_root: str, date: str) -> bool:
     client = Client(os.environ["WINNOW_CLUSTER"], os.environ["WINNOW_CREDENTIALS"])
     output_directory = f"{output_root.rstrip('/')}/{date}"
+    entries = json.loads(manifest_file.read_bytes())["jobs"]
+    require_separate_outputs(entries, manifest_file.parent, output_directory)
     with ThreadPoolExecutor(MAX_CONCURRENT_JOBS) as executor:
-        futures = [
-            executor.submit(run_job, client, entry, manifest_file.parent, output_directory, date)
-            for entry in json.loads(manifest_file.read_bytes())["jobs"]
-        ]
+        futures = [executor.submit(run_job, client, entry, manifest_file.parent, output_directory, date) for entry in entries]
     return all([future.result() for future in futures])
 
 

@@ -292,3 +292,9 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.request_paths, ["/winnow/v1/jobs"])
         self.assertEqual((request["manifest_entry"], request["base_directory"]), (entry, str(self.directory)))
         self.assertEqual(request["upload"]["side_files"][0]["location"], str(self.directory / "centers.csv"))
+
+    def test_merges_both_forms_of_parameters(self) -> None:
+        client = Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory)
+        client.submit_job("msf", "worker:///a", parameters={"max_weight": 2}, parameter={"list_components": "true"})
+        entry = json.loads(self.request_bodies[0])["manifest_entry"]
+        self.assertEqual(entry["parameter"], {"max_weight": "2", "list_components": "true"})

@@ -1,13 +1,17 @@
 """Uploads chunks to slow loopback workers."""
 
+import os
+import queue
 import tempfile
 import threading
 import time
+import tracemalloc
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+from winnow import WinnowError
 from winnow.transport import TransientError, Transport
 from winnow.upload import Upload
 
@@ -22,11 +26,17 @@ class UploadTest(unittest.TestCase):
         self.file.write_bytes(b"1,2\n")
         self.active_requests: list[object] = []
         self.peak_request_count = 0
+        self.missing_byte_counts: queue.Queue[int] = queue.Queue()
         test = self
 
         class Handler(BaseHTTPRequestHandler):
             def do_PUT(self) -> None:
-                self.rfile.read(4)
+                missing_byte_count = int(self.headers["Content-Length"])
+                while missing_byte_count and (block := self.rfile.read(min(missing_byte_count, 1 << 16))):
+                    missing_byte_count -= len(block)
+                    if self.path == "/touch":
+                        os.utime(test.file, (0, 0))
+                test.missing_byte_counts.put(missing_byte_count)
                 test.active_requests.append(self)
                 test.peak_request_count = max(test.peak_request_count, len(test.active_requests))
                 time.sleep(0.3)
@@ -48,7 +58,7 @@ class UploadTest(unittest.TestCase):
         self.transport = Transport([self.url], directory, 60)
 
     def send_chunk(self, timeout: float) -> bool:
-        chunk = {"location": str(self.file), "offset": 0, "length": 4, "url": self.url}
+        chunk = {"location": str(self.file), "offset": 0, "length": self.file.stat().st_size, "url": self.url}
         try:
             Upload([self.file], []).send_chunks(self.transport, [chunk], timeout)
         except TransientError:
@@ -62,3 +72,18 @@ class UploadTest(unittest.TestCase):
         with ThreadPoolExecutor(40) as executor:
             self.assertTrue(all(executor.map(self.send_chunk, [60] * 40)))
         self.assertLessEqual(self.peak_request_count, 16)
+
+    def test_streams_a_large_chunk(self) -> None:
+        os.truncate(self.file, 64 << 20)
+        tracemalloc.start()
+        self.addCleanup(tracemalloc.stop)
+        self.assertTrue(self.send_chunk(60))
+        self.assertEqual(self.missing_byte_counts.get(timeout=60), 0)
+        self.assertLess(tracemalloc.get_traced_memory()[1], 8 << 20)
+
+    def test_does_not_complete_a_chunk_whose_file_changes(self) -> None:
+        os.truncate(self.file, 64 << 20)
+        self.url += "/touch"
+        with self.assertRaisesRegex(WinnowError, "INPUT_CHANGED"):
+            self.send_chunk(60)
+        self.assertGreater(self.missing_byte_counts.get(timeout=60), 0)

@@ -75,6 +75,9 @@ class Client:
         }
         if manifest_keys:
             entry = _convert_to_entry(spec) | {key: _encode_value(value) for key, value in manifest_keys.items()}
+            further_parameters = manifest_keys.get("parameter") or {}
+            if isinstance(spec["parameters"], Mapping) and isinstance(further_parameters, Mapping):
+                entry["parameter"] = {**spec["parameters"], **further_parameters}
             return self.submit_manifest_entry(entry, Path(), request_id=request_id)
         side_location = None
         if spec.get("side_input") is not None:

@@ -9,11 +9,11 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urljoin, urlsplit
 
 from .model import WinnowError
@@ -35,6 +35,22 @@ class TransientError(Exception):
 
 class TokenRejectedError(TransientError):
     """Status 401. It may be retried, because the node's own credentials may be outdated."""
+
+
+class LocalInputError(WinnowError):
+    """A failure of the client's own input file, which no retry of an upload overcomes."""
+
+
+class RequestBody(NamedTuple):
+    """The timeout of a socket limits each block as a whole. A redirect reads the blocks again."""
+
+    byte_count: int
+    read_blocks: Callable[[], Iterable[bytes]]
+
+
+def _split_body(data: bytes) -> RequestBody:
+    offsets = range(0, len(data), SEND_BLOCK_BYTES)
+    return RequestBody(len(data), lambda: (data[offset : offset + SEND_BLOCK_BYTES] for offset in offsets))
 
 
 class RetrySchedule:
@@ -160,13 +176,14 @@ class Transport:
                     schedule.require_accepted_token()
                 self._url_index = index = (index + 1) % len(self._urls)
 
-    def upload_chunk(self, url: str, read_chunk: Callable[[], bytes], timeout: float) -> None:
+    def upload_chunk(self, url: str, body: RequestBody, timeout: float) -> None:
         """Allows twice the duration of the last upload, for most of which a slow link may show no progress."""
         with self._upload_permits:
-            body = read_chunk()
             start = time.monotonic()
             try:
                 self.send_request("PUT", url, body, read_body, max(timeout, self._min_upload_timeout))
+            except LocalInputError:
+                raise
             except WinnowError as error:
                 # A new driver has replaced the chunk's URL; the next listing has the current one.
                 raise TransientError(str(error)) from error
@@ -177,25 +194,23 @@ class Transport:
         self,
         method: str,
         url: str,
-        body: bytes | None,
+        body: RequestBody | bytes | None,
         reader: Callable[[http.client.HTTPResponse], T],
         timeout: float,
     ) -> T:
         """Makes one attempt, following redirects."""
         content_type = "application/octet-stream" if method == "PUT" else "application/json"
         headers = {"Authorization": f"Bearer {self._token_file.read_text()}", "Content-Type": content_type}
-        blocks = None
-        if body is not None:
-            # The timeout of a socket limits each block as a whole.
-            view = memoryview(body)
-            blocks = [view[start : start + SEND_BLOCK_BYTES] for start in range(0, len(body), SEND_BLOCK_BYTES)]
-            headers["Content-Length"] = str(len(body))
+        if isinstance(body, bytes):
+            body = _split_body(body)
+        if body:
+            headers["Content-Length"] = str(body.byte_count)
         for _ in range(MAX_REDIRECTS + 1):
             with closing(self._create_connection(url, timeout)) as connection:
                 connection.response_class = _Response
                 target = urlsplit(url)._replace(scheme="", netloc="").geturl()
                 try:
-                    connection.request(method, target, blocks, headers)
+                    connection.request(method, target, body.read_blocks() if body else None, headers)
                     response = connection.getresponse()
                 except NETWORK_ERRORS as error:
                     raise TransientError(f"{url}: {error!r}") from error

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import string
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -12,11 +13,10 @@ from typing import Any
 
 from .listing import find_export_millis, has_marker, list_parts
 from .model import WinnowError
-from .transport import TransientError, Transport
+from .transport import SEND_BLOCK_BYTES, LocalInputError, RequestBody, TransientError, Transport
 
 BASE_36_DIGITS = string.digits + string.ascii_lowercase
 MAX_OFFERED_FILES = 50_000
-# Each holds a chunk of up to 8 MiB in memory.
 MAX_CONCURRENT_CHUNKS = 4
 
 
@@ -39,10 +39,7 @@ class Upload:
         failures: list[TransientError] = []
         executor = ThreadPoolExecutor(MAX_CONCURRENT_CHUNKS)
         try:
-            futures = [
-                executor.submit(transport.upload_chunk, chunk["url"], partial(self._read_chunk, chunk), timeout)
-                for chunk in chunks
-            ]
+            futures = [executor.submit(self._send_chunk, transport, chunk, timeout) for chunk in chunks]
             for future in futures:
                 try:
                     future.result()
@@ -53,23 +50,33 @@ class Upload:
         if len(failures) == len(chunks):
             raise failures[-1]
 
-    def _read_chunk(self, chunk: dict[str, Any]) -> bytes:
+    def _send_chunk(self, transport: Transport, chunk: dict[str, Any], timeout: float) -> None:
         location = chunk["location"]
         if location not in self._files or chunk.get("file") not in (None, self._files[location]):
             raise WinnowError(
                 "INPUT_CHANGED",
                 f"The cluster requested {location}, but the input has no file of that name, size and version",
             )
+        body = RequestBody(chunk["length"], partial(self._read_blocks, location, chunk["offset"], chunk["length"]))
+        transport.upload_chunk(chunk["url"], body, timeout)
+
+    def _read_blocks(self, location: str, offset: int, byte_count: int) -> Iterator[bytes]:
+        """Withholds the last block if the file has changed, so that the worker discards the chunk."""
         try:
             with open(location, "rb") as file:
-                file.seek(chunk["offset"])
-                data = file.read(chunk["length"])
+                file.seek(offset)
+                while True:
+                    block = file.read(min(byte_count, SEND_BLOCK_BYTES))
+                    byte_count -= len(block)
+                    if byte_count == 0 or not block:
+                        break
+                    yield block
             description = _describe_file(Path(location))
         except OSError as error:
-            raise WinnowError("INPUT_UNREADABLE", f"Cannot read input file {location}: {error}") from error
-        if description != self._files[location]:
-            raise WinnowError("INPUT_CHANGED", f"Input file {location} changed during the upload")
-        return data
+            raise LocalInputError("INPUT_UNREADABLE", f"Cannot read input file {location}: {error}") from error
+        if byte_count > 0 or description != self._files[location]:
+            raise LocalInputError("INPUT_CHANGED", f"Input file {location} changed during the upload")
+        yield block
 
 
 @dataclass

@@ -1,0 +1,38 @@
+"""The checks of examples/nightly.py that precede its first request."""
+
+import json
+import os
+import runpy
+import tempfile
+import unittest
+from pathlib import Path
+from unittest.mock import patch
+
+from winnow import Client
+
+
+class NightlyTest(unittest.TestCase):
+    def count_submissions(self, other_job: dict[str, str], output_root: str = "DIR/out") -> int:
+        run_night = runpy.run_path(str(Path(__file__).parents[1] / "examples/nightly.py"))["run_night"]
+        job = {"name": "caches", "type": "kmeans", "input": "viewers"}
+        jobs = [{**job, "initial_centers": "out/1/caches.csv"}, {**job, "name": "other", **other_job}]
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            patch.dict(os.environ, WINNOW_CLUSTER="http://127.0.0.1:1", WINNOW_CREDENTIALS=directory),
+            patch.object(Client, "submit_manifest_entry", side_effect=OSError) as submit_entry,
+            patch("sys.stdout"),
+        ):
+            Path(directory, "client.token").write_text("token")
+            Path(directory, "night.json").write_text(json.dumps({"jobs": jobs}))
+            run_night(Path(directory, "night.json"), output_root.replace("DIR", directory), "1")
+        return int(submit_entry.call_count)
+
+    def test_accepts_a_start_from_the_own_result(self) -> None:
+        self.assertEqual(self.count_submissions({}), 2)
+
+    def test_refuses_an_output_that_another_job_uses(self) -> None:
+        for other_job in ({"initial_centers": "out/1/caches.csv"}, {"input": "out"}, {"name": "caches.assignments"}):
+            with self.subTest(other_job), self.assertRaisesRegex(SystemExit, "out/1/caches"):
+                self.count_submissions(other_job)
+        with self.assertRaisesRegex(SystemExit, "s3://bucket/1/caches.csv"):
+            self.count_submissions({"initial-centers": "s3://bucket/1/caches.csv"}, "s3://bucket")
