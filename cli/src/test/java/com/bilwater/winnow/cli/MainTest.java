@@ -460,4 +460,19 @@ class MainTest {
     writeFile("pairs.unmatched.csv", "vertex\n\"c,\"\"d\"\n");
     assertThat(runCommand(0, VERIFY_UNMATCHED + " --id-type string")).contains("valid");
   }
+
+  @Test
+  void failsIfItsJsonCannotBeWritten() {
+    PrintStream stdout = System.out;
+    PrintStream closedStream = new PrintStream(new ByteArrayOutputStream(), true, UTF_8);
+    closedStream.close();
+    String command = "plan msf --records 1000 --vertices 100 --workers 4 --memory 1g --json";
+    runCommand(0, command);
+    System.setOut(closedStream);
+    try {
+      assertThat(Main.runCommand(command.split(" "))).isEqualTo(1);
+    } finally {
+      System.setOut(stdout);
+    }
+  }
 }

@@ -3,9 +3,14 @@ package com.bilwater.winnow.cli.console;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A table with aligned columns. A heading that starts with {@code >} is aligned to the right. */
 public final class TextTable {
+  /** Includes the bidirectional embeddings, overrides and isolates, which reorder a line. */
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\x{202a}-\\x{202e}\\x{2066}-\\x{2069}]");
+
   private final String[] headings;
   private final int[] widths;
   private final List<String[]> rows = new ArrayList<>();
@@ -31,13 +36,7 @@ public final class TextTable {
 
   /** Keeps text from input files and job names from acting as terminal commands. */
   public static String escapeControlCharacters(String text) {
-    char[] characters = text.toCharArray();
-    for (int index = 0; index < characters.length; index++) {
-      if (Character.isISOControl(characters[index])) {
-        characters[index] = ' ';
-      }
-    }
-    return new String(characters);
+    return CONTROL_CHARACTER.matcher(text).replaceAll(" ");
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.api;
 
 import com.google.gson.Gson;
+import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSyntaxException;
 import com.google.gson.TypeAdapter;
 import com.google.gson.TypeAdapterFactory;
@@ -9,6 +10,7 @@ import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.JsonWriter;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +53,24 @@ final class StrictTypeAdapterFactory implements TypeAdapterFactory {
               "%s has type %s but must have type %s"
                   .formatted(reader.getPath(), getTypeName(token), getTypeName(expectedToken)));
         }
+        if (token == JsonToken.NUMBER
+            && (type.getRawType() == long.class || type.getRawType() == Long.class)) {
+          return delegate.fromJsonTree(new JsonPrimitive(readExactLong(reader)));
+        }
         return delegate.read(reader);
       }
     };
+  }
+
+  /** {@link JsonReader#nextLong} falls back to a double, which rounds and saturates. */
+  private static long readExactLong(JsonReader reader) throws IOException {
+    String text = reader.nextString();
+    try {
+      return new BigDecimal(text).longValueExact();
+    } catch (ArithmeticException | NumberFormatException _) {
+      throw new JsonSyntaxException(
+          "%s is %s but must be a signed 64-bit integer".formatted(reader.getPreviousPath(), text));
+    }
   }
 
   private static String getTypeName(JsonToken token) {

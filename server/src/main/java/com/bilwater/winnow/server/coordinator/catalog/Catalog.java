@@ -276,7 +276,7 @@ public final class Catalog {
         job.id(),
         job.driver().epoch(),
         event.type(),
-        message.replaceAll("\\p{Cntrl}", " "));
+        message.replaceAll("\\p{Cc}", " "));
   }
 
   private void detachJob(long jobId, LogTime time) {
