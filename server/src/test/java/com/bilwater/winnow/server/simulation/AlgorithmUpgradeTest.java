@@ -1,7 +1,9 @@
 package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.message.TaskWork;
@@ -11,6 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** All nodes restart with a later version of a job's algorithm. */
 class AlgorithmUpgradeTest extends ScriptedScenario {
+  private static final long LARGE_TASK_BYTES = 4L << 30;
+
   @BeforeEach
   void startJob() {
     startCluster(6, 1, LARGE_DISK_BYTES);
@@ -41,6 +45,32 @@ class AlgorithmUpgradeTest extends ScriptedScenario {
 
     assertJobSucceeds();
     assertThat(getEntry().submission().algorithmVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void plansForALargerWorkerIfTheNewVersionRefusesTheStoredLimits() {
+    upgradeToVersionWithLargeTasks();
+    // The workers restart with this task memory.
+    cluster.taskMemoryBytes = LARGE_TASK_BYTES;
+
+    assertJobSucceeds();
+    assertThat(getEntry().execution().acceptance().taskMemoryBytes()).isEqualTo(LARGE_TASK_BYTES);
+  }
+
+  @Test
+  void failsWithTheRefusalIfNoWorkerFitsTheNewVersion() {
+    upgradeToVersionWithLargeTasks();
+
+    assertThatThrownBy(this::assertJobSucceeds)
+        .hasMessageContaining(ErrorCode.MEMORY_LIMIT_EXCEEDED.name());
+  }
+
+  private void upgradeToVersionWithLargeTasks() {
+    waitForAcceptance();
+    assertThat(getEntry().execution().acceptance().taskMemoryBytes()).isLessThan(LARGE_TASK_BYTES);
+    upgradeCluster();
+    cluster.algorithms =
+        new AlgorithmRegistry(List.of(new SyntheticAlgorithm(2, true, LARGE_TASK_BYTES)));
   }
 
   private void upgradeCluster() {

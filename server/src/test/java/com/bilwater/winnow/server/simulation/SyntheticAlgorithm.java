@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.InputStatistics;
@@ -22,12 +24,18 @@ final class SyntheticAlgorithm implements Algorithm {
 
   private final int version;
   private final boolean usesAllTaskMemory;
+  private final long minTaskMemoryBytes;
 
   SyntheticAlgorithm(int version) {
     this(version, false);
   }
 
   SyntheticAlgorithm(int version, boolean usesAllTaskMemory) {
+    this(version, usesAllTaskMemory, 0);
+  }
+
+  SyntheticAlgorithm(int version, boolean usesAllTaskMemory, long minTaskMemoryBytes) {
+    this.minTaskMemoryBytes = minTaskMemoryBytes;
     this.usesAllTaskMemory = usesAllTaskMemory;
     this.version = version;
   }
@@ -52,6 +60,10 @@ final class SyntheticAlgorithm implements Algorithm {
 
   @Override
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
+    if (limits.taskMemoryBytes() < minTaskMemoryBytes) {
+      throw new WinnowException(
+          ErrorCode.MEMORY_LIMIT_EXCEEDED, "A task needs " + minTaskMemoryBytes + " bytes");
+    }
     JobPlan plan = planJob(JobShape.parseShape(spec), statistics.recordCount());
     // The record size is derived from byteCount, as in NamedVertexAlgorithm.
     long recordBytes =

@@ -1,8 +1,8 @@
 package com.bilwater.winnow.server.driver.phase;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
-import com.bilwater.winnow.core.job.JobPlan;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.ColumnHeap;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds an accepted job's state from its committed manifests and the workers' inventories. */
 public final class RecoveryPhase implements Phase {
@@ -40,6 +41,7 @@ public final class RecoveryPhase implements Phase {
   private int readPartCount;
   private boolean readPending;
   private boolean columnsReserved;
+  private Planner.@Nullable Choice cachedChoice;
 
   public RecoveryPhase(JobServices job, Algorithm algorithm) {
     this.job = job;
@@ -82,10 +84,18 @@ public final class RecoveryPhase implements Phase {
         }
       }
     }
-    return job.context.ensureVersionPinned(algorithm.getVersion(), this::planJob)
-            && job.storage.inventory.isComplete()
-        ? replayManifests()
-        : this;
+    Planner.Choice choice = cachedChoice == null ? choosePlan() : cachedChoice;
+    cachedChoice = choice;
+    if (!job.context.ensureVersionPinned(algorithm.getVersion(), choice::plan)
+        || !job.storage.inventory.isComplete()) {
+      return this;
+    }
+    Manifest.Input input = decodeInput();
+    if (choice.limits().equals(getStoredLimits(input))) {
+      return replayManifests(input, choice);
+    }
+    job.replanner.changeLimits(choice);
+    return this;
   }
 
   private Manifest.Input decodeInput() {
@@ -100,12 +110,21 @@ public final class RecoveryPhase implements Phase {
         : Optional.empty();
   }
 
-  private JobPlan planJob() {
+  private ClusterLimits getStoredLimits(Manifest.Input input) {
+    return findChangedLimits().orElse(input.limits());
+  }
+
+  /** Keeps the stored limits, unless a new version of the algorithm refuses them. */
+  private Planner.Choice choosePlan() {
     Manifest.Input input = decodeInput();
-    return algorithm.planJob(
-        job.context.assignment.spec(),
-        input.statistics(),
-        findChangedLimits().orElse(input.limits()));
+    ClusterLimits limits = getStoredLimits(input);
+    job.replanner.enableReplans(algorithm, input.statistics(), limits);
+    try {
+      return new Planner.Choice(
+          limits, algorithm.planJob(job.context.assignment.spec(), input.statistics(), limits));
+    } catch (WinnowException refusal) {
+      return job.replanner.findPlanForMembers().orElseThrow(() -> refusal);
+    }
   }
 
   private void readManifestPart(long blockId) {
@@ -141,25 +160,23 @@ public final class RecoveryPhase implements Phase {
     }
   }
 
-  private Phase replayManifests() {
+  private Phase replayManifests(Manifest.Input input, Planner.Choice choice) {
     referencedBlocks.stream()
         .sorted(Comparator.comparingLong(Block::getId))
         .forEach(
             block -> job.storage.blocks.requireReplicas(block, ReplicaCounts.FULL_REPLICAS, true));
-    Manifest.Input input = decodeInput();
     Stage loadStage = new Stage("loading", Stage.Output.DURABLE);
     for (int index = 0; index < input.tasks().size(); index++) {
       loadStage.tasks.add(SourceTask.createAccepted(loadStage));
     }
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
-    Optional<ClusterLimits> changedLimits = findChangedLimits();
-    ClusterLimits limits = changedLimits.orElse(input.limits());
-    job.replanner.enableReplans(algorithm, input.statistics(), limits);
-    List<byte[]> rounds = manifests.subList(changedLimits.isPresent() ? 2 : 1, manifests.size());
+    List<byte[]> rounds =
+        manifests.subList(findChangedLimits().isPresent() ? 2 : 1, manifests.size());
 
     ComputePhase compute =
-        new ComputePhase(job, algorithm, loadStage, input.statistics(), limits, planJob());
+        new ComputePhase(
+            job, algorithm, loadStage, input.statistics(), choice.limits(), choice.plan());
     Set<Block> roundBlocks = Set.of();
     for (byte[] manifest : rounds) {
       roundBlocks = compute.replayRound((Manifest.Round) Manifest.decodeManifest(manifest));

@@ -11,6 +11,8 @@ import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.Manifest;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,16 +66,26 @@ final class Replanner {
     checkedTiers = tiers;
     Planner.Choice choice = planner.findPlan(tiers).orElse(null);
     if (choice != null && !choice.limits().equals(limits)) {
-      context.logEvent("is planned again for " + choice.limits());
-      context.endJob(
-          new CatalogMessage.ChangeLimits(
-              context.lease,
-              new ManifestPointer.Inline(
-                  Manifest.encodeManifest(new Manifest.Limits(choice.limits()))),
-              choice.plan(),
-              choice.limits().taskMemoryBytes()),
-          () -> {});
+      changeLimits(choice);
     }
     return context.isEnding();
+  }
+
+  /** Returns a plan for the registered workers, which may still be restarting after an upgrade. */
+  Optional<Planner.Choice> findPlanForMembers() {
+    return Objects.requireNonNull(planner).findPlan(workers.listMemoryTiers());
+  }
+
+  /** Ends the lease with {@code choice}, which a successor driver then follows. */
+  void changeLimits(Planner.Choice choice) {
+    context.logEvent("is planned again for " + choice.limits());
+    context.endJob(
+        new CatalogMessage.ChangeLimits(
+            context.lease,
+            new ManifestPointer.Inline(
+                Manifest.encodeManifest(new Manifest.Limits(choice.limits()))),
+            choice.plan(),
+            choice.limits().taskMemoryBytes()),
+        () -> {});
   }
 }
