@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.server.driver.commit.Manifest;
 import com.bilwater.winnow.server.driver.commit.ManifestInspector;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -133,14 +134,17 @@ final class InvariantChecker {
                           "Repair",
                           job.blocks.get(replicas.block().blockId()),
                           replicas.workerIds().size()));
-      case CatalogMessage.ReplanJob _, CatalogMessage.ChangeLimits _ -> {
-        // The manifests of the discarded rounds are no longer needed.
-        before.execution().manifests().stream()
-            .skip(1)
-            .filter(ManifestPointer.Stored.class::isInstance)
-            .flatMap(pointer -> ((ManifestPointer.Stored) pointer).blockIds().stream())
-            .map(job.blocks::get)
-            .forEach(job.essentialBlocks::remove);
+      case CatalogMessage.ReplanJob _ -> discardRoundManifests(job, before);
+      case CatalogMessage.ChangeLimits change -> {
+        discardRoundManifests(job, before);
+        Manifest manifest = Manifest.decodeManifest(readManifestBytes(job, change.manifest()));
+        checkInvariant(
+            manifest instanceof Manifest.Limits(var limits)
+                && limits.taskMemoryBytes() == change.taskMemoryBytes(),
+            "P4: job %d changes to %d bytes of task memory with the manifest %s",
+            job.id,
+            change.taskMemoryBytes(),
+            manifest);
       }
       case CatalogMessage.CommitBatch batch ->
           batch.requests().forEach(element -> checkTransition(job, before, element));
@@ -174,6 +178,15 @@ final class InvariantChecker {
     }
   }
 
+  private static void discardRoundManifests(SimulatedJob job, JobEntry before) {
+    before.execution().manifests().stream()
+        .skip(1)
+        .filter(ManifestPointer.Stored.class::isInstance)
+        .flatMap(pointer -> ((ManifestPointer.Stored) pointer).blockIds().stream())
+        .map(job.blocks::get)
+        .forEach(job.essentialBlocks::remove);
+  }
+
   private void checkPlannedDisk() {
     long plannedBytes =
         cluster.catalog.getJobs().stream()
@@ -189,19 +202,24 @@ final class InvariantChecker {
   }
 
   private static List<SimulatedBlock> readManifest(SimulatedJob job, ManifestPointer pointer) {
-    byte[] bytes =
-        switch (pointer) {
-          case ManifestPointer.Inline inline -> inline.bytes();
-          case ManifestPointer.Stored stored -> {
-            ByteArrayOutputStream parts = new ByteArrayOutputStream();
-            for (long blockId : stored.blockIds()) {
-              addEssentialBlock("P1", job.blocks.get(blockId), 2);
-              parts.writeBytes(job.blocks.get(blockId).manifestBytes);
-            }
-            yield parts.toByteArray();
-          }
-        };
-    return ManifestInspector.listCommittedBlockIds(bytes).stream().map(job.blocks::get).toList();
+    return ManifestInspector.listCommittedBlockIds(readManifestBytes(job, pointer)).stream()
+        .map(job.blocks::get)
+        .toList();
+  }
+
+  /** Also checks the replicas of a manifest that is stored in blocks. */
+  private static byte[] readManifestBytes(SimulatedJob job, ManifestPointer pointer) {
+    return switch (pointer) {
+      case ManifestPointer.Inline inline -> inline.bytes();
+      case ManifestPointer.Stored stored -> {
+        ByteArrayOutputStream parts = new ByteArrayOutputStream();
+        for (long blockId : stored.blockIds()) {
+          addEssentialBlock("P1", job.blocks.get(blockId), 2);
+          parts.writeBytes(job.blocks.get(blockId).manifestBytes);
+        }
+        yield parts.toByteArray();
+      }
+    };
   }
 
   private static void addEssentialBlock(String promise, SimulatedBlock block, int expectedCount) {
@@ -243,14 +261,25 @@ final class InvariantChecker {
         expected);
   }
 
-  /** Records the machines that are up, except those that the leader tells drivers to avoid. */
-  void recordUsableMachines(List<String> avoidedWorkerIds) {
-    minUpMachineCount = Math.min(minUpMachineCount, countUpMachines(avoidedWorkerIds));
+  /** Treats those of {@code degradedWorkerIds} as down whose modelled fault prevents every copy. */
+  void recordDegradedWorkers(List<String> degradedWorkerIds) {
+    recordUsableMachines(
+        degradedWorkerIds.stream()
+            .filter(
+                id ->
+                    !cluster.getWorker(id).health.canStoreBlocks()
+                        || cluster.network.isOnPartition(cluster.getWorker(id).address))
+            .toList());
   }
 
-  private long countUpMachines(List<String> avoidedWorkerIds) {
+  /** Records the machines that are up, without the workers that can store no block. */
+  void recordUsableMachines(List<String> unusableWorkerIds) {
+    minUpMachineCount = Math.min(minUpMachineCount, countUpMachines(unusableWorkerIds));
+  }
+
+  private long countUpMachines(List<String> unusableWorkerIds) {
     return cluster.catalog.getWorkers().getEntries().stream()
-        .filter(worker -> !avoidedWorkerIds.contains(worker.getId()))
+        .filter(worker -> !unusableWorkerIds.contains(worker.getId()))
         .filter(worker -> worker.getState() == WorkerInfo.State.UP)
         .map(worker -> worker.getInfo().machineId())
         .distinct()

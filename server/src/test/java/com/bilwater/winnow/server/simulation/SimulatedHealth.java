@@ -59,6 +59,13 @@ final class SimulatedHealth implements PeerProber.Environment {
         || linkBytesPerMilli != HEALTHY_LINK_BYTES_PER_MILLI;
   }
 
+  /** Returns false if the disk fails or hangs, or the link delivers no page in time. */
+  boolean canStoreBlocks() {
+    return !diskFailing
+        && diskDelayMillis <= MAX_READ_STALL_MILLIS
+        && PAGE_BYTES / linkBytesPerMilli <= MAX_READ_STALL_MILLIS;
+  }
+
   void removeFaults() {
     linkBytesPerMilli = HEALTHY_LINK_BYTES_PER_MILLI;
     load = HealthReport.EMPTY.load();

@@ -75,6 +75,12 @@ final class SimulatedNetwork {
         && !isPartitioned(target, source);
   }
 
+  /** Returns whether a partition drops any message from or to {@code address}. */
+  boolean isOnPartition(String address) {
+    return processes.keySet().stream()
+        .anyMatch(peer -> isPartitioned(address, peer) || isPartitioned(peer, address));
+  }
+
   private boolean isPartitioned(String source, String target) {
     for (Partition partition : partitions) {
       if (partition.sources().contains(source) && partition.targets().contains(target)) {

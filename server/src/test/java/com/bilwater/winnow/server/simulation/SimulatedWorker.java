@@ -211,7 +211,7 @@ final class SimulatedWorker extends SimulatedProcess implements ReplicationEnvir
             if (reply.view() != null) {
               view = view.applyUpdate(reply.view());
               if (!reply.view().degradedWorkerIds().isEmpty()) {
-                cluster.checker.recordUsableMachines(reply.view().degradedWorkerIds());
+                cluster.checker.recordDegradedWorkers(reply.view().degradedWorkerIds());
               }
             }
             suspectAddresses = reply.suspectAddresses();

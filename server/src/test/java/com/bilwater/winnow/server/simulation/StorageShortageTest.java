@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.job.RecordCap;
@@ -302,6 +303,19 @@ class StorageShortageTest extends ScriptedScenario {
       waitUntil("a round commits", () -> getEntry().execution().rounds().size() > roundCount);
     }
     assertJobSucceeds();
+  }
+
+  @Test
+  void publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute() {
+    startCluster(3, 1, LARGE_DISK_BYTES);
+    faults.injectFault(FaultInjector.Fault.FULL_DISK, cluster.getWorker("worker-0"), 30_000);
+    submitJob(new JobShape(2, 4, 2, 50, false, 8), 300_000, 1);
+    waitForAcceptance();
+    loop.advanceTime(25_000);
+    assertEquals(2, getEntry().execution().rounds().size());
+    waitUntil("the job ends", () -> getEntry().isFinished());
+
+    assertEquals(3, getEntry().getResult().minReplicaCount());
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ public final class WorkerState {
   public final int index;
 
   public final WorkerDisk disk;
+  public final CopyProgress copyProgress = new CopyProgress();
 
   /** Changes when the worker restarts with another machine id. */
   private MachineLedger machine;
@@ -43,6 +44,7 @@ public final class WorkerState {
   /** Whether it is degraded while the job can do without it. */
   private boolean excluded;
 
+  private boolean fallbackTarget;
   private boolean overloaded;
   private long lastHealthyMillis;
 
@@ -194,7 +196,23 @@ public final class WorkerState {
 
   /** Returns whether it may get new tasks and blocks. */
   public boolean isUsable() {
-    return info.state() == WorkerInfo.State.UP && isResponsive() && inventoried && !excluded;
+    return isReady() && !excluded;
+  }
+
+  /** Returns whether it is up, answers, and has listed its blocks. */
+  public boolean isReady() {
+    return info.state() == WorkerInfo.State.UP && isResponsive() && inventoried;
+  }
+
+  /** Returns whether it is degraded, but gets third replicas for lack of healthy machines. */
+  public boolean isFallbackTarget() {
+    return fallbackTarget;
+  }
+
+  /** A new target lists its blocks again, which shows sooner than a copy if it is unreachable. */
+  void setFallbackTarget(boolean newFallbackTarget) {
+    inventoried &= fallbackTarget || !newFallbackTarget;
+    fallbackTarget = newFallbackTarget;
   }
 
   /** Returns whether its replicas count toward a block's replication. */

@@ -46,6 +46,7 @@ public final class WorkerTable {
   private DiskView disks = DiskView.EMPTY;
   private boolean degradedWorkersRequired;
   private int upMachineCount;
+  private int storageMachineCount;
   private int degradedWorkerCount;
   private int degradationCount;
   private int moveCount;
@@ -84,7 +85,7 @@ public final class WorkerTable {
       degradedWorkerIds = view.degradedWorkerIds();
       upMachineCount =
           Math.max(
-              countUpMachines(id -> degradedWorkerIds.contains(id) || disks.getFault(id).failing()),
+              countUpMachines(this::isFaulty),
               Math.min(ReplicaCounts.MIN_DURABLE_REPLICAS, countUpMachines(_ -> false)));
     }
     long now = context.getTimeMillis();
@@ -105,7 +106,23 @@ public final class WorkerTable {
           now);
       degradedWorkerCount += worker.isDegraded() ? 1 : 0;
       degradationCount += worker.isDegraded() && !wasDegraded ? 1 : 0;
+      worker.setFallbackTarget(
+          degraded
+              && upMachineCount < ReplicaCounts.FULL_REPLICAS
+              && !worker.getDiskFault().failing()
+              && view.isReachable(context.environment.getHost(), worker.getInfo())
+              && !worker.copyProgress.isStalled(now));
     }
+    storageMachineCount =
+        upMachineCount < ReplicaCounts.FULL_REPLICAS
+            ? countUpMachines(
+                worker -> isFaulty(worker) && (!worker.isFallbackTarget() || worker.isLost()))
+            : upMachineCount;
+  }
+
+  private boolean isFaulty(WorkerState worker) {
+    String id = worker.getInfo().id();
+    return degradedWorkerIds.contains(id) || disks.getFault(id).failing();
   }
 
   /** Returns whether a stalled job has just been given workers whose drain waits for it. */
@@ -155,11 +172,12 @@ public final class WorkerTable {
         || !view.isReachable(context.environment.getHost(), worker.getInfo());
   }
 
-  private int countUpMachines(Predicate<String> isOmitted) {
+  private int countUpMachines(Predicate<WorkerState> isOmitted) {
     return (int)
         ring.stream()
+            .filter(isOmitted.negate())
             .map(WorkerState::getInfo)
-            .filter(info -> info.state() == WorkerInfo.State.UP && !isOmitted.test(info.id()))
+            .filter(info -> info.state() == WorkerInfo.State.UP)
             .map(WorkerInfo::machineId)
             .distinct()
             .count();
@@ -281,6 +299,11 @@ public final class WorkerTable {
 
   public int getUpMachineCount() {
     return upMachineCount;
+  }
+
+  /** Returns the number of machines that are healthy or have a reachable fallback target. */
+  public int getStorageMachineCount() {
+    return storageMachineCount;
   }
 
   public boolean hasSeveralRacks() {

@@ -58,8 +58,11 @@ public final class Placement {
   }
 
   public boolean canStore(WorkerState worker, long cappedRecords) {
-    return worker.isUsable()
-        && !worker.getDiskFault().failing()
+    return worker.isUsable() && hasCapacity(worker, cappedRecords);
+  }
+
+  private boolean hasCapacity(WorkerState worker, long cappedRecords) {
+    return !worker.getDiskFault().failing()
         && context.getTimeMillis() >= worker.disk.getUnwritableUntilMillis()
         && (cappedRecords == 0
             || (getFreeRecords(worker) >= cappedRecords && isAccounted(worker.getMachine())));
@@ -163,6 +166,16 @@ public final class Placement {
       return chooseOverflowWorker(origin, block.replicas, block.getCappedRecords());
     }
     return worker;
+  }
+
+  /** Returns a degraded worker for the third replica of {@code block}, if one has capacity. */
+  @Nullable WorkerState chooseFallbackWorker(Block block) {
+    return workers.getRing().stream()
+        .filter(worker -> worker.isFallbackTarget() && worker.isReady())
+        .filter(worker -> hasCapacity(worker, block.getCappedRecords()))
+        .filter(worker -> !sharesMachine(worker, block.replicas))
+        .findFirst()
+        .orElse(null);
   }
 
   /**

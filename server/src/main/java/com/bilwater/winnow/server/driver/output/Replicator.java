@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
@@ -59,6 +60,7 @@ public final class Replicator {
   /** The unanswered requests to one worker. */
   private static final class PendingRequests {
     int copyCount;
+    long copyBytes;
 
     /** The copies and fsyncs. */
     int storeCount;
@@ -78,6 +80,7 @@ public final class Replicator {
 
   private int pendingRequestCount;
   private int reachableReplicaCount;
+  private long thirdReplicaWaitMillis = MAX_THIRD_REPLICA_WAIT_MILLIS;
   private int moveCount;
   private boolean shortOfCapacity;
 
@@ -108,10 +111,15 @@ public final class Replicator {
    */
   private int getReachableReplicaCount() {
     return Math.min(
-        context.hasWaitedForCapacity(MAX_THIRD_REPLICA_WAIT_MILLIS)
+        context.hasWaitedForCapacity(thirdReplicaWaitMillis)
             ? ReplicaCounts.MIN_DURABLE_REPLICAS
             : ReplicaCounts.FULL_REPLICAS,
-        workers.getUpMachineCount());
+        workers.getStorageMachineCount());
+  }
+
+  /** Lets third replicas wait for capacity for half of the job's wait timeout. */
+  public void extendThirdReplicaWait() {
+    thirdReplicaWaitMillis = Long.MAX_VALUE;
   }
 
   /** Deletes {@code surplusReplicas} of {@code block} once its other replicas prove intact. */
@@ -257,17 +265,29 @@ public final class Replicator {
         missingCount > 0;
         missingCount--) {
       WorkerState worker = placement.chooseReplicaWorker(block);
+      if (worker == null && getRequiredCount(block) == ReplicaCounts.FULL_REPLICAS) {
+        worker = placement.chooseFallbackWorker(block);
+      }
       // A request to a slow worker is hedged, but only on a healthy one.
       boolean hedge = missingCount <= slowCount;
       shortOfCapacity |= worker == null && !hedge;
       if (worker == null
           || (hedge && worker.isStoringSlowly(now))
-          || pendingRequests.getValue(worker).copyCount
-              >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)) {
+          || isAtCopyLimit(worker, block)) {
         return;
       }
       copyBlock(block, worker);
     }
+  }
+
+  /** Concurrent large copies over the slow link of a fallback target would all time out. */
+  private boolean isAtCopyLimit(WorkerState worker, Block block) {
+    PendingRequests pending = pendingRequests.getValue(worker);
+    return pending.copyCount
+            >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)
+        || (worker.isFallbackTarget()
+            && pending.copyCount > 0
+            && pending.copyBytes + block.info.byteCount() > BlockQuota.BLOCK_BYTES);
   }
 
   /** Returns the first blocks whose missing replica fits no disk that is expected to have space. */
@@ -300,9 +320,14 @@ public final class Replicator {
 
   private void sendRequest(Block block, Replica replica) {
     int copyCount = replica.state == Replica.State.WRITING ? 1 : 0;
+    long copyBytes = copyCount * block.info.byteCount();
+    if (replica.worker.isFallbackTarget()) {
+      replica.worker.copyProgress.recordRequest(context.getTimeMillis());
+    }
     replica.requestPending = true;
     replica.requestMillis = context.getTimeMillis();
     pendingRequests.getValue(replica.worker).copyCount += copyCount;
+    pendingRequests.getValue(replica.worker).copyBytes += copyBytes;
     pendingRequests.getValue(replica.worker).storeCount++;
     pendingRequestCount++;
     BlockMessage.StoreBlock request =
@@ -319,6 +344,7 @@ public final class Replicator {
         reply -> {
           replica.requestPending = false;
           pendingRequests.getValue(replica.worker).copyCount -= copyCount;
+          pendingRequests.getValue(replica.worker).copyBytes -= copyBytes;
           pendingRequests.getValue(replica.worker).storeCount--;
           handleReply(block, replica, request, reply);
         });
@@ -327,6 +353,9 @@ public final class Replicator {
   private void handleReply(
       Block block, Replica replica, BlockMessage.StoreBlock request, Message reply) {
     blocks.getChangedBlocks().add(block);
+    replica.worker.copyProgress.recordReply(
+        reply instanceof BlockMessage.StoreOutcome outcome && outcome.stored(),
+        context.getTimeMillis());
     if (reply instanceof BlockMessage.StoreOutcome outcome) {
       List<WorkerState> unreachableSources =
           blocks.applyReplicaFailures(outcome.replicaFailures(), request.sequence());
@@ -346,11 +375,8 @@ public final class Replicator {
         }
         return;
       }
-      // The first failure may be the target's; a repeated one is attributed to the sources.
-      if (++block.failedCopyCount % 2 == 0) {
-        unreachableSources.forEach(workers::markUnreadable);
-      } else if (!unreachableSources.isEmpty()) {
-        replica.worker.disk.recordWriteFailure(context.getTimeMillis());
+      if (!replica.worker.isFallbackTarget()) {
+        attributeCopyFailure(block, replica.worker, unreachableSources);
       }
     } else if (DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK)) {
       placement.reportShortage();
@@ -371,6 +397,16 @@ public final class Replicator {
     replica.syncFailed |= reply instanceof Message.Failure;
     if (replica.state == Replica.State.WRITING || reply instanceof BlockMessage.StoreOutcome) {
       blocks.deleteReplica(block, replica);
+    }
+  }
+
+  /** The first failure may be the target's; a repeated one is attributed to the sources. */
+  private void attributeCopyFailure(
+      Block block, WorkerState target, List<WorkerState> unreachableSources) {
+    if (++block.failedCopyCount % 2 == 0) {
+      unreachableSources.forEach(workers::markUnreadable);
+    } else if (!unreachableSources.isEmpty()) {
+      target.disk.recordWriteFailure(context.getTimeMillis());
     }
   }
 }

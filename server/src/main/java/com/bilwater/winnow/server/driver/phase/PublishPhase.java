@@ -35,6 +35,7 @@ final class PublishPhase implements Phase {
     this.preparation = preparation;
     finish.tables().forEach(table -> resultRuns.addAll(table.runs()));
     job.context.logEvent("prepares its result");
+    job.storage.replicator.extendThirdReplicaWait();
     preparation.requireFullReplication(job.lineage.getBlocks(resultRuns));
   }
 
