@@ -26,7 +26,7 @@ a **run** of the test, a **mutation** of the product, or only **reading**. Nothi
 | `SimulatedStorage` | As strict. It keeps irreplaceable blocks as `BlockStore` does, and every deletion still passes the checker | Reading |
 | `WorkEvaluator` | A stub of S3 writes replaces an exception that no job reached. No assertion is lost | Reading |
 | `InvariantChecker` since 2.0.0, `ClusterCommandsIT`, `UpgradeIT`, `DataDirectoryTest`, `GraphCheckerTest`, `GeneratedNightVerifier` | Stricter | Reading |
-| `InvariantChecker` for `ChangeLimits` | No check is lost: the record discards rounds as `ReplanJob` does. The replicas of its new manifest are not checked | Reading |
+| `InvariantChecker` for `ChangeLimits` | No check is lost: the record discards rounds as `ReplanJob` does. Its new manifest was not checked; it is now | Reading |
 | `WebPageIT`, `JobRemovalTest`, `MockCluster`, `LeaderHarness`, `CoordinatorNodeTest` | As strict or stricter. The set-up of `WebPageIT` waits for the table's header instead of one job's name | Reading |
 | `MockS3Server` | As strict. It also enforces preconditions of `PUT` and `DELETE` | Reading |
 | `RaftCluster` | As strict. A starting member may send, as a real one can; isolation still applies to it | Reading |
@@ -35,7 +35,9 @@ a **run** of the test, a **mutation** of the product, or only **reading**. Nothi
 | `Fault`, `FaultSchedule`, `FaultInjector` | As strict. The seeded campaigns of `FaultCampaignIT` name their kinds, so the new kinds change none of their schedules | Reading |
 | `S3OutputTest`, `S3InputTest`, `LocalInputTest`, `RemotePartSourceTest`, `test_listing.py`, `test_client.py`, `alerts-test.yml` and all others | Only signatures, constructors, fixtures and added cases | Reading |
 
-## The promise that no longer holds
+## The promise that did not hold
+
+This section describes d278e1b4. [Bug 172](bug-172-degraded-publication.md) has since restored the promise and its check.
 
 Release 1.0.0 promised for a result: "3, fsynced; 2 if only 2 machines are up", and the same for manifests. Since 2.0.0 a degraded machine
 does not count, although it is up. With fewer than three healthy machines a result is published on two, and losing both before the repair loses it.
@@ -48,7 +50,9 @@ A bounded wait for the third replica would cover the first three faults, but wou
 
 The guarantees of 1.0.0 do not mention racks, so a publication in one rack breaks none of them.
 
-## Not explained
+## Seed 1295
 
 Fault-free seed 1295 (`Simulation.runScenario(FAULT_FREE, 1295)` at e658b359) fails the check for wasted work, with one speculative task and one rerun.
-It is not among the seeds that CI runs with this scenario, and was the only such failure in 1,000. Its cause was not investigated.
+It is not among the seeds that CI runs with this scenario, and was the only such failure in 1,000. 
+Its trace shows a deliberate duplicate. A map task scans 37 MB on a worker that does not hold them. When their writer has finished its own task,
+`SpeculationPolicy.duplicateOnWriter` starts the scan there too. The check knows no such duplicate, and was left as strict as it is.
