@@ -7,12 +7,10 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobSpec;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs whose values span more orders of magnitude than their squares and products can. */
 class UnderflowTest {
@@ -92,20 +90,25 @@ class UnderflowTest {
     KMeansJobs.assertValidResult(outcome, points, probabilities, 4);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 4})
-  void acceptsSaturatedProbabilities(int centerCount) {
+  @Test
+  void acceptsSaturatedProbabilities() {
+    JobOutcome outcome = KMeansJobs.runJob(createSaturatedInput(), KMeansJobs.createSpec(2, 1));
+
+    assertThat(outcome.getResult().getLongs(3)).containsExactly(150L, 150L);
+  }
+
+  @Test
+  void failsIfOnlyUnderflowingDistancesSeparateTwoCenters() {
+    assertThatThrownBy(() -> KMeansJobs.runJob(createSaturatedInput(), SPEC))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_LIMIT_EXCEEDED);
+  }
+
+  private static JobInput createSaturatedInput() {
     double[][] points = new double[2][ROW_COUNT];
     for (int row = 0; row < ROW_COUNT; row++) {
       points[row % 2][row] = 1;
       points[1 - row % 2][row] = row * 1e-200;
     }
-
-    JobOutcome outcome =
-        KMeansJobs.runJob(
-            JobInput.createPoints(points, null, false), KMeansJobs.createSpec(centerCount, 1));
-
-    assertThat(Arrays.stream(outcome.getResult().getLongs(3)).filter(count -> count > 0))
-        .containsExactly(150L, 150L);
+    return JobInput.createPoints(points, null, false);
   }
 }
