@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs and batches whose S3 output already has objects. */
 class S3ReplacementIT {
@@ -140,6 +141,20 @@ class S3ReplacementIT {
 
   @Test
   void neverHasANewExtraTableBesideAnOldPrimaryTable() throws Exception {
+    assertThat(listPrimaryTextsBesideNewTable(Fault.NONE))
+        .isNotEmpty()
+        .noneMatch(text -> text.contains("first"));
+    assertThat(readObject(PRIMARY)).contains("second");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void neverMixesTablesIfTheServerIgnoresDeletionConditions() throws Exception {
+    assertThat(listPrimaryTextsBesideNewTable(Fault.IGNORED_PRECONDITION))
+        .noneMatch(text -> text.contains("first"));
+  }
+
+  private List<String> listPrimaryTextsBesideNewTable(Fault fault) throws Exception {
     runJob(0, "first --list-components");
     List<String> primaryTexts = new CopyOnWriteArrayList<>();
     server.setFaultSelector(
@@ -147,13 +162,10 @@ class S3ReplacementIT {
           if (readObject(COMPONENTS).contains("second")) {
             primaryTexts.add(readObject(PRIMARY));
           }
-          return Fault.NONE;
+          return fault;
         });
-
     runJob(0, "second --list-components");
-
-    assertThat(primaryTexts).isNotEmpty().noneMatch(text -> text.contains("first"));
-    assertThat(readObject(PRIMARY)).contains("second");
+    return primaryTexts;
   }
 
   @Test

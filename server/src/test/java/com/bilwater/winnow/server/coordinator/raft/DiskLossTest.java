@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members lose or damage their disks. A leader is elected exactly if that is safe. */
 class DiskLossTest {
@@ -149,6 +150,29 @@ class DiskLossTest {
       cluster.startMembers(0, 1, 2, 3, 4);
       RaftCluster.waitUntil("the loss is accepted", () -> cluster.getLog(0).acceptLoss());
       cluster.waitForValueCount(25);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void fourOfFiveMembersKeepACommitThatOnlyTheFifthStillHas() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.backUpDisk(0);
+      cluster.backUpDisk(1);
+      cluster.stopMembers(3, 4);
+      cluster.commitValues(20, 25);
+      cluster.waitForValueCount(25);
+      cluster.stopMembers(0, 1, 2);
+      cluster.replaceDisk(0);
+      cluster.replaceDisk(1);
+
+      cluster.startMembers(0, 1, 3, 4);
+
+      cluster.commitValues(25, 26);
+
+      assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(26);
     }
   }
 
