@@ -4,6 +4,8 @@ Each file records one design decision or investigation: the problem, the options
 Its figures and code names are those of the time of writing. The [manual](../README.md#documentation) describes the present product,
 and [Benchmarks](../docs/benchmarks.md) has the current figures.
 
+The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed, its cause, its fix, its test and the cost.
+
 ## Measurements
 
 | File | Subject |

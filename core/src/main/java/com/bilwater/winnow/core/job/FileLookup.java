@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * path as absent only if that is proven, and throws for any other error, such as EIO or EACCES.
  */
 public final class FileLookup {
+  /** Where it is bound, it counts the lookups, which are the progress of a listing. */
+  public static final ScopedValue<AtomicLong> LOOKUP_COUNT = ScopedValue.newInstance();
+
   /** NAME_MAX and PATH_MAX of Linux. A glob may exceed them. */
   private static final int MAX_NAME_BYTES = 255;
 
@@ -29,6 +33,9 @@ public final class FileLookup {
    * INPUT_UNREADABLE}.
    */
   static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options) {
+    if (LOOKUP_COUNT.isBound()) {
+      LOOKUP_COUNT.get().incrementAndGet();
+    }
     try {
       return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
     } catch (NoSuchFileException _) {

@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.S3Location;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker.Content;
@@ -21,6 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class MarkerChecker {
   /** Keeps a check short. The driver's listing compares the marker with every part. */
   private static final int MAX_CHECKED_ENTRIES = 1000;
+
+  /** Well below the leader's timeout, on a slow mount too. */
+  private static final long MAX_SCAN_NANOS = 2_000_000_000;
 
   private final InputStore inputs;
   private final InputCallExecutor calls;
@@ -106,14 +110,21 @@ final class MarkerChecker {
   }
 
   private void requireCurrentMarker(String location) {
+    long startNanos = System.nanoTime();
+    inputs.requireMarker(location, 0);
+    // An entry takes about as many lookups as the marker. S3 lists a whole page at once.
+    long entryCount =
+        location.startsWith(S3Location.SCHEME)
+            ? MAX_CHECKED_ENTRIES
+            : Math.min(
+                MAX_CHECKED_ENTRIES, MAX_SCAN_NANOS / Math.max(1, System.nanoTime() - startNanos));
     try {
-      inputs.requireMarker(location, MAX_CHECKED_ENTRIES);
+      inputs.requireMarker(location, entryCount);
     } catch (WinnowException failure) {
       // The driver's listing reports any other failure, without waiting for the job's deadline.
       if (failure.getCode() == ErrorCode.INPUT_NOT_READY) {
         throw failure;
       }
-      inputs.requireMarker(location, 0);
     }
   }
 }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
@@ -14,8 +17,10 @@ import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,5 +71,32 @@ class MarkerCheckerTest {
     var request = new TaskMessage.CheckMarker(1, directory.toString(), markerMillis + 3_600_000);
     assertThatThrownBy(() -> checker.checkMarker(request))
         .hasMessageContaining("the client's files");
+  }
+
+  @Test
+  void comparesFewerPartsOnASlowMount() {
+    List<Long> entryCounts = new ArrayList<>();
+    InputStore store =
+        new InputStore() {
+          @Override
+          public void requireMarker(String location, long maxEntryCount) {
+            entryCounts.add(maxEntryCount);
+            LockSupport.parkNanos(100_000_000);
+          }
+
+          @Override
+          public List<InputFile> listFiles(String location, long maxListingBytes) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public ByteSource openFile(InputFile file) {
+            throw new UnsupportedOperationException();
+          }
+        };
+
+    new MarkerChecker(store, calls).checkMarker(new TaskMessage.CheckMarker(1, "/input", null));
+
+    assertThat(entryCounts).isNotEmpty().allMatch(count -> count <= 50);
   }
 }

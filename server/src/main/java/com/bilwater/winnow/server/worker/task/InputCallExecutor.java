@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker.task;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.source.S3Location;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -79,6 +81,7 @@ public final class InputCallExecutor implements AutoCloseable {
     }
     String path = location.replace(WorkerPartMode.SCHEME, "");
     AtomicReference<@Nullable ThreadStateProbe> probe = new AtomicReference<>();
+    AtomicLong lookupCount = new AtomicLong();
     CompletableFuture<T> result;
     permits.acquireUninterruptibly();
     try {
@@ -89,10 +92,10 @@ public final class InputCallExecutor implements AutoCloseable {
           CompletableFuture.supplyAsync(
               () -> {
                 probe.set(THREAD_PROBE.get());
-                return call.get();
+                return ScopedValue.where(FileLookup.LOOKUP_COUNT, lookupCount).call(call::get);
               },
               threads);
-      if (!awaitCall(result, probe, urgent)) {
+      if (!awaitCall(result, probe, lookupCount, urgent)) {
         BlockedInputCalls.Call blocked = blockedCalls.addCall(path, System.nanoTime());
         throw abandonCall(
             location, result.whenComplete((_, _) -> blockedCalls.removeCall(blocked)), cleanup);
@@ -117,13 +120,17 @@ public final class InputCallExecutor implements AutoCloseable {
         "The file system of %s does not respond; check its mount".formatted(location));
   }
 
-  /** Returns false if the call's thread has used no CPU time for the timeout. */
+  /**
+   * Returns false if the call's thread has used no CPU time and begun no lookup for the timeout.
+   */
   private boolean awaitCall(
       CompletableFuture<?> result,
       AtomicReference<@Nullable ThreadStateProbe> probe,
+      AtomicLong lookupCount,
       BooleanSupplier urgent) {
     boolean interrupted = false;
     long lastTicks = -1;
+    long lastLookupCount = 0;
     int stalledPollCount = 0;
     try {
       while (true) {
@@ -137,10 +144,15 @@ public final class InputCallExecutor implements AutoCloseable {
         } catch (TimeoutException _) {
           ThreadStateProbe thread = probe.get();
           long ticks = thread == null ? -1 : thread.readCpuTicks();
+          long currentLookupCount = lookupCount.get();
           boolean stalled =
-              thread != null && ticks == lastTicks && (ticks < 0 || !thread.isRunnable());
+              thread != null
+                  && currentLookupCount == lastLookupCount
+                  && ticks == lastTicks
+                  && (ticks < 0 || !thread.isRunnable());
           stalledPollCount = stalled ? stalledPollCount + 1 : 0;
           lastTicks = ticks;
+          lastLookupCount = currentLookupCount;
           if (stalledPollCount >= POLLS_PER_SHORT_TIMEOUT * LONG_TIMEOUT_FACTOR
               || (stalledPollCount >= POLLS_PER_SHORT_TIMEOUT
                   && (interrupted || urgent.getAsBoolean()))) {
