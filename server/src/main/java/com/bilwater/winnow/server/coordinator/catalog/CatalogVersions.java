@@ -48,8 +48,12 @@ public record CatalogVersions(
   CatalogVersions skipVersions(long minVersion, boolean lossAccepted) {
     long version = Math.max(nextVersion, minVersion);
     var skipped = new CatalogHistory.IdRange(nextVersion, version - 1);
-    return new CatalogVersions(
-        lastVersion, version, lossAccepted ? List.of() : skipped.appendTo(skippedRanges));
+    List<CatalogHistory.IdRange> ranges =
+        lossAccepted ? List.of() : skipped.appendTo(skippedRanges);
+    // The first start counts as a change, because upgraded catalogs all have the same id.
+    return nextVersion == 0
+        ? new CatalogVersions(version, version + 1, ranges)
+        : new CatalogVersions(lastVersion, version, ranges);
   }
 
   /** Returns whether another history assigned {@code version}, and its loss is not accepted. */

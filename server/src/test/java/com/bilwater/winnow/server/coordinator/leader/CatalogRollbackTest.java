@@ -30,6 +30,19 @@ class CatalogRollbackTest {
   }
 
   @Test
+  void distinguishesTwoUpgradedCatalogsBeforeTheirFirstChange() throws IOException {
+    restartCoordinators(lost, 1_000_000);
+    restartCoordinators(resumed, 1_010_000);
+
+    assertThat(lost.catalog.getHistory().catalogId())
+        .isEqualTo(resumed.catalog.getHistory().catalogId());
+    var earlier = lost.catalog.getVersions();
+    var later = resumed.catalog.getVersions();
+    assertThat(later.isLost(earlier.lastVersion())).isTrue();
+    assertThat(earlier.isLost(later.lastVersion())).isTrue();
+  }
+
+  @Test
   void skipsDriverEpochsAndMembershipVersions() throws IOException {
     long jobId = lost.submitJob("");
     resumed.submitJob("");
