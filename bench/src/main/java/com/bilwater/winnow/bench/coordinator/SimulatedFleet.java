@@ -101,7 +101,17 @@ final class SimulatedFleet implements AutoCloseable {
               .map(
                   lease ->
                       new DriverProgress(
-                          lease, "simulated", 0, 0, null, false, 0, JobCounters.ZERO, 0, null))
+                          lease,
+                          "simulated",
+                          0,
+                          0,
+                          null,
+                          false,
+                          0,
+                          JobCounters.ZERO,
+                          0,
+                          null,
+                          false))
               .toList();
       var usage = new MembershipMessage.WorkerUsage(0, 0, 200L << 20, 1L << 30, 1L << 39, 0, "", 0);
       return new MembershipMessage.Heartbeat(

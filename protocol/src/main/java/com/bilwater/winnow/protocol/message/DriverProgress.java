@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicatedBlockCount blocks with too few replicas on workers that are up
  * @param inputBytes the size of the input once this driver has listed it, and otherwise 0
  * @param replicaReport null until the driver knows the blocks that the job cannot recompute
+ * @param blockUnavailable whether the job has waited for several seconds for such a block
  */
 public record DriverProgress(
     JobLease lease,
@@ -22,7 +23,8 @@ public record DriverProgress(
     int underReplicatedBlockCount,
     JobCounters counters,
     long inputBytes,
-    @Nullable ReplicaReport replicaReport) {
+    @Nullable ReplicaReport replicaReport,
+    boolean blockUnavailable) {
   /**
    * The replication of the job's committed input and manifests, or of its published result.
    *

@@ -42,6 +42,8 @@ public final class JobDriver {
    * A pass scans the workers, the started tasks and the changed blocks, so larger jobs make fewer
    * passes.
    */
+  private static final long UNAVAILABLE_REPORT_DELAY_MILLIS = 5_000;
+
   private static final long SCANNED_ENTRIES_PER_MILLI = 400;
 
   private static final long MAX_ADVANCE_DELAY_MILLIS = 100;
@@ -109,7 +111,10 @@ public final class JobDriver {
             job.storage.replicator.countUnderReplicatedBlocks(),
             job.context.getCounters(),
             job.context.getInputBytes(),
-            areReferencesKnown() ? job.storage.reporter.getReport() : null));
+            areReferencesKnown() ? job.storage.reporter.getReport() : null,
+            job.context.hasWaitedFor(ErrorCode.INPUT_LOST, UNAVAILABLE_REPORT_DELAY_MILLIS)
+                || job.context.hasWaitedFor(
+                    ErrorCode.RESULT_LOST, UNAVAILABLE_REPORT_DELAY_MILLIS)));
   }
 
   /** Returns whether the block table has every block that earlier drivers have committed. */

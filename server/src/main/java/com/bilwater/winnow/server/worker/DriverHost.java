@@ -189,7 +189,17 @@ final class DriverHost implements AutoCloseable {
       this.assignment = assignment;
       progress =
           new DriverProgress(
-              assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0, null);
+              assignment.lease(),
+              "starting",
+              0,
+              0,
+              null,
+              false,
+              0,
+              assignment.counters(),
+              0,
+              null,
+              false);
     }
 
     @Override

@@ -92,7 +92,7 @@ public final class CoordinatorFixtures {
             .map(
                 lease ->
                     new DriverProgress(
-                        lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0, null))
+                        lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0, null, false))
             .toList();
     return new MembershipMessage.Heartbeat(
         worker.id(),

@@ -31,6 +31,31 @@ class CutRackTest extends ScriptedScenario {
 
   @Test
   void keepsTheDriverOnTheOnlySideThatHasItsInput() {
+    loadOnOneSide();
+
+    faults.destroyWorker(getDriverHost());
+
+    assertJobEndsWithoutFailure();
+  }
+
+  @Test
+  void returnsTheDriverToItsInputAfterAFailover() {
+    loadOnOneSide();
+    String rack = getDriverHost().info.rack();
+
+    faults.destroyWorker(getDriverHost());
+    faults.replaceLeader(500);
+    assertThat(loop.runUntil(() -> !getDriverRack().equals(rack), 120_000)).isTrue();
+
+    assertJobEndsWithoutFailure();
+  }
+
+  private String getDriverRack() {
+    String workerId = getEntry().driver().host().workerId();
+    return cluster.catalog.getWorkers().findWorker(workerId).getInfo().rack();
+  }
+
+  private void loadOnOneSide() {
     startRacks(8, 2);
     cutRack("rack-0");
     loop.advanceTime(20_000);
@@ -40,10 +65,6 @@ class CutRackTest extends ScriptedScenario {
     assertThat(job.essentialBlocks.stream().flatMap(block -> getHolders(block).stream()))
         .isNotEmpty()
         .allMatch(holder -> holder.info.rack().equals(getDriverHost().info.rack()));
-
-    faults.destroyWorker(getDriverHost());
-
-    assertJobEndsWithoutFailure();
   }
 
   private void startRacks(int machineCount, int rackCount) {

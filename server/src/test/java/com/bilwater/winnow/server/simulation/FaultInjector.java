@@ -196,7 +196,7 @@ final class FaultInjector {
                     worker, durationMillis + loop.random.nextInt(1000), SimulatedDisk::losePower));
   }
 
-  private void replaceLeader(int electionMillis) {
+  void replaceLeader(int electionMillis) {
     if (cluster.coordinator.isAlive()) {
       cluster.coordinator.killProcess();
       scheduleAction(electionMillis, () -> cluster.coordinator = new SimulatedLeader(cluster));

@@ -36,7 +36,17 @@ final class HostedDriver implements DriverEnvironment {
     this.assignment = assignment;
     progress =
         new DriverProgress(
-            assignment.lease(), "starting", 0, 0, null, false, 0, assignment.counters(), 0, null);
+            assignment.lease(),
+            "starting",
+            0,
+            0,
+            null,
+            false,
+            0,
+            assignment.counters(),
+            0,
+            null,
+            false);
   }
 
   boolean isStarted() {

@@ -95,7 +95,7 @@ final class DriverSupervisor {
     this.detector = detector;
     this.placement = placement;
     this.diskQueue = diskQueue;
-    partitions = new InputPartitionTable(catalog, detector.getHealth());
+    partitions = new InputPartitionTable(catalog, detector);
   }
 
   void checkDrivers() {
@@ -281,6 +281,9 @@ final class DriverSupervisor {
         state.observedMillis = nowMillis;
         state.failure = null;
         state.progress = progress;
+        if (progress.blockUnavailable()) {
+          partitions.locateBlocks(job, host);
+        }
         if (job.getState() == JobState.ACCEPTED && progress.waitingFor() == null) {
           appender.proposeRecord(new CatalogRecord.MarkJobRunning(job.id()));
         }
