@@ -51,7 +51,8 @@ public final class Catalog {
       @Nullable CatalogHistory history,
       boolean workersUnconfirmed,
       @Nullable CatalogVersions versions,
-      int batchCount) {}
+      int batchCount,
+      @Nullable Long workerOutageStartMillis) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
   private static final Set<ErrorCode> QUOTING_ERROR_CODES =
@@ -74,6 +75,7 @@ public final class Catalog {
 
   private long lastJobId;
   private long clusterMillis;
+  private @Nullable Long workerOutageStartMillis;
 
   /**
    * Applies a committed record. Returns null, or why the record was rejected and changed nothing.
@@ -100,6 +102,8 @@ public final class Catalog {
       case CatalogRecord.ResumeCatalog resumption -> resumeCatalog(resumption, time);
       case CatalogRecord.ConfirmWorkers _ -> workersUnconfirmed = false;
       case CatalogRecord.AdvanceClock _ -> {}
+      case CatalogRecord.RecordWorkerOutage outage ->
+          workerOutageStartMillis = outage.startMillis();
       case CatalogRecord.AddWorkers(var registrations) -> addWorkers(registrations);
       case CatalogRecord.MarkWorkerDown(WorkerProcess process) -> {
         if (workers.markDown(process)) {
@@ -493,6 +497,11 @@ public final class Catalog {
     return clusterMillis;
   }
 
+  /** Returns the value of the latest {@link CatalogRecord.RecordWorkerOutage}. */
+  public @Nullable Long getWorkerOutageStartMillis() {
+    return workerOutageStartMillis;
+  }
+
   Header createHeader() {
     return new Header(
         maxInputFraction,
@@ -506,7 +515,8 @@ public final class Catalog {
         history,
         workersUnconfirmed,
         versions,
-        batches.getEntries().size());
+        batches.getEntries().size(),
+        workerOutageStartMillis);
   }
 
   /** Begins restoring a snapshot: adopts {@code header} and removes every job and worker. */
@@ -519,6 +529,7 @@ public final class Catalog {
     versions = Objects.requireNonNullElse(header.versions(), CatalogVersions.NONE);
     lastJobId = header.lastJobId();
     clusterMillis = header.clusterMillis();
+    workerOutageStartMillis = header.workerOutageStartMillis();
     workers.clear();
     batches.clear();
     jobs.clear();

@@ -52,6 +52,13 @@ public sealed interface CatalogRecord {
   /** Only records the time, so that a failover loses little of it. */
   record AdvanceClock() implements CatalogRecord {}
 
+  /**
+   * Records since when no worker can host a driver.
+   *
+   * @param startMillis a {@link LogTime#clusterMillis}, or null once a worker can
+   */
+  record RecordWorkerOutage(@Nullable Long startMillis) implements CatalogRecord {}
+
   /** Adds workers, or replaces their previous processes. */
   record AddWorkers(List<MembershipMessage.RegisterWorker> registrations)
       implements CatalogRecord {}

@@ -27,6 +27,7 @@ public record CatalogVersions(
       case CatalogRecord.InitializeCluster _,
           CatalogRecord.ResumeCatalog _,
           CatalogRecord.AdvanceClock _,
+          CatalogRecord.RecordWorkerOutage _,
           CatalogRecord.AddWorkers _,
           CatalogRecord.MarkWorkerDown _,
           CatalogRecord.ReleaseJob _,

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,7 +31,8 @@ final class JobExpiry {
   static final int MAX_EMPTY_BATCHES = 32;
 
   private static final long BATCH_CHECK_INTERVAL_MILLIS = 5_000;
-  private static final long CLOCK_RECORD_INTERVAL_MILLIS = 60_000;
+  private static final long MIN_CLOCK_RECORD_INTERVAL_MILLIS = 5_000;
+  private static final long MAX_CLOCK_RECORD_INTERVAL_MILLIS = 60_000;
   private static final long LOADING_NO_WORKER_TIMEOUT_MILLIS = 120_000;
   private static final long ACCEPTED_NO_WORKER_TIMEOUT_MILLIS = 3_600_000;
 
@@ -40,6 +42,7 @@ final class JobExpiry {
   private final Catalog catalog;
   private final RecordAppender appender;
   private final DriverSupervisor supervisor;
+  private final long termStartMillis;
   private long workerAvailableMillis;
   private long nextBatchCheckMillis;
 
@@ -47,14 +50,14 @@ final class JobExpiry {
     this.supervisor = supervisor;
     this.catalog = catalog;
     this.appender = appender;
-    workerAvailableMillis = appender.getClusterMillis();
+    termStartMillis = appender.getClusterMillis();
+    workerAvailableMillis =
+        Objects.requireNonNullElse(catalog.getWorkerOutageStartMillis(), termStartMillis);
   }
 
   void checkJobs() {
     long nowMillis = appender.getClusterMillis();
-    if (supervisor.describeMissingHost() == null) {
-      workerAvailableMillis = nowMillis;
-    }
+    trackWorkerOutage(nowMillis);
     long surplusResultCount =
         catalog.getJobs().stream().filter(job -> job.getResult() != null).count()
             - catalog.getSettings().maxRetainedJobs();
@@ -81,11 +84,41 @@ final class JobExpiry {
     if (!expiredJobIds.isEmpty()) {
       appender.proposeRecord(
           CatalogRecord.DeleteJobs.class, new CatalogRecord.DeleteJobs(expiredJobIds));
-    } else if (!catalog.getJobs().isEmpty()
-        && nowMillis - catalog.getClusterMillis() > CLOCK_RECORD_INTERVAL_MILLIS) {
+    } else if (!catalog.getJobs().isEmpty() && isClockRecordDue(nowMillis)) {
       appender.proposeRecord(new CatalogRecord.AdvanceClock());
     }
     expireBatches(nowMillis);
+  }
+
+  /** Logs an outage that delays a job, so that the next leader continues its timeout. */
+  private void trackWorkerOutage(long nowMillis) {
+    boolean available = supervisor.describeMissingHost() == null;
+    if (available) {
+      workerAvailableMillis = nowMillis;
+    }
+    Long startMillis =
+        available || supervisor.getActiveJobCount() == 0 ? null : workerAvailableMillis;
+    if (!Objects.equals(startMillis, catalog.getWorkerOutageStartMillis())) {
+      appender.proposeRecord(new CatalogRecord.RecordWorkerOutage(startMillis));
+    }
+  }
+
+  /**
+   * While a timeout is running, the interval grows with the term, so that the timeout also advances
+   * over many short terms.
+   */
+  private boolean isClockRecordDue(long nowMillis) {
+    long recordedMillis = catalog.getClusterMillis();
+    boolean timeoutRunning =
+        catalog.getWorkerOutageStartMillis() != null
+            || catalog.getJobs().stream()
+                .anyMatch(
+                    job -> !job.isFinished() && job.submission().spec().timeoutSeconds() != null);
+    return nowMillis - recordedMillis
+        > Math.clamp(
+            timeoutRunning ? recordedMillis - termStartMillis : Long.MAX_VALUE,
+            MIN_CLOCK_RECORD_INTERVAL_MILLIS,
+            MAX_CLOCK_RECORD_INTERVAL_MILLIS);
   }
 
   /** An entry outlives its jobs, because a client of the batch may still be running. */

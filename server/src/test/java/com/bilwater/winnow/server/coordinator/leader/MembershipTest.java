@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c");
@@ -227,6 +230,38 @@ class MembershipTest {
         cluster.getStatus(jobId).progress().waitingFor());
     cluster.advanceTime(100_000);
     assertEquals(ErrorCode.INSUFFICIENT_WORKERS, cluster.getStatus(jobId).reason().code());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7_000, 70_000})
+  void refusesAJobWithoutWorkersDespiteRepeatedFailovers(long termMillis) throws IOException {
+    LeaderHarness emptyCluster = new LeaderHarness();
+    long jobId = emptyCluster.submitJob("");
+
+    for (long elapsedMillis = 0; elapsedMillis < 280_000; elapsedMillis += termMillis) {
+      emptyCluster.advanceTime(termMillis);
+      emptyCluster.failOver();
+    }
+
+    assertEquals(JobState.REFUSED, emptyCluster.getStatus(jobId).state());
+    assertEquals(ErrorCode.INSUFFICIENT_WORKERS, emptyCluster.getStatus(jobId).reason().code());
+  }
+
+  @Test
+  void forgetsAnAbsenceOfWorkersThatEndedBeforeAFailover() throws IOException {
+    LeaderHarness lateCluster = new LeaderHarness();
+    long jobId = lateCluster.submitJob("");
+    lateCluster.advanceTime(100_000);
+    lateCluster.startWorker("a");
+    lateCluster.advanceTime(1_000);
+    lateCluster.workers.remove("a");
+    lateCluster.commitRecord(
+        new CatalogRecord.MarkWorkerDown(lateCluster.catalog.getJob(jobId).driver().host()));
+
+    lateCluster.failOver();
+    lateCluster.advanceTime(100_000);
+
+    assertEquals(JobState.LOADING, lateCluster.getStatus(jobId).state());
   }
 
   @Test
