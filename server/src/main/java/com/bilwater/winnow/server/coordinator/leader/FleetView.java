@@ -96,9 +96,9 @@ public final class FleetView {
   /**
    * Returns whether no task, driver, published result or unfinished job depends on {@code worker}.
    * The plan of an earlier job may count the worker before it stores anything there. A job that
-   * waits for its input may start after the drain, so it depends only on workers that store blocks.
-   * One that was submitted after the drain can have blocks there, if its driver learned of the
-   * drain late.
+   * waits for its input may start after the drain, so it depends only on workers that store its
+   * blocks. One that was submitted after the drain can have blocks there, if its driver learned of
+   * the drain late.
    */
   private boolean isUnused(WorkerEntry worker, MembershipMessage.Heartbeat heartbeat) {
     MembershipMessage.WorkerUsage usage = heartbeat.usage();
@@ -119,11 +119,17 @@ public final class FleetView {
           || (started
               && job.id() <= worker.drainJobId()
               && (job.submission().spec().waitForInputSeconds() == null
-                  || usage.storedBytes() > 0))) {
+                  || (usage.storedBytes() > 0 && mayLackReplicas(job))))) {
         return false;
       }
     }
     return usage.runningTaskCount() + usage.queuedTaskCount() == 0;
+  }
+
+  /** The heartbeats of a restarted worker may omit such a job until its driver has listed it. */
+  private boolean mayLackReplicas(JobEntry job) {
+    return job.getState() != JobState.LOADING
+        && supervisor.countUnderReplicatedBlocks(job).orElse(1) > 0;
   }
 
   /**

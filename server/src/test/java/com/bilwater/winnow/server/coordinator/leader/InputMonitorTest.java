@@ -84,6 +84,17 @@ class InputMonitorTest {
   }
 
   @Test
+  void drainedWorkerStaysDrainedWhenAWaitingJobStarts() {
+    long jobId = submitJob("/input", null);
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+
+    createMarker("b");
+
+    assertThat(harness.getDriverHost(jobId).leases).contains(harness.getLease(jobId));
+    assertThat(harness.getWorkerStates()).containsExactly("DRAINED", "UP", "UP");
+  }
+
+  @Test
   void refusesTheJobAtItsDeadline() {
     long jobId = submitJob("/input", null);
     harness.advanceTime(59_750);
