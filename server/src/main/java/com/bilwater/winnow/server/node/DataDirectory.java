@@ -96,7 +96,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private static void checkIdentity(Path directory, List<String> expectedLines) throws IOException {
     Path path = directory.resolve(IDENTITY_FILE_NAME);
-    if (!Files.exists(path)) {
+    if (Files.notExists(path)) {
       writeIdentity(directory, String.join("\n", expectedLines) + "\n");
     }
     List<String> lines = Files.readAllLines(path);

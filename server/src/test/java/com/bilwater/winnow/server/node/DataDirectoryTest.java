@@ -27,6 +27,17 @@ class DataDirectoryTest {
   }
 
   @Test
+  void keepsAnIdentityWhoseLookupFails() throws IOException {
+    Path identity = directory.resolve("identity");
+    Files.createSymbolicLink(identity, identity);
+
+    assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "w").close())
+        .isInstanceOf(IOException.class);
+
+    assertThat(identity).isSymbolicLink();
+  }
+
+  @Test
   void convertsFormatVersion1SoThatEarlierReleasesRefuseIt() throws IOException {
     Path identity =
         Files.writeString(directory.resolve("identity"), "format version 1\ncluster c1\nnode w\n");

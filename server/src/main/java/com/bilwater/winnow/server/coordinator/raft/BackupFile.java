@@ -49,7 +49,7 @@ public final class BackupFile {
   public static void restoreMember(RaftConfiguration configuration, Path file, String clusterId)
       throws IOException {
     Path directory = configuration.directory();
-    if (Files.exists(directory)) {
+    if (!Files.notExists(directory)) {
       throw new ConfigurationRejectedException(
           ("--restore requires an empty data directory, but %s exists. Remove --restore if the"
                   + " backup has been restored; otherwise move the data directory away")

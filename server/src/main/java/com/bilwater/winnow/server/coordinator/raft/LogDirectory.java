@@ -77,7 +77,7 @@ final class LogDirectory {
     Path snapshotDirectory = rootDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
     for (Path path : listDirectory(rootDirectory).reversed()) {
       if (path.toString().startsWith(snapshotDirectory + ".tmp")) {
-        if (Files.exists(snapshotDirectory)) {
+        if (listDirectory(rootDirectory).contains(snapshotDirectory)) {
           FileUtils.deleteFully(path);
         } else {
           Files.move(path, snapshotDirectory);
