@@ -54,5 +54,5 @@ The guarantees of 1.0.0 do not mention racks, so a publication in one rack break
 
 Fault-free seed 1295 (`Simulation.runScenario(FAULT_FREE, 1295)` at e658b359) fails the check for wasted work, with one speculative task and one rerun.
 It is not among the seeds that CI runs with this scenario, and was the only such failure in 1,000. 
-Its trace shows a deliberate duplicate. A map task scans 37 MB on a worker that does not hold them. When their writer has finished its own task,
+Its trace shows a deliberate duplicate. A map task scans 37 MB on a worker that holds only a part of them. When their writer has finished its own task,
 `SpeculationPolicy.duplicateOnWriter` starts the scan there too. The check knows no such duplicate, and was left as strict as it is.

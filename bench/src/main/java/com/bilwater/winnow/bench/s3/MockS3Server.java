@@ -27,7 +27,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** One S3 bucket on loopback, with injected faults. It does not verify signatures. */
+/** One S3 bucket in memory, with injected faults. It does not verify signatures. */
 public final class MockS3Server implements AutoCloseable {
   private static final String BUCKET_PATH = "/bucket/";
   private static final String METADATA_PREFIX = "X-amz-meta-";
@@ -84,7 +84,11 @@ public final class MockS3Server implements AutoCloseable {
   }
 
   public MockS3Server() throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::handleRequest);
+    this("127.0.0.1");
+  }
+
+  public MockS3Server(String host) throws IOException {
+    server = HttpServer.create(new InetSocketAddress(host, 0), 0, "/", this::handleRequest);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }
@@ -92,7 +96,8 @@ public final class MockS3Server implements AutoCloseable {
   /** Returns the variables that direct a client to this server. */
   public Map<String, String> getEnvironment() {
     return Map.of(
-        "AWS_ENDPOINT_URL_S3", "http://127.0.0.1:" + server.getAddress().getPort(),
+        "AWS_ENDPOINT_URL_S3",
+            "http://" + server.getAddress().getHostString() + ":" + server.getAddress().getPort(),
         "AWS_ACCESS_KEY_ID", "test-key",
         "AWS_SECRET_ACCESS_KEY", "test-secret");
   }
@@ -257,7 +262,7 @@ public final class MockS3Server implements AutoCloseable {
         upload.parts().tailMap(marker, false).keySet().stream().limit(PARTS_PER_PAGE).toList();
     StringBuilder parts = new StringBuilder();
     for (int number : numbers) {
-      S3Object part = upload.parts().get(number);
+      S3Object part = Objects.requireNonNull(upload.parts().get(number));
       parts.append(
           "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag><Size>%d</Size></Part>"
               .formatted(number, part.entityTag(), part.content().length));
@@ -277,7 +282,7 @@ public final class MockS3Server implements AutoCloseable {
             || (requiredTag != null && !requiredTag.equals(previous.entityTag())))) {
       return Response.createError(412, "PreconditionFailed");
     }
-    Upload upload = uploads.get(uploadId);
+    Upload upload = Objects.requireNonNull(uploads.get(uploadId));
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     int precedingPartBytes = MIN_PART_BYTES;
     for (MatchResult match :
