@@ -10,8 +10,10 @@ import unittest
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from unittest import mock
 
 from winnow import Client, Job, WinnowError
+from winnow.upload import Upload
 
 RESULT = b"source,target\n1,2\n"
 TABLE = {"name": "result", "record_count": 1, "digest": hashlib.sha256(RESULT).hexdigest()}
@@ -148,6 +150,34 @@ class ClientTest(unittest.TestCase):
         Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", input_file)
         offer = json.loads(self.request_bodies[0])["upload"]
         self.assertEqual(offer["change_time_sum"], input_file.stat().st_ctime_ns % 2**53)
+
+    def test_offers_a_file_again_whose_change_time_differs(self) -> None:
+        input_file = self.directory / "input.csv"
+        input_file.write_bytes(RESULT)
+        upload = Upload([input_file], [])
+        while Upload([input_file], []).offer == upload.offer:
+            input_file.chmod(0o600)
+        chunk = {"location": str(input_file), "offset": 7, "length": 6, "url": self.start_server((204, b""))}
+        url = self.start_server(
+            (200, encode_job("LOADING", progress={"upload_required": True})),
+            (200, json.dumps({"chunks": [chunk]}).encode()),
+            (200, encode_job("LOADING")),
+            (200, encode_job("LOADING")),
+            (200, encode_job("ACCEPTED")),
+        )
+        with mock.patch("winnow.upload.LocalInput.find_upload", return_value=upload):
+            Client(url, self.directory).submit_job("msf", input_file)
+        self.assertNotIn(b"target", self.request_bodies)
+        offers = [json.loads(body)["upload"] for body in self.request_bodies if body]
+        self.assertEqual(offers, [upload.offer, Upload([input_file], []).offer])
+
+    def test_offers_only_the_change_times_of_too_many_files(self) -> None:
+        input_file = self.directory / "input.csv"
+        input_file.write_bytes(RESULT)
+        with mock.patch("winnow.upload.MAX_OFFERED_FILES", 0):
+            Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", input_file)
+        offer = json.loads(self.request_bodies[0])["upload"]
+        self.assertEqual((offer["files"], offer["change_time_sum"]), ([], input_file.stat().st_ctime_ns % 2**53))
 
     def test_uploads_no_chunk_of_another_version(self) -> None:
         input_file = self.directory / "input.csv"

@@ -205,7 +205,12 @@ class Client:
                     except WinnowError as error:
                         if error.code not in ("INPUT_CHANGED", "INPUT_UNREADABLE"):
                             raise
-                        return self._report_failure(job, request, upload.offer, error)
+                        renewed_upload = upload.renew_offer()
+                        if renewed_upload is None:
+                            return self._report_failure(job, request, upload.offer, error)
+                        upload = renewed_upload
+                        if self._poll_job(job.id, job.document["request_id"], "accepted", 0).state == "LOADING":
+                            self._request_job("POST", "/v1/jobs", dict(request, upload=upload.offer))
             job = self._poll_job(job.id, job.document["request_id"], "accepted", POLL_SECONDS)
         return job
 

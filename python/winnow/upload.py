@@ -25,14 +25,29 @@ class Upload:
 
     def __init__(self, paths: list[Path], side_paths: list[Path], unfinished_export_millis: int | None = None) -> None:
         self._files = {str(path): _describe_file(path) for path in paths + side_paths}
+        # A copy or a rewrite can keep the size and the modification time, but not the change time.
+        self._change_times = {str(path): path.stat().st_ctime_ns for path in paths + side_paths}
+        self._paths, self._side_paths = paths, side_paths
         self.offer: dict[str, object] = {
-            "files": [self._files[str(path)] for path in paths],
+            # Only the workers can read more files, and the sum shows whether they see these.
+            "files": [self._files[str(path)] for path in paths] if len(paths + side_paths) <= MAX_OFFERED_FILES else [],
             "side_files": [self._files[str(path)] for path in side_paths],
             "forced": False,
-            "change_time_sum": _sum_change_times(paths),
-            "side_change_time_sum": _sum_change_times(side_paths),
+            "change_time_sum": self._sum_change_times(paths),
+            "side_change_time_sum": self._sum_change_times(side_paths),
             "unfinished_export_millis": unfinished_export_millis,
         }
+
+    def renew_offer(self) -> Upload | None:
+        """Returns an upload that starts again if only change times differ, and otherwise None."""
+        try:
+            current = Upload(self._paths, self._side_paths)
+        except OSError:
+            return None
+        return current if current._files == self._files and current._change_times != self._change_times else None
+
+    def _sum_change_times(self, paths: list[Path]) -> int:
+        return sum(self._change_times[str(path)] for path in paths) % (1 << 53)
 
     def send_chunks(self, transport: Transport, chunks: list[dict[str, Any]], timeout: float) -> None:
         """Raises TransientError only if every chunk fails; the driver lists the failed ones again."""
@@ -72,9 +87,10 @@ class Upload:
                         break
                     yield block
             description = _describe_file(Path(location))
+            change_time = os.stat(location).st_ctime_ns
         except OSError as error:
             raise LocalInputError("INPUT_UNREADABLE", f"Cannot read input file {location}: {error}") from error
-        if byte_count > 0 or description != self._files[location]:
+        if byte_count > 0 or description != self._files[location] or change_time != self._change_times[location]:
             raise LocalInputError("INPUT_CHANGED", f"Input file {location} changed during the upload")
         yield block
 
@@ -105,9 +121,6 @@ class LocalInput:
                 self._export_millis = self._export_millis or find_export_millis(self.location)
                 if self._export_millis:
                     return Upload([], side_paths, self._export_millis)
-            if len(paths + side_paths) > MAX_OFFERED_FILES:
-                # Only the workers can read so many files.
-                paths = []
             return Upload(paths, side_paths) if paths or side_paths else None
         except OSError as error:
             # Without an offer, the workers would read whatever they have at that path.
@@ -140,11 +153,6 @@ def resolve_location(location: object, base_directory: Path) -> str:
         return text
     # A trailing slash restricts a glob to directories.
     return str((base_directory / text).absolute()) + ("/" if text.endswith(("*/", "?/", "]/", "}/")) else "")
-
-
-def _sum_change_times(paths: list[Path]) -> int:
-    """A copy on the workers can have the same size and modification time, but not the same change time."""
-    return sum(path.stat().st_ctime_ns for path in paths) % (1 << 53)
 
 
 def _describe_file(path: Path) -> dict[str, object]:

@@ -2,10 +2,10 @@ package com.bilwater.winnow.client;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.protocol.api.UploadChunk;
-import com.bilwater.winnow.protocol.api.UploadOffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -25,7 +24,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends byte ranges of the offered input files to the workers that the driver chose. */
@@ -52,11 +50,9 @@ final class ChunkUploader {
    *
    * @throws IOException if no chunk was uploaded
    */
-  void uploadChunks(List<UploadChunk> chunks, UploadOffer offer, int timeoutMillis)
+  void uploadChunks(
+      List<UploadChunk> chunks, Map<String, InputFile> offeredFiles, int timeoutMillis)
       throws IOException, InterruptedException {
-    Map<String, InputFile> offeredFiles = new HashMap<>();
-    Stream.concat(offer.files().stream(), offer.sideFiles().stream())
-        .forEach(file -> offeredFiles.put(file.location(), file));
     Deque<UploadChunk> pending = new ArrayDeque<>(chunks);
     Deque<Upload> running = new ArrayDeque<>();
     List<IOException> failures = new ArrayList<>();
@@ -65,7 +61,9 @@ final class ChunkUploader {
         while (!pending.isEmpty() && running.size() < CONCURRENT_UPLOADS) {
           UploadChunk chunk = pending.getFirst();
           InputFile file = offeredFiles.get(chunk.location());
-          if (file == null || (chunk.file() != null && !file.equals(chunk.file()))) {
+          if (file == null
+              || (chunk.file() != null
+                  && !ChangeTimes.removeFromVersion(file).equals(chunk.file()))) {
             throw new WinnowException(
                 ErrorCode.INPUT_CHANGED,
                 "The cluster requested "
@@ -202,7 +200,8 @@ final class ChunkUploader {
             ErrorCode.INPUT_UNREADABLE,
             "Input file " + file.location() + " is missing or unreadable");
       }
-      if (!LocalInputFiles.describeFile(Path.of(file.location())).equals(file)) {
+      if (!ChangeTimes.addToVersion(LocalInputFiles.describeFile(Path.of(file.location())))
+          .equals(file)) {
         throw new WinnowException(
             ErrorCode.INPUT_CHANGED,
             "Input file "

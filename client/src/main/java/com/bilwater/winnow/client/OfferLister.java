@@ -1,6 +1,7 @@
 package com.bilwater.winnow.client;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
@@ -13,7 +14,9 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the local files that a job's client offers to upload. */
@@ -23,6 +26,7 @@ final class OfferLister {
 
   private final JobSpec spec;
   private final boolean forced;
+  private final Map<String, InputFile> offeredFiles = new HashMap<>();
   private @Nullable Long firstFailureNanos;
   private @Nullable Long unfinishedExportMillis;
 
@@ -37,6 +41,7 @@ final class OfferLister {
    */
   @Nullable UploadOffer findOffer() {
     boolean waiting = spec.waitForInputSeconds() != null;
+    offeredFiles.clear();
     try {
       List<InputFile> files = waiting ? listMarkedFiles() : listFiles(spec.input());
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
@@ -53,13 +58,35 @@ final class OfferLister {
               sideFiles,
               forced,
               null,
-              ChangeTimes.computeSum(files),
-              ChangeTimes.computeSum(sideFiles),
+              recordChangeTimes(files),
+              recordChangeTimes(sideFiles),
               files.isEmpty() ? unfinishedExportMillis : null);
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
     }
+  }
+
+  /**
+   * Returns the offer that follows a failed upload. If only change times differ, it starts the
+   * upload again; otherwise it refuses the job.
+   */
+  UploadOffer renewOffer(UploadOffer previous, Reason failure) {
+    UploadOffer current = findOffer();
+    return current != null && current.hasSameFiles(previous) && !current.equals(previous)
+        ? current
+        : previous.withFailure(failure);
+  }
+
+  /** Returns the files of the last offer by location, with change times in their versions. */
+  Map<String, InputFile> getOfferedFiles() {
+    return offeredFiles;
+  }
+
+  private @Nullable Long recordChangeTimes(List<InputFile> files) {
+    List<InputFile> timedFiles = files.stream().map(ChangeTimes::addToVersion).toList();
+    timedFiles.forEach(file -> offeredFiles.put(file.location(), file));
+    return ChangeTimes.computeSum(timedFiles);
   }
 
   /** Returns when an export that has begun was last written, or null if this client sees none. */

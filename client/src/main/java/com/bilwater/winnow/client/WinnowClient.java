@@ -153,7 +153,7 @@ public final class WinnowClient {
       }
       if (offer != null && status.progress() != null && status.progress().uploadRequired()) {
         try {
-          if (uploadListedChunks(status.id(), offer, schedule.getTimeoutMillis())) {
+          if (uploadListedChunks(status.id(), offers, schedule.getTimeoutMillis())) {
             schedule = new RetrySchedule();
           }
         } catch (IOException e) {
@@ -163,8 +163,8 @@ public final class WinnowClient {
           if (e.getCode() != ErrorCode.INPUT_CHANGED && e.getCode() != ErrorCode.INPUT_UNREADABLE) {
             throw e;
           }
+          offer = offers.renewOffer(offer, e.getReason());
           // Another client may have finished the upload. The catalog refuses only a LOADING job.
-          offer = offer.withFailure(e.getReason());
           if (getJob(status.id()).state() == JobState.LOADING) {
             sendSubmission(new SubmitRequest(requestId, spec, offer, batchRunId));
           }
@@ -408,7 +408,7 @@ public final class WinnowClient {
   }
 
   /** Returns whether a chunk was uploaded. */
-  private boolean uploadListedChunks(String jobId, UploadOffer offer, int timeoutMillis)
+  private boolean uploadListedChunks(String jobId, OfferLister offers, int timeoutMillis)
       throws IOException, InterruptedException {
     List<UploadChunk> chunks =
         coordinators
@@ -418,7 +418,7 @@ public final class WinnowClient {
       Thread.sleep(UPLOAD_POLL_MILLIS);
       return false;
     }
-    uploader.uploadChunks(chunks, offer, timeoutMillis);
+    uploader.uploadChunks(chunks, offers.getOfferedFiles(), timeoutMillis);
     return true;
   }
 }

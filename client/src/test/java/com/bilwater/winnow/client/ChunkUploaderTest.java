@@ -3,10 +3,10 @@ package com.bilwater.winnow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.protocol.api.UploadChunk;
-import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
 import com.sun.net.httpserver.HttpExchange;
@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,7 +46,7 @@ class ChunkUploaderTest {
     InputFile file =
         LocalInputFiles.describeFile(
             Files.write(directory.resolve("input.csv"), new byte[CHUNK_BYTES]));
-    UploadOffer offer = new UploadOffer(List.of(file), List.of(), true);
+    Map<String, InputFile> offer = Map.of(file.location(), ChangeTimes.addToVersion(file));
     try (ServerSocket worker = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       UploadChunk chunk =
           new UploadChunk(
@@ -116,7 +117,7 @@ class ChunkUploaderTest {
               file.location(), 0, 4, "http://127.0.0.1:" + server.getAddress().getPort() + "/");
       try {
         uploader.uploadChunks(
-            List.of(chunk), new UploadOffer(List.of(file), List.of(), true), timeoutMillis);
+            List.of(chunk), Map.of(file.location(), ChangeTimes.addToVersion(file)), timeoutMillis);
         return true;
       } catch (IOException _) {
         return false;

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.protocol.api.ApiHeaders;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -170,6 +172,28 @@ class WinnowClientTest {
     createClient(Duration.ofMinutes(1), coordinator)
         .submitJob("night", createSpec(), true, _ -> {});
     assertThat(requestBodies).contains("23012");
+  }
+
+  @Test
+  void offersAFileAgainWhoseChangeTimeDiffers() throws Exception {
+    Path input = Files.writeString(directory.resolve("input.csv"), "1,2");
+    List<InputFile> files = LocalInputFiles.listFiles(input.toString());
+    Long firstSum = ChangeTimes.computeSum(files);
+    URI worker = startServer(exchange -> sendResponse(exchange, 200, ""));
+    UploadChunk chunk = new UploadChunk(input.toString(), 0, 3, worker + "/");
+    Consumer<JobStatus> changePermissions =
+        _ -> {
+          while (firstSum.equals(ChangeTimes.computeSum(files))) {
+            assertThat(input.toFile().setExecutable(!input.toFile().canExecute())).isTrue();
+          }
+        };
+
+    createClient(Duration.ofMinutes(1), startUploadCoordinator(chunk, chunk))
+        .submitJob("night", createSpec(), true, changePermissions);
+
+    assertThat(String.join("", requestBodies))
+        .containsSubsequence(firstSum.toString(), ChangeTimes.computeSum(files).toString(), "1,2")
+        .containsOnlyOnce("1,2");
   }
 
   @Test

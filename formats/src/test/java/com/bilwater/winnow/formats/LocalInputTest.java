@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalInputTest {
   @TempDir Path directory;
@@ -274,15 +274,18 @@ class LocalInputTest {
   }
 
   @Test
-  @ExpectedToFail("A version consists of the size and the modification time")
   void detectsAChangeThatKeepsTheSizeAndModificationTime() throws IOException {
     Path path = root.resolve("a.csv");
-    List<InputFile> files = store.listFiles(path.toString());
+    InputFile file = store.listFiles(path.toString()).getFirst();
+    List<InputFile> files = List.of(ChangeTimes.addToVersion(file));
     FileTime listedTime = Files.getLastModifiedTime(path);
     InputReader reader = new InputReader(store);
     InputLayout layout = reader.inspectInput(files, InputShape.EDGES, InputOptions.DEFAULTS);
 
-    Files.setLastModifiedTime(Files.writeString(path, "3,4\n"), listedTime);
+    // A change time can have the resolution of a timer tick.
+    while (files.contains(ChangeTimes.addToVersion(file))) {
+      Files.setLastModifiedTime(Files.writeString(path, "3,4\n"), listedTime);
+    }
 
     MemoryInput.assertRefused(
         () -> reader.readFiles(layout, files, _ -> {}), ErrorCode.INPUT_CHANGED, "a.csv");

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.formats.source;
 
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.system.PageCache;
@@ -96,6 +97,7 @@ final class LocalFileSource implements ByteSource {
     try {
       InputFile current = LocalInputFiles.describeFile(Path.of(file.location()));
       current = file.version().contains(INODE_SEPARATOR) ? addInode(current) : current;
+      current = ChangeTimes.isInVersion(file) ? ChangeTimes.addToVersion(current) : current;
       if (current.sizeBytes() != file.sizeBytes() || !current.version().equals(file.version())) {
         throw InputErrors.createChanged(file);
       }

@@ -43,6 +43,11 @@ public record UploadOffer(
         unfinishedExportMillis);
   }
 
+  /** Returns whether the names, sizes and versions are equal; the change times may differ. */
+  public boolean hasSameFiles(UploadOffer other) {
+    return files.equals(other.files) && sideFiles.equals(other.sideFiles);
+  }
+
   public long getListingBytes() {
     return InputPattern.getListingBytes(files) + InputPattern.getListingBytes(sideFiles);
   }

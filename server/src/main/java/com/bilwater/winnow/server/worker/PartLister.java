@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.formats.source.InputStore;
@@ -29,7 +30,7 @@ record PartLister(InputStore inputs, InputCallExecutor calls) {
             "%s has %d files, but a reply has at most %d; use a listing task"
                 .formatted(request.path(), files.size(), MAX_FILE_COUNT));
       }
-      return new TaskMessage.PartList(files);
+      return new TaskMessage.PartList(files.stream().map(ChangeTimes::addToVersion).toList());
     } catch (WinnowException e) {
       if (e.getCode() != ErrorCode.INPUT_NOT_FOUND) {
         throw e;

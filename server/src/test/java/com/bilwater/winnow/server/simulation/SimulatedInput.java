@@ -6,11 +6,13 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadOffer;
+import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +56,20 @@ final class SimulatedInput {
   /** The version of a worker's copies, by its address. Shared files must have one version. */
   UnaryOperator<String> versionByAddress;
 
+  /** The change time of a worker's files, by its address. */
+  ToLongFunction<String> changeTimeByAddress = _ -> 7;
+
+  /** The workers whose files have other rows, although their sizes and versions are unchanged. */
+  final Set<String> rewrittenAddresses = new HashSet<>();
+
   /** The workers that see no file, as with a missing mount. */
   final Set<String> blindAddresses = new HashSet<>();
 
   /** The workers whose input calls time out. */
   final Set<String> hungAddresses = new HashSet<>();
+
+  /** Called with the address of a worker that is about to load. */
+  BiConsumer<String, TaskWork.LoadInput> loadListener = (_, _) -> {};
 
   private final int rowBytes;
   private final Map<String, Part> parts = new LinkedHashMap<>();
@@ -140,17 +151,21 @@ final class SimulatedInput {
       throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " sees no input file");
     }
     return files.stream()
-        .map(
-            file ->
-                new InputFile(file.location(), file.sizeBytes(), versionByAddress.apply(address)))
+        .map(file -> new InputFile(file.location(), file.sizeBytes(), getListedVersion(address)))
         .toList();
+  }
+
+  private String getListedVersion(String address) {
+    return "%s#%011d"
+        .formatted(versionByAddress.apply(address), changeTimeByAddress.applyAsLong(address));
   }
 
   void requireVisible(InputFile file, String address) {
     if (!isVisible(parts.get(file.location()), address)) {
       throw new WinnowException(ErrorCode.INPUT_NOT_FOUND, address + " does not see " + file);
     }
-    if (!file.version().equals(versionByAddress.apply(address))) {
+    if (!file.version().equals(versionByAddress.apply(address))
+        && !file.version().equals(getListedVersion(address))) {
       throw new WinnowException(
           ErrorCode.INPUT_CHANGED, address + " has another version of " + file);
     }
@@ -167,9 +182,10 @@ final class SimulatedInput {
   }
 
   /** Returns the rows that a worker now reads in a byte range. */
-  RecordRange getRows(String fileLocation, long offset, long byteCount) {
+  RecordRange getRows(String address, String fileLocation, long offset, long byteCount) {
     RecordRange content =
-        accepted && afterAcceptance == AfterAcceptance.OVERWRITE
+        (accepted && afterAcceptance == AfterAcceptance.OVERWRITE)
+                || rewrittenAddresses.contains(address)
             ? new RecordRange(0, 0, rows.recordCount())
             : rows;
     return sliceRows(content, fileLocation, offset, byteCount);

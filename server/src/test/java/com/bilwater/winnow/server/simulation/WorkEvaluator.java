@@ -74,6 +74,7 @@ final class WorkEvaluator {
                     / (double) sourceBytes));
       }
       case TaskWork.LoadInput load -> {
+        job.input.loadListener.accept(worker.address, load);
         RecordRange rows = readSplits(load.splits());
         byte[] statistics = EMPTY_STATISTICS.clone();
         ByteBuffer.wrap(statistics).putLong(STATISTICS_RECORD_COUNT_OFFSET, rows.recordCount());
@@ -119,6 +120,7 @@ final class WorkEvaluator {
       }
     }
     return job.input.getRows(
+        worker.address,
         splits.getFirst().source().file().location(),
         splits.getFirst().start(),
         splits.stream().mapToLong(split -> split.end() - split.start()).sum());

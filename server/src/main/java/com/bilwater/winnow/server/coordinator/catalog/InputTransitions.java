@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -75,7 +76,16 @@ final class InputTransitions {
                   + " --retry-failed'"),
           time);
     }
-    return job;
+    // The uploaded chunks may be of other content, or the files may only have got a hard link.
+    return stored != null && hasOtherChangeTimes(stored, offer)
+        ? job.withInput(job.submission().inputTime(), offer)
+        : job;
+  }
+
+  private static boolean hasOtherChangeTimes(UploadOffer stored, UploadOffer offer) {
+    return stored.hasSameFiles(offer)
+        && !(Objects.equals(stored.changeTimeSum(), offer.changeTimeSum())
+            && Objects.equals(stored.sideChangeTimeSum(), offer.sideChangeTimeSum()));
   }
 
   private static boolean hasChanged(List<InputFile> stored, List<InputFile> offered) {

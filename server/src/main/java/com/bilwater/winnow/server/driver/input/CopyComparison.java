@@ -84,7 +84,9 @@ final class CopyComparison {
             stage,
             new SourceTask.Source(
                 SourceSet.countBytes(ranges), ranges, List.of(holder), null, null),
-            worker -> new TaskWork.ChecksumSplits(SourceSet.locateSplits(ranges, worker, null)),
+            worker ->
+                new TaskWork.ChecksumSplits(
+                    SourceSet.locateSplits(SourceSet.removeChangeTimes(ranges), worker, null)),
             null);
     stage.tasks.add(task);
     scheduler.submitStage(stage);

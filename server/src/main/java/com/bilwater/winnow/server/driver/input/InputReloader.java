@@ -224,7 +224,7 @@ public final class InputReloader implements InputRecovery {
             worker ->
                 new TaskWork.LoadInput(
                     source.inspection(),
-                    SourceSet.locateSplits(ranges, worker, null),
+                    SourceSet.locateSplits(SourceSet.removeChangeTimes(ranges), worker, null),
                     source.kind(),
                     new SketchOptions(context.assignment.spec().seed(), false),
                     skippedRanges),

@@ -1,7 +1,7 @@
 package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.NetworkModel;
@@ -17,7 +17,9 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +84,11 @@ public final class SourceLoader {
   private TaskWork.@Nullable Inspection inspection;
   private List<List<SourceSet.FileRange>> groups = List.of();
   private @Nullable SourceTask sampleTask;
+  private final List<Task> loadTasks = new ArrayList<>();
+
+  /** Set once a reader has found another change time than the listing. */
+  private @Nullable LoadComparison comparison;
+
   private long columnBytes;
   private long countedRecords;
   private int maxSlotCount;
@@ -129,6 +136,10 @@ public final class SourceLoader {
   /** Returns the heap that a driver takes for this input's columns; 0 before the inspection. */
   public long getColumnBytes() {
     return columnBytes;
+  }
+
+  TaskWork.Inspection getInspection() {
+    return Objects.requireNonNull(inspection);
   }
 
   public InputSchema getSchema() {
@@ -210,8 +221,47 @@ public final class SourceLoader {
     }
     stage.tasks.forEach(scheduler::withdrawTask);
     inspection = null;
+    discardComparison();
+    comparison = null;
     startInspection(locator.startUpload());
     return true;
+  }
+
+  /** Starts again without change times, if they may have caused a failure with {@code code}. */
+  public boolean switchToComparison(ErrorCode code) {
+    if (code != ErrorCode.INPUT_CHANGED
+        || sources == null
+        || !ChangeTimes.isInVersion(sources.parts().getFirst().file())
+        || Stream.concat(stage.tasks.stream(), loadTasks.stream())
+            .allMatch(task -> task.getFailure() == null)) {
+      return false;
+    }
+    context.logEvent(
+        "reads " + locator.getLocation() + " twice, because a file differs from its listing");
+    stage.tasks.forEach(scheduler::withdrawTask);
+    comparison = new LoadComparison(context, workers, scheduler, this);
+    sources =
+        new SourceSet(
+            sources.parts().stream().map(SourcePart::removeChangeTimes).toList(),
+            sources.distinct(),
+            null);
+    if (inspection == null) {
+      submitInspection();
+    } else {
+      startCount(inspection);
+    }
+    return true;
+  }
+
+  /** Returns whether the finished load tasks are proven to have read one version of the input. */
+  public boolean confirmLoad() {
+    return comparison == null || comparison.compareLoad(groups, loadTasks);
+  }
+
+  private void discardComparison() {
+    if (comparison != null) {
+      comparison.withdrawTasks();
+    }
   }
 
   private void startInspection(SourceSet found) {
@@ -223,36 +273,42 @@ public final class SourceLoader {
       new UnlistedWorkerMonitor(context, scheduler, lineage, locator.getSkippedWorkers())
           .scheduleCheck();
     }
-    // The layout must not depend on the holders, so the task reads other workers' parts too.
-    // Parts without rows say nothing about the column types, so the largest part is included.
-    SourcePart largest = found.getLargestPart();
-    List<SourcePart> parts =
-        Stream.concat(
-                found.parts().stream()
-                    .filter(part -> part.file().sizeBytes() > 0)
-                    .limit(MAX_INSPECTED_FILES),
-                Stream.of(largest))
-            .distinct()
-            .toList();
-    InputOptions options = context.assignment.spec().inputOptions();
-    TaskWork.Inspection mainInspection =
-        mainLoader == null ? null : Objects.requireNonNull(mainLoader.inspection);
+    submitInspection();
+  }
+
+  private void submitInspection() {
+    List<SourcePart> parts = listInspectedParts();
     stage = new Stage("inspecting the input", Stage.Output.NONE);
     stage.tasks.add(
         new SourceTask(
             stage,
             describeSource(List.of(new SourceSet.FileRange(parts.getFirst(), 0, 0)), 0),
-            worker ->
-                new TaskWork.InspectInput(
-                    parts.stream()
-                        .map(part -> SourceSet.locateFile(part, worker, found.upload()))
-                        .toList(),
-                    shape,
-                    options,
-                    mainInspection),
+            worker -> createInspectionWork(parts, worker),
             null));
     scheduler.submitStage(stage);
     context.requestAdvance();
+  }
+
+  /**
+   * The layout must not depend on the holders, so the task reads other workers' parts too. Parts
+   * without rows say nothing about the column types, so the largest part is included.
+   */
+  List<SourcePart> listInspectedParts() {
+    return Stream.concat(
+            getSources().parts().stream()
+                .filter(part -> part.file().sizeBytes() > 0)
+                .limit(MAX_INSPECTED_FILES),
+            Stream.of(getSources().getLargestPart()))
+        .distinct()
+        .toList();
+  }
+
+  TaskWork createInspectionWork(List<SourcePart> parts, WorkerState worker) {
+    return new TaskWork.InspectInput(
+        parts.stream().map(part -> SourceSet.locateFile(part, worker, getUpload())).toList(),
+        shape,
+        context.assignment.spec().inputOptions(),
+        mainLoader == null ? null : mainLoader.getInspection());
   }
 
   /**
@@ -374,7 +430,11 @@ public final class SourceLoader {
       Stage loadStage, SketchOptions sketch, Consumer<byte[]> statisticsConsumer) {
     TaskWork.Inspection found = Objects.requireNonNull(inspection);
     OutputKind kind = getOutputKind();
+    loadTasks.clear();
+    discardComparison();
     for (List<SourceSet.FileRange> group : groups) {
+      int index = loadStage.tasks.size();
+      // A rerun is compared with the digest of the first run.
       loadStage.tasks.add(
           new SourceTask(
               loadStage,
@@ -382,8 +442,17 @@ public final class SourceLoader {
               found.nameCacheBytes(),
               worker ->
                   new TaskWork.LoadInput(
-                      found, SourceSet.locateSplits(group, worker, getUpload()), kind, sketch),
+                      found,
+                      SourceSet.locateSplits(
+                          loadStage.tasks.get(index).isFinished()
+                              ? SourceSet.removeChangeTimes(group)
+                              : group,
+                          worker,
+                          getUpload()),
+                      kind,
+                      sketch),
               statisticsConsumer));
+      loadTasks.add(loadStage.tasks.getLast());
     }
   }
 
@@ -422,7 +491,7 @@ public final class SourceLoader {
     }
   }
 
-  private OutputKind getOutputKind() {
+  OutputKind getOutputKind() {
     return mainLoader == null ? OutputKind.ROUND_RECORDS : OutputKind.ROUND_STATE;
   }
 

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -18,6 +19,7 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds an input's files: on shared storage, on the workers' own disks, or at the client. */
@@ -36,6 +38,7 @@ public final class SourceLocator {
   private final Stage stage = new Stage("listing the input", Stage.Output.NONE);
   private @Nullable WorkerPartListing workerListing;
   private @Nullable SourceSet sources;
+  private @Nullable WorkerState clientFileWorker;
   private List<WorkerState> skippedWorkers = List.of();
   private String sha256 = "";
   private boolean provenComplete = true;
@@ -78,7 +81,11 @@ public final class SourceLocator {
     this.scheduler = scheduler;
     this.location = location;
     this.clientFiles = clientFiles;
-    this.clientChangeTimeSum = clientFiles.isEmpty() ? null : clientChangeTimeSum;
+    // A client that sees more files than it may offer sends only their sum.
+    this.clientChangeTimeSum =
+        clientFiles.isEmpty() && Objects.equals(clientChangeTimeSum, 0L)
+            ? null
+            : clientChangeTimeSum;
     this.uploadForced = uploadForced;
     this.purpose = purpose;
     budget = context.environment.getListingBudget();
@@ -126,6 +133,11 @@ public final class SourceLocator {
 
   String getLocation() {
     return location;
+  }
+
+  /** Returns the worker that has shown that it sees the client's files, if one has. */
+  @Nullable WorkerState getClientFileWorker() {
+    return clientFileWorker;
   }
 
   SourceAccess getAccess() {
@@ -221,9 +233,13 @@ public final class SourceLocator {
         stage.tasks.isEmpty()
             ? List.of()
             : stage.tasks.getFirst().decodeSummary(FileListing.class).decompressFiles();
-    return clientFiles.isEmpty() || clientFiles.equals(files)
-        ? SourceSet.createShared(files, null)
-        : startUpload();
+    if (!clientFiles.isEmpty() && !clientFiles.equals(ChangeTimes.removeFromVersions(files))) {
+      return startUpload();
+    }
+    if (clientChangeTimeSum != null) {
+      clientFileWorker = stage.tasks.getFirst().getOutputWorker();
+    }
+    return SourceSet.createShared(files, null);
   }
 
   /** Returns whether an upload can replace a source that failed with {@code code}. */

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
@@ -48,6 +49,15 @@ record SourcePart(InputFile file, List<WorkerState> holders) {
     newHolders.remove(index);
     versions.remove(index);
     return createPart(newHolders, versions);
+  }
+
+  /** Returns this part with only the copy of {@code holder}. */
+  SourcePart retainCopy(WorkerState holder) {
+    return new SourcePart(getFile(holder), List.of(holder));
+  }
+
+  SourcePart removeChangeTimes() {
+    return new SourcePart(ChangeTimes.removeFromVersion(file), holders);
   }
 
   private SourcePart createPart(List<WorkerState> newHolders, List<String> versions) {

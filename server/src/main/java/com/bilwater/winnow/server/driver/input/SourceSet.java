@@ -69,6 +69,13 @@ public record SourceSet(List<SourcePart> parts, boolean distinct, @Nullable Uplo
         .toList();
   }
 
+  /** Returns {@code ranges} for a task whose output is compared, and so needs no change times. */
+  static List<FileRange> removeChangeTimes(List<FileRange> ranges) {
+    return ranges.stream()
+        .map(range -> new FileRange(range.part().removeChangeTimes(), range.start(), range.end()))
+        .toList();
+  }
+
   public static long countBytes(List<FileRange> ranges) {
     return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
   }

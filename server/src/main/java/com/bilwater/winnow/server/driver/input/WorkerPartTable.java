@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.input;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.WorkerPartMode;
@@ -41,7 +42,7 @@ final class WorkerPartTable {
 
   void addFiles(WorkerState worker, List<InputFile> files) {
     cachedSha256 = null;
-    listingBytes += InputPattern.getListingBytes(files);
+    listingBytes += InputPattern.getListingBytes(ChangeTimes.removeFromVersions(files));
     if (listingBytes > maxBytes) {
       refusal =
           new WinnowException(

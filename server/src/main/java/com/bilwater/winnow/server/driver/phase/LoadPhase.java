@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.phase;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputStatisticsCollector;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -106,6 +107,10 @@ public final class LoadPhase implements Phase {
     return loadAdmitted && !accepted ? getUploads() : List.of();
   }
 
+  private List<SourceLoader> listLoaders() {
+    return sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader);
+  }
+
   private List<Upload> getUploads() {
     return Stream.of(mainLoader.getUpload(), sideLoader == null ? null : sideLoader.getUpload())
         .filter(Objects::nonNull)
@@ -152,7 +157,7 @@ public final class LoadPhase implements Phase {
               job,
               algorithm,
               loaded,
-              sideLoader == null ? List.of(mainLoader) : List.of(mainLoader, sideLoader),
+              listLoaders(),
               Objects.requireNonNull(collector),
               machineCount);
       reservation = null;
@@ -207,10 +212,15 @@ public final class LoadPhase implements Phase {
       if (balance != null) {
         balance.markOverloadedWorkers();
       }
-      return loadStage != null && loadStage.checkFinished() ? loadStage : null;
+      return loadStage != null
+              && loadStage.checkFinished()
+              && listLoaders().stream().allMatch(SourceLoader::confirmLoad)
+          ? loadStage
+          : null;
     } catch (WinnowException failure) {
-      boolean sideSwitched = sideLoader != null && sideLoader.switchToUpload(failure.getCode());
-      if (!sideSwitched && !mainLoader.switchToUpload(failure.getCode())) {
+      ErrorCode code = failure.getCode();
+      if (listLoaders().reversed().stream()
+          .noneMatch(loader -> loader.switchToUpload(code) || loader.switchToComparison(code))) {
         throw failure;
       }
       if (loadStage != null) {

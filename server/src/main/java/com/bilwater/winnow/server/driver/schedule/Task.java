@@ -57,6 +57,7 @@ public abstract class Task {
   List<Block> missingBlocks = List.of();
 
   @Nullable TaskOutput output;
+  @Nullable WorkerState outputWorker;
   @Nullable Reason failure;
 
   /** The last failure, if the input did not respond and no attempt has made progress since. */
@@ -224,6 +225,11 @@ public abstract class Task {
 
   public final TaskOutput getOutput() {
     return Objects.requireNonNull(output);
+  }
+
+  /** Returns the worker of the attempt that counts, if this driver started it. */
+  public final @Nullable WorkerState getOutputWorker() {
+    return outputWorker;
   }
 
   public final boolean isOutputAvailable() {

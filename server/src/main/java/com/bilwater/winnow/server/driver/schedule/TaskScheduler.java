@@ -381,6 +381,7 @@ public final class TaskScheduler {
         context.getTimeMillis() - attempt.launchMillis - runMillis);
     task.inputTimeout = null;
     task.output = task.acceptOutput(output);
+    task.outputWorker = attempt.worker;
     for (List<Block> stream : task.getStreams().values()) {
       stream.forEach(block -> block.limitReplicas(1));
       supersededBlocks.addAll(stream);

@@ -98,11 +98,17 @@ final class InputLister {
 
   private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
     List<InputFile> files =
-        store.listFiles(work.location(), maxListingBytes, work.markerRequired());
+        store.listFiles(work.location(), maxListingBytes, work.markerRequired()).stream()
+            .map(ChangeTimes::addToVersion)
+            .toList();
     if (work.changeTimeSum() != null
         && !work.changeTimeSum().equals(ChangeTimes.computeSum(files))) {
       throw new WinnowException(
-          ErrorCode.INPUT_NOT_FOUND, "The files at " + work.location() + " are not the client's");
+          ErrorCode.INPUT_NOT_FOUND,
+          "The files at "
+              + work.location()
+              + " are not the client's, or have changed; put them on shared storage, and submit the"
+              + " job again");
     }
     return RecordCodec.encode(FileListing.class, FileListing.compressFiles(files));
   }

@@ -10,6 +10,7 @@ import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
@@ -33,6 +34,21 @@ class RepeatedSubmissionTest {
     assertThat(submitJob(SPEC, createOffer("1")).getState()).isEqualTo(JobState.LOADING);
     assertThat(submitJob(SPEC, createOffer("2")).getReason().code())
         .isEqualTo(ErrorCode.INPUT_CHANGED);
+  }
+
+  @Test
+  void discardsTheLoadOfFilesWithOtherChangeTimes() {
+    List<InputFile> files = createOffer("1").files();
+    UploadOffer first = new UploadOffer(files, List.of(), true, null, 1L, 0L, null);
+    UploadOffer second = new UploadOffer(files, List.of(), true, null, 2L, 0L, null);
+    JobLease lease = submitJob(SPEC, first).getLease();
+    assertThat(submitJob(SPEC, first).getLease()).isEqualTo(lease);
+
+    JobEntry job = submitJob(SPEC, second);
+
+    assertThat(job.getState()).isEqualTo(JobState.LOADING);
+    assertThat(job.execution().upload()).isEqualTo(second);
+    assertThat(job.getLease()).isNotEqualTo(lease);
   }
 
   @Test
