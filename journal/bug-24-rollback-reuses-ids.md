@@ -18,8 +18,9 @@ never logged one beyond the next, so replay is unchanged. Like job ids, epochs a
 **Tests.** `CatalogRollbackTest`, `CatalogHistoryTest.completesARestoreThatWasInterruptedBeforeTheFirstElection` and
 `DataDirectoryTest.convertsFormatVersion1SoThatEarlierReleasesRefuseIt`.
 
-**Scripts.** `rollback_reuses_ids` and both forms of `resumed_job_wrong_download` exit with 0. `pre_upgrade_copy_id_reuse` exits with 2:
-it waits for workers that are now rejected, because they store jobs that the copy lacks. A copy of the script that checks the ids, runs
-`cluster recover` and submits the jobs again exits with 0.
+**Scripts.** `rollback_reuses_ids` and `resumed_job_wrong_download --restore` exit with 0. `pre_upgrade_copy_id_reuse` and the snapshot form of
+`resumed_job_wrong_download` exit with 2: they wait for workers that are now rejected, because those have seen changes that the copy lacks.
+Copies with the same trigger, which run `cluster recover` at that point, exit with 0. In the first, no id is reused before or after the recovery,
+and every download is correct. In the second, all 6 jobs end with `CATALOG_RECOVERED`.
 
 **Cost.** Going back to an earlier release needs copies of the workers' directories too. Job ids have 13 digits after an upgrade from 1.0.0.

@@ -25,7 +25,7 @@ final class SequentialExecution {
     SequentialExecution execution = new SequentialExecution();
     List<Run> inputRuns =
         execution.addStream(0, new TaskResult.OutputStream(OutputKind.ROUND_RECORDS, input, 1));
-    JobProgram program = new SyntheticProgram(shape, inputRuns, 0, 1);
+    JobProgram program = new SyntheticProgram(shape, inputRuns, 0, 1, 1);
     Step step = program.planFirstStep();
     while (step instanceof Step.Round round) {
       StageOutput mapOutput = execution.runStage(round.mapTasks(), round.broadcast());

@@ -26,6 +26,9 @@ final class SyntheticAlgorithm implements Algorithm {
   private final boolean usesAllTaskMemory;
   private final long minTaskMemoryBytes;
 
+  /** Whether each task has as many splits as the average worker has slots. */
+  boolean usesAllSlots;
+
   SyntheticAlgorithm(int version) {
     this(version, false);
   }
@@ -106,11 +109,13 @@ final class SyntheticAlgorithm implements Algorithm {
         Math.min(
             statistics.recordCount(),
             limits.getRecordCap(statistics.recordCount()).bufferedRecords());
+    JobShape shape = JobShape.parseShape(spec);
     return new SyntheticProgram(
-        JobShape.parseShape(spec),
+        shape,
         input,
         bufferedRecords,
-        usesAllTaskMemory ? limits.taskMemoryBytes() : 1);
+        usesAllTaskMemory ? limits.taskMemoryBytes() : 1,
+        usesAllSlots ? limits.getWorkerSlotCount() : shape.threadCount());
   }
 
   @Override

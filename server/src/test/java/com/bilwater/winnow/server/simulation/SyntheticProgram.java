@@ -23,11 +23,18 @@ final class SyntheticProgram implements JobProgram {
   private final List<Run> input;
   private final long maxBufferedRecords;
   private final long taskMemoryBytes;
+  private final int threadCount;
   private List<Run> output = List.of();
   private int roundIndex;
   private boolean reducing;
 
-  SyntheticProgram(JobShape shape, List<Run> input, long maxBufferedRecords, long taskMemoryBytes) {
+  SyntheticProgram(
+      JobShape shape,
+      List<Run> input,
+      long maxBufferedRecords,
+      long taskMemoryBytes,
+      int threadCount) {
+    this.threadCount = threadCount;
     this.taskMemoryBytes = taskMemoryBytes;
     this.shape = shape;
     this.input = input;
@@ -81,7 +88,7 @@ final class SyntheticProgram implements JobProgram {
               group,
               taskMemoryBytes,
               Math.min(maxBufferedRecords, Runs.countRecords(group)),
-              shape.threadCount()));
+              threadCount));
     }
     return tasks;
   }
