@@ -10,4 +10,4 @@
 
 **Tests.** `UnderflowTest.acceptsSaturatedProbabilities` failed before the fix. The tester's script and those of bug 36 exit with 0.
 
-**Cost.** A cost below about 1e-240 can be imprecise or 0. A job still fails if k exceeds the number of points that differ by more than such underflows: the first version of the test expected a result for 4 centers on 2 such points, and was wrong.
+**Cost.** A cost below about 1e-240 can be imprecise or 0. Jobs with more centers than classes still failed, which became bug 180.

@@ -7,6 +7,7 @@ import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobSpec;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,9 +99,12 @@ class UnderflowTest {
   }
 
   @Test
-  void failsIfOnlyUnderflowingDistancesSeparateTwoCenters() {
-    assertThatThrownBy(() -> KMeansJobs.runJob(createSaturatedInput(), SPEC))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_LIMIT_EXCEEDED);
+  void separatesSaturatedProbabilitiesByTheirTinyValues() {
+    JobOutcome outcome = KMeansJobs.runJob(createSaturatedInput(), SPEC);
+
+    assertThat(Arrays.stream(outcome.getResult().getLongs(3)))
+        .hasSize(4)
+        .allMatch(count -> count > 50 && count < 100);
   }
 
   private static JobInput createSaturatedInput() {

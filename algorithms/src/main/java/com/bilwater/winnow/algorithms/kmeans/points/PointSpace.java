@@ -30,6 +30,11 @@ public record PointSpace(
   /** The largest binary exponent of a scaled input coordinate. */
   static final int MAX_EXPONENT = 440;
 
+  /**
+   * For an input with tiny values beside its largest. It leaves room for distant initial centers.
+   */
+  private static final int RAISED_EXPONENT = MAX_EXPONENT - 64;
+
   private static final int MAX_NEGLIGIBLE_EXPONENT = 64;
 
   public static PointSpace create(InputStatistics statistics) {
@@ -64,11 +69,15 @@ public record PointSpace(
         && minWeight < maxWeight * UnderflowCheck.MIN_SUM) {
       throw underflowCheck.createWeightError();
     }
+    boolean hasTinyValues =
+        !schema.geographic()
+            && !extremes.isEmpty()
+            && Math.abs(extremes.getFirst() / extremeCoordinate) < UnderflowCheck.MIN_COORDINATE;
     return new PointSpace(
         schema.geographic() ? Sphere.DIMENSION_COUNT : columnCount,
         schema.geographic(),
         schema.weighted(),
-        Math.clamp(exponent, -64, MAX_EXPONENT) - exponent,
+        Math.clamp(exponent, hasTinyValues ? RAISED_EXPONENT : -64, MAX_EXPONENT) - exponent,
         -Math.getExponent(maxWeight),
         idColumn == null ? null : idColumn.type(),
         underflowCheck);
