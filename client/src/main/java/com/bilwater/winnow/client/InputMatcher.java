@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Tells whether an input reads a file or object, or would read it once it exists. */
 public final class InputMatcher {
-  private final Set<String> inputAliases;
+  private final List<InputSelection> selections;
 
   /** The symbolic links that a listing of the input encounters. */
   private final Map<Path, List<Path>> linksByTarget = new HashMap<>();
@@ -24,7 +24,7 @@ public final class InputMatcher {
   /** The client may run on a worker's machine, so a {@code worker://} path counts as local. */
   public InputMatcher(String input) {
     String location = input.replaceFirst("^worker:///", "/");
-    inputAliases = listAliases(location);
+    selections = listAliases(location).stream().map(InputSelection::new).toList();
     if (!isUrl(location)) {
       try {
         LocalInputFiles.listFiles(location, Long.MAX_VALUE, this::recordLink);
@@ -65,7 +65,7 @@ public final class InputMatcher {
   }
 
   private boolean matchesName(String location) {
-    return inputAliases.stream().anyMatch(alias -> InputSelection.canSelect(alias, location));
+    return selections.stream().anyMatch(selection -> selection.canSelect(location));
   }
 
   /** Returns the names of the directory entry at {@code location}, and of the file behind it. */

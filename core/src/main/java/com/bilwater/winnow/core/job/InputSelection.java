@@ -1,45 +1,68 @@
 package com.bilwater.winnow.core.job;
 
 import com.bilwater.winnow.core.error.WinnowException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** Decides by name alone whether an input would read a file or object, which need not exist. */
 public final class InputSelection {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
 
-  private InputSelection() {}
+  private final String input;
 
-  /**
-   * Returns whether the file, directory or glob {@code input} can select {@code location}. A
-   * segment with glob characters is literal if it exists, so both readings count.
-   */
+  /** A batch asks for thousands of files in one directory, and parsing a glob is slow. */
+  private final Map<String, GlobState> statesByDirectory = new ConcurrentHashMap<>();
+
+  /** {@code input} is a file, directory or glob. */
+  public InputSelection(String input) {
+    this.input = input;
+  }
+
   public static boolean canSelect(String input, String location) {
-    for (int start = 0; start < input.length() && location.regionMatches(0, input, 0, start); ) {
+    return new InputSelection(input).canSelect(location);
+  }
+
+  public boolean canSelect(String location) {
+    int nameIndex = location.lastIndexOf('/') + 1;
+    return location.equals(input)
+        || statesByDirectory
+            .computeIfAbsent(location.substring(0, nameIndex), this::computeState)
+            .selectsFile(location.substring(nameIndex));
+  }
+
+  /** A segment with glob characters is literal if it exists, so both readings count. */
+  private GlobState computeState(String directory) {
+    Set<GlobState.Segment> segments = new HashSet<>();
+    for (int start = 0; start < input.length() && directory.regionMatches(0, input, 0, start); ) {
       int slashIndex = input.indexOf('/', start);
       int end = slashIndex < 0 ? input.length() : slashIndex;
-      if (GLOB_CHARACTER.matcher(input).region(start, end).find()
-          && matchesGlob(input.substring(0, start), input.substring(start), location)) {
-        return true;
+      if (GLOB_CHARACTER.matcher(input).region(start, end).find()) {
+        segments.addAll(findSegments(input.substring(start), directory.substring(start)));
       }
       start = end + 1;
     }
-    String directory = input.endsWith("/") ? input : input + "/";
-    return location.equals(input)
-        || (location.startsWith(directory) && matchesGlob(directory, "", location));
+    String inputDirectory = input.endsWith("/") ? input : input + "/";
+    if (directory.startsWith(inputDirectory)) {
+      segments.addAll(findSegments("", directory.substring(inputDirectory.length())));
+    }
+    return new GlobState(segments);
   }
 
-  private static boolean matchesGlob(String directory, String glob, String location) {
+  private static Set<GlobState.Segment> findSegments(String glob, String relativeDirectory) {
     GlobState state;
     try {
-      state = new InputPattern(directory, glob, Long.MAX_VALUE).getBaseState();
+      state = new InputPattern("/", glob, Long.MAX_VALUE).getBaseState();
     } catch (WinnowException _) {
       // A job with an invalid glob is refused, and reads nothing.
-      return false;
+      return Set.of();
     }
-    String[] names = location.substring(directory.length()).split("/+", -1);
+    String[] names = relativeDirectory.split("/+", -1);
     for (int index = 0; index < names.length - 1; index++) {
       state = state.enterDirectory(names[index]);
     }
-    return state.selectsFile(names[names.length - 1]);
+    return state.segments();
   }
 }
