@@ -82,6 +82,11 @@ public final class EpochFences {
     retiredFences.clear();
   }
 
+  /** Forgets the fences of deleted jobs, which no epoch passes. */
+  synchronized void forgetDeletedJobs() {
+    retiredFences.values().removeIf(fence -> fence.minEpoch == Integer.MAX_VALUE);
+  }
+
   public synchronized List<Long> getActiveJobIds() {
     return List.copyOf(activeFences.keySet());
   }

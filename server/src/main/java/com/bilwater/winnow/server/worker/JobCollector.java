@@ -37,6 +37,7 @@ final class JobCollector implements AutoCloseable {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("job-collector").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private long generationId;
 
   JobCollector(EpochFences fences, StorageService storage) {
     this.fences = fences;
@@ -50,6 +51,16 @@ final class JobCollector implements AutoCloseable {
     return selector.selectJobs().stream()
         .filter(job -> !queuedJobIds.contains(job.jobId()))
         .toList();
+  }
+
+  /**
+   * Takes the catalog's generation from the heartbeat thread. A new one may have undone deletions.
+   */
+  void observeGeneration(long newGenerationId) {
+    if (newGenerationId != generationId) {
+      generationId = newGenerationId;
+      executor.execute(fences::forgetDeletedJobs);
+    }
   }
 
   /** Collects {@code job} in the background. After a failure, a later heartbeat asks again. */

@@ -80,6 +80,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
     for (JobLease lease : reply.revokedLeases()) {
       drivers.stopStaleDrivers(lease.jobId(), lease.epoch() + 1);
     }
+    collector.observeGeneration(reply.generationId());
     reply.retiredJobs().forEach(collector::scheduleCollection);
   }
 
