@@ -24,7 +24,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final int MAX_WRITE_ATTEMPTS = 60;
   private static final Duration WRITE_RETRY_INTERVAL = Duration.ofSeconds(1);
-  private static final String IDENTITY_FILE_NAME = "identity";
+  static final String IDENTITY_FILE_NAME = "identity";
   private static final String FORMAT_LINE = "format version 2";
 
   /**

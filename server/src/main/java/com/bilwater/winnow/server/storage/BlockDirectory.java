@@ -8,12 +8,14 @@ import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.core.system.PageCache;
 import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +47,7 @@ public final class BlockDirectory {
       Pattern.compile("job(-?\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})\\.block");
 
   private final Path path;
+  private final DirectoryGuard guard;
   private final FileStore fileStore;
   private final long maxBytes;
   private final long headroomBytes;
@@ -59,6 +62,7 @@ public final class BlockDirectory {
   BlockDirectory(Path path, long maxBytes) throws IOException {
     this.path = path.toAbsolutePath();
     this.maxBytes = maxBytes;
+    guard = DirectoryGuard.createForParent(path);
     Files.createDirectories(path);
     DurableFiles.syncPath(requireNonNull(this.path.getParent()));
     fileStore = Files.getFileStore(path);
@@ -137,6 +141,11 @@ public final class BlockDirectory {
     return getFilePath(block.getKey(), block.getFileNumber());
   }
 
+  FileChannel openFile(Path file, OpenOption... options) throws IOException {
+    guard.requireSameDirectory();
+    return FileChannel.open(file, options);
+  }
+
   /** Accounts for {@code byteCount} bytes before they are written. */
   void reserveBytes(long byteCount) throws IOException {
     if (fileStore.getUsableSpace() - byteCount < headroomBytes) {
@@ -176,11 +185,13 @@ public final class BlockDirectory {
 
   private void unlinkFile(Path file, long reservedBytes) throws IOException {
     try (DiskPermit _ = DiskPermit.acquirePermit()) {
+      guard.requireSameDirectory();
       if (!Files.deleteIfExists(file)) {
         // During a remount the file is absent with its directory, and both return.
         if (!exists()) {
           throw new NoSuchFileException(path.toString());
         }
+        guard.requireSameDirectory();
         Files.deleteIfExists(file);
       }
       usedBytes.addAndGet(-reservedBytes);
@@ -200,6 +211,7 @@ public final class BlockDirectory {
 
   void syncEntries() throws IOException {
     DurableFiles.syncPath(path);
+    guard.requireSameDirectory();
   }
 
   void requireNoBlockFiles() throws IOException {

@@ -185,7 +185,7 @@ final class BlockStore {
   OpenBlock openFile(StoredBlock block) throws IOException {
     FileChannel file;
     try (DiskPermit _ = DiskPermit.acquirePermit()) {
-      file = FileChannel.open(directory.getFilePath(block));
+      file = directory.openFile(directory.getFilePath(block));
     }
     try {
       BlockTrailer trailer = BlockTrailer.readFrom(file);

@@ -8,7 +8,6 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -120,7 +119,8 @@ final class BlockSyncer implements AutoCloseable {
   /** Overwrites the file with its own bytes, so that the next fsync has to write every page. */
   private void rewriteFile(StoredBlock block, FileChannel source) throws IOException {
     try (OutputStream target =
-        Files.newOutputStream(directory.getFilePath(block), StandardOpenOption.WRITE)) {
+        Channels.newOutputStream(
+            directory.openFile(directory.getFilePath(block), StandardOpenOption.WRITE))) {
       // The buffer prevents a kernel copy, which rejects overlapping ranges of one file.
       OutputStream buffered = new BufferedOutputStream(target);
       Channels.newInputStream(source.position(0)).transferTo(buffered);

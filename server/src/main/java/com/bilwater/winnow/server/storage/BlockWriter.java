@@ -155,7 +155,7 @@ final class BlockWriter implements BlockSink {
       byteCount += bytes.byteSize();
       if (file == null) {
         file =
-            FileChannel.open(
+            directory.openFile(
                 directory.getFilePath(key, fileNumber),
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.WRITE);

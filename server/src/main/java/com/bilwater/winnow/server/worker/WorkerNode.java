@@ -28,6 +28,7 @@ import com.bilwater.winnow.server.driver.cluster.RequestLimits;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.bilwater.winnow.server.http.HttpEndpoint;
 import com.bilwater.winnow.server.node.DataDirectory;
+import com.bilwater.winnow.server.node.DirectoryGuard;
 import com.bilwater.winnow.server.node.ProcessInfo;
 import com.bilwater.winnow.server.node.ResourceStack;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
@@ -46,8 +47,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
@@ -61,10 +64,11 @@ import org.slf4j.LoggerFactory;
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
   private static final String BLOCK_DIRECTORY_NAME = "blocks";
+  private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final ResourceStack resources;
 
-  private final CountDownLatch termination = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final EpochFences fences = new EpochFences();
   private final WorkerInfo workerInfo;
   private final RpcServer<Message> server;
@@ -93,6 +97,7 @@ public final class WorkerNode implements AutoCloseable {
     ClusterCredentials credentials = ClusterCredentials.load(configuration.credentialsDirectory());
     Path directory = configuration.dataDirectory();
     resources.add(DataDirectory.open(directory, credentials.getClusterId(), configuration.id()));
+    var guard = new DirectoryGuard(directory);
     catalogPosition = resources.add(new CatalogPositionFile(directory));
 
     TransportOptions options =
@@ -177,6 +182,10 @@ public final class WorkerNode implements AutoCloseable {
             workerInfo, storage, tasks, drivers, collector, health, credentials, catalogPosition);
 
     addTransferRoutes(client, coordinators, coreCount);
+    guard.requireSameDirectory();
+    Thread watcher =
+        guard.startWatcher(DIRECTORY_CHECK_INTERVAL, termination::completeExceptionally);
+    resources.<AutoCloseable>add(watcher::interrupt);
   }
 
   private void addTransferRoutes(
@@ -241,9 +250,17 @@ public final class WorkerNode implements AutoCloseable {
     return membership.isConnected();
   }
 
-  /** Blocks until the worker is closed. */
-  public void awaitTermination() throws InterruptedException {
-    termination.await();
+  /**
+   * Blocks until the worker is closed.
+   *
+   * @throws IOException if its data directory was replaced; the process should then exit
+   */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      termination.get();
+    } catch (ExecutionException exception) {
+      throw new IOException("The worker stopped: " + exception.getMessage(), exception);
+    }
   }
 
   /** Stops the worker. To its peers this is the same as a crash. */
@@ -251,7 +268,7 @@ public final class WorkerNode implements AutoCloseable {
   public void close() {
     server.close();
     resources.close();
-    termination.countDown();
+    termination.complete(true);
   }
 
   private void startCrashReport(Path dataDirectory) {

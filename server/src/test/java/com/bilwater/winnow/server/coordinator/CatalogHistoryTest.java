@@ -249,6 +249,66 @@ class CatalogHistoryTest {
   }
 
   @Test
+  void aWorkerStopsAndKeepsADirectoryThatReplacesItsOwn() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false);
+        var worker = startWorker(cluster)) {
+      waitUntil(() -> readStoredVersion() > 0);
+      Path replacement = Files.createDirectory(directory.resolve("replacement"));
+      Files.writeString(replacement.resolve("catalog-id"), "7 9\n");
+
+      replaceDirectory(directory.resolve("worker"), replacement);
+      submitJob(cluster);
+
+      assertThatThrownBy(worker::awaitTermination).hasMessageContaining("was replaced");
+      assertThat(directory.resolve("worker/catalog-id")).hasContent("7 9");
+    }
+  }
+
+  @Test
+  void aCoordinatorStopsIfItsDirectoryIsReplaced() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      submitJob(cluster);
+
+      replaceDirectory(
+          cluster.getDataDirectory(0), Files.createDirectory(directory.resolve("replacement")));
+
+      assertThatThrownBy(cluster.nodes.get(0)::awaitTermination)
+          .hasStackTraceContaining("was replaced");
+    }
+  }
+
+  private void replaceDirectory(Path dataDirectory, Path replacement) throws IOException {
+    Files.copy(dataDirectory.resolve("identity"), replacement.resolve("identity"));
+    Files.move(dataDirectory, directory.resolve("hidden"));
+    Files.move(replacement, dataDirectory);
+  }
+
+  @Test
+  void aRunningWorkerForgetsTheFenceOfADeletedJobAfterARecovery() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false);
+        var client =
+            RpcClient.create(
+                Message.class, cluster.credentials, TransportOptions.createDefault(false))) {
+      long jobId = submitJob(cluster);
+      cluster.callApi("POST", "/v1/jobs/" + jobId + "/cancel", "", 200);
+      Message listing = new BlockMessage.ListBlocks(new JobLease(jobId, 1_000_000));
+      try (var worker = startWorker(cluster)) {
+        String address = worker.getWorkerInfo().address();
+        waitUntil(worker::isReady);
+        assertThat(client.call(address, listing, TIMEOUT))
+            .isInstanceOf(BlockMessage.BlockList.class);
+        cluster.callApi("DELETE", "/v1/jobs/" + jobId, "", 204);
+        waitUntil(() -> client.call(address, listing, TIMEOUT) instanceof Message.Failure);
+        assertLossReported(cluster, createRegistration(cluster, jobId + 1));
+
+        recoverCluster(cluster);
+
+        waitUntil(() -> client.call(address, listing, TIMEOUT) instanceof BlockMessage.BlockList);
+      }
+    }
+  }
+
+  @Test
   void keepsTheBackupOfAnotherCatalog() throws Exception {
     Path previous = directory.resolve("previous");
     Path current = directory.resolve("current");

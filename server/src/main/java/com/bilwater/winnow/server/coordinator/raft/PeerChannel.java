@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.raft;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -15,6 +16,7 @@ final class PeerChannel {
   private final RaftNetwork network;
   private final IncarnationTracker incarnations;
   private final VoteGate gate;
+  private final DirectoryGuard guard;
 
   PeerChannel(
       RaftConfiguration configuration,
@@ -22,6 +24,7 @@ final class PeerChannel {
       IncarnationTracker incarnations,
       VoteGate gate) {
     this.gate = gate;
+    guard = DirectoryGuard.createForParent(configuration.directory());
     this.configuration = configuration;
     this.network = network;
     this.incarnations = incarnations;
@@ -34,6 +37,10 @@ final class PeerChannel {
     }
     byte[] replyBytes =
         network.callMember(memberIndex, encodeEnvelope(kind, memberIndex, payload), timeout);
+    if (kind != RaftEnvelope.Kind.PROBE) {
+      // A later term makes Ratis replace and rename files by path.
+      guard.requireSameDirectory();
+    }
     RaftEnvelope reply = RecordCodec.decode(RaftEnvelope.class, replyBytes);
     incarnations.mergeIncarnations(reply.incarnations());
     return reply.payload();
@@ -54,6 +61,7 @@ final class PeerChannel {
     incarnations.mergeIncarnations(request.incarnations());
     if (request.kind() != RaftEnvelope.Kind.PROBE) {
       gate.requireNotOmitted(request.senderIndex());
+      guard.requireSameDirectory();
     }
     return encodeEnvelope(request.kind(), request.targetIndex(), handler.handlePayload(request));
   }

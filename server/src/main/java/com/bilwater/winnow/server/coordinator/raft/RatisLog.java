@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
+import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -58,6 +59,7 @@ public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private final RaftConfiguration configuration;
   private final Consumer<Throwable> failureHandler;
@@ -72,6 +74,7 @@ public final class RatisLog implements ReplicatedLog {
   private final RatisStateMachine ratisStateMachine;
   private final DiskMonitor diskMonitor;
   private final Thread supervisor;
+  private final Thread directoryWatcher;
   private final long processId = new SecureRandom().nextLong();
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
@@ -92,6 +95,7 @@ public final class RatisLog implements ReplicatedLog {
       throws IOException {
     this.configuration = configuration;
     this.failureHandler = failureHandler;
+    var guard = DirectoryGuard.createForParent(configuration.directory());
     var incarnations =
         new IncarnationTracker(
             configuration.memberCount(),
@@ -136,6 +140,7 @@ public final class RatisLog implements ReplicatedLog {
       server.close();
       throw configuration.createCountMismatch(storedMemberCount);
     }
+    directoryWatcher = guard.startWatcher(DIRECTORY_CHECK_INTERVAL, this::reportFailure);
     monitor.start();
     diskMonitor =
         new DiskMonitor(
@@ -427,6 +432,7 @@ public final class RatisLog implements ReplicatedLog {
     stopped.set(true);
     monitor.close();
     diskMonitor.close();
+    directoryWatcher.interrupt();
     try {
       try {
         supervisor.join(APPEND_TIMEOUT.toMillis());

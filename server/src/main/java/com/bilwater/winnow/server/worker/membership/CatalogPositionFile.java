@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.membership;
 
 import com.bilwater.winnow.core.io.DurableFiles;
+import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,7 @@ public final class CatalogPositionFile implements AutoCloseable {
   private static final Duration MIN_WRITE_INTERVAL = Duration.ofMillis(500);
 
   private final Path file;
+  private final DirectoryGuard guard;
   private final Semaphore writeRequests = new Semaphore(0);
   private final Thread writer;
   private volatile long catalogId;
@@ -30,6 +32,7 @@ public final class CatalogPositionFile implements AutoCloseable {
   /** Reads the file. Without one the id is 0, that of the catalogs from before release 3.0.0. */
   public CatalogPositionFile(Path directory) throws IOException {
     file = directory.resolve(FILE_NAME);
+    guard = new DirectoryGuard(directory);
     try {
       String[] fields = Files.readString(file).strip().split(" ", 2);
       catalogId = Long.parseLong(fields[0], 16);
@@ -99,6 +102,7 @@ public final class CatalogPositionFile implements AutoCloseable {
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
     Files.writeString(temporaryFile, "%x %d\n".formatted(storedCatalogId, storedVersion));
     DurableFiles.syncPath(temporaryFile);
+    guard.requireSameDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(file.resolveSibling("."));
   }

@@ -1,0 +1,32 @@
+package com.bilwater.winnow.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlockDirectoryTest {
+  @TempDir private Path root;
+
+  @Test
+  void deletesNoFileOfAnotherDataDirectoryAtItsPath() throws IOException {
+    var directory = new BlockDirectory(createBlockDirectory(), Long.MAX_VALUE);
+    Files.move(root.resolve("data"), root.resolve("hidden"));
+    createBlockDirectory();
+    Path file = Files.createFile(directory.getFilePath(new BlockKey(1, 1), 1));
+
+    directory.deleteFile(file, 0);
+    directory.retryDeletions();
+
+    assertThat(file).exists();
+  }
+
+  private Path createBlockDirectory() throws IOException {
+    Path path = Files.createDirectories(root.resolve("data/blocks"));
+    Files.createFile(path.resolveSibling("identity"));
+    return path;
+  }
+}
