@@ -14,8 +14,14 @@ public sealed interface BlockMessage extends Message {
    * The reply to {@link ListBlocks}.
    *
    * @param durableIds the blocks that this process has verified and fsynced
+   * @param unreadableIds the blocks with a file that could not be read, and is tried again
    */
-  record BlockList(List<BlockInfo> blocks, Set<Long> durableIds) implements BlockMessage {}
+  record BlockList(List<BlockInfo> blocks, Set<Long> durableIds, Set<Long> unreadableIds)
+      implements BlockMessage {
+    public BlockList(List<BlockInfo> blocks, Set<Long> durableIds) {
+      this(blocks, durableIds, Set.of());
+    }
+  }
 
   /**
    * Makes the worker hold a block. If it has no replica, it copies one from the first of {@code

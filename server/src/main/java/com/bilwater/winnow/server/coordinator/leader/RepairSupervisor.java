@@ -328,7 +328,7 @@ final class RepairSupervisor {
         block.workerIds().isEmpty()
             ? "Every replica of result block %x is absent or corrupt; submit the job again"
                 .formatted(block.block().blockId())
-            : "Result block %x is only on the workers %s, which do not answer; start one of them, or submit the job again"
+            : "Result block %x is only on the workers %s, which do not answer or cannot read it; restore one of them, or submit the job again"
                 .formatted(block.block().blockId(), block.workerIds()));
   }
 

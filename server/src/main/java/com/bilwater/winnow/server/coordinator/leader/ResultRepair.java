@@ -46,9 +46,11 @@ final class ResultRepair {
    *
    * @param blocks the holders that confirmed each block; for an unavailable block, the former
    *     holders that did not answer
-   * @param unavailableBlock a block that no worker confirmed, if possible one without any holder
+   * @param unavailableBlock a block that no worker confirmed, if possible one without any holder.
+   *     Its holders include those that cannot read it
    * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
-   * @param drainingProcesses the draining workers that answered every request
+   * @param drainingProcesses the draining workers that answered every request, and have no
+   *     unreadable file of an unavailable block
    */
   record Outcome(
       List<Replicas> blocks,
@@ -61,10 +63,15 @@ final class ResultRepair {
   private static final class Holder {
     final WorkerInfo info;
     final Map<Long, BlockInfo> blocksById = new HashMap<>();
+
+    /** The blocks whose file may still prove intact when the worker reads it again. */
+    final Set<Long> unreadableIds = new HashSet<>();
+
     final List<Runnable> listingCallbacks = new ArrayList<>();
     boolean listed;
     boolean failed;
     boolean rejectingCopies;
+    boolean lastReplicaUnreadable;
 
     Holder(WorkerInfo info) {
       this.info = info;
@@ -148,8 +155,9 @@ final class ResultRepair {
 
   private static void applyListing(Holder holder, Message reply) {
     holder.listed = true;
-    if (reply instanceof BlockMessage.BlockList(List<BlockInfo> blocks, var _)) {
-      blocks.forEach(block -> holder.blocksById.put(block.blockId(), block));
+    if (reply instanceof BlockMessage.BlockList listing) {
+      listing.blocks().forEach(block -> holder.blocksById.put(block.blockId(), block));
+      holder.unreadableIds.addAll(listing.unreadableIds());
     } else {
       holder.failed = true;
     }
@@ -172,6 +180,7 @@ final class ResultRepair {
               damagedReplicaCount,
               holdersById.values().stream()
                   .filter(holder -> isAnswering(holder) && targets.isDraining(holder.info.id()))
+                  .filter(holder -> !holder.lastReplicaUnreadable)
                   .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
                   .collect(Collectors.toSet())));
     }
@@ -229,6 +238,9 @@ final class ResultRepair {
     private final List<Holder> keptHolders = new ArrayList<>();
     private final List<Holder> deletedHolders = new ArrayList<>();
     private final Set<String> triedTargetIds = new HashSet<>();
+
+    /** Their verification has failed, and only a new listing shows whether they keep the file. */
+    private final List<Holder> damagedHolders = new ArrayList<>();
 
     /** Whether the last replica must be outside the rack of the others, until no target remains. */
     private boolean secondRackRequired = racksAvailable;
@@ -294,6 +306,10 @@ final class ResultRepair {
     private void advanceRepair() {
       List<Holder> sources = listSources();
       keptHolders.removeIf(holder -> !sources.contains(holder));
+      if (sources.isEmpty() && !damagedHolders.isEmpty()) {
+        listUnreadableBlocks(damagedHolders.removeLast());
+        return;
+      }
       for (Holder holder : sources) {
         if (!verifiedHolders.contains(holder)
             && (verifyingAll || isRetaining(holder) || suspectHolders.contains(holder))) {
@@ -344,8 +360,23 @@ final class ResultRepair {
             } else if (reply instanceof Message.Failure(Reason reason)
                 && reason.code() == ErrorCode.BLOCK_UNAVAILABLE) {
               holder.blocksById.remove(block.blockId());
+              damagedHolders.add(holder);
             } else {
               holder.failed = true;
+            }
+          });
+    }
+
+    private void listUnreadableBlocks(Holder holder) {
+      callHolder(
+          holder,
+          new BlockMessage.ListBlocks(lease),
+          reply -> {
+            if (!(reply instanceof BlockMessage.BlockList listing)) {
+              holder.failed = true;
+            } else if (listing.unreadableIds().contains(block.blockId())
+                || listing.blocks().contains(block)) {
+              holder.unreadableIds.add(block.blockId());
             }
           });
     }
@@ -454,9 +485,7 @@ final class ResultRepair {
       }
       if (sources.isEmpty()) {
         silentIds.removeIf(workerId -> !targets.isMember(workerId));
-        if (unavailableBlock == null || silentIds.isEmpty()) {
-          unavailableBlock = new Replicas(block, silentIds);
-        }
+        recordUnavailableBlock(silentIds);
         return silentIds;
       }
       boolean sufficient = hasEnoughReplicas();
@@ -468,6 +497,19 @@ final class ResultRepair {
         }
       }
       return keptHolders.stream().map(holder -> holder.info.id()).sorted().toList();
+    }
+
+    private void recordUnavailableBlock(List<String> silentIds) {
+      List<String> awaitedIds = new ArrayList<>(silentIds);
+      for (Holder holder : holdersById.values()) {
+        if (isAnswering(holder) && holder.unreadableIds.contains(block.blockId())) {
+          holder.lastReplicaUnreadable = true;
+          awaitedIds.add(holder.info.id());
+        }
+      }
+      if (unavailableBlock == null || awaitedIds.isEmpty()) {
+        unavailableBlock = new Replicas(block, awaitedIds);
+      }
     }
 
     private void finishBlock(List<String> workerIds) {

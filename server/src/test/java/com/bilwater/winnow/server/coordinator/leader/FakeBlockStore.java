@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The replicas of one worker, which has at most the one block of each job's result. */
@@ -20,11 +21,20 @@ final class FakeBlockStore {
   final Map<Long, BlockInfo> blocksByJobId = new TreeMap<>();
   final Set<Long> corruptJobIds = new HashSet<>();
 
+  /** The jobs whose next read fails, which moves their block to {@link #unreadableByJobId}. */
+  final Set<Long> failingJobIds = new HashSet<>();
+
+  final Map<Long, BlockInfo> unreadableByJobId = new TreeMap<>();
+
   Message handleRequest(BlockMessage request, Function<String, FakeBlockStore> storesByAddress) {
     return switch (request) {
       case BlockMessage.ListBlocks(JobLease lease) ->
           new BlockMessage.BlockList(
-              Stream.ofNullable(blocksByJobId.get(lease.jobId())).toList(), Set.of());
+              Stream.ofNullable(blocksByJobId.get(lease.jobId())).toList(),
+              Set.of(),
+              Stream.ofNullable(unreadableByJobId.get(lease.jobId()))
+                  .map(BlockInfo::blockId)
+                  .collect(Collectors.toSet()));
       case BlockMessage.VerifyBlock verify ->
           readBlock(verify.jobId()) == null
               ? new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"))
@@ -51,7 +61,15 @@ final class FakeBlockStore {
     return blocksByJobId.containsKey(jobId) && !corruptJobIds.contains(jobId);
   }
 
+  void restoreUnreadableBlocks() {
+    blocksByJobId.putAll(unreadableByJobId);
+    unreadableByJobId.clear();
+  }
+
   private BlockInfo readBlock(long jobId) {
+    if (failingJobIds.remove(jobId)) {
+      unreadableByJobId.put(jobId, blocksByJobId.remove(jobId));
+    }
     if (corruptJobIds.remove(jobId)) {
       blocksByJobId.remove(jobId);
     }

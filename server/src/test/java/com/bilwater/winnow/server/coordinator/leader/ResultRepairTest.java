@@ -96,6 +96,36 @@ class ResultRepairTest {
   }
 
   @Test
+  void reportsNoLossAfterOneReadErrorOnEveryHolder() {
+    List<String> holderIds = List.of("a", "b", "c");
+    holderIds.forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(10_000);
+    assertEquals(List.of(), listIntactHolders());
+    assertNull(cluster.getStatus(jobId).reason());
+
+    holderIds.forEach(workerId -> getStore(workerId).restoreUnreadableBlocks());
+    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertNull(cluster.getStatus(jobId).reason());
+    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
+  }
+
+  @Test
+  void drainsAWorkerOnlyAfterItsUnreadableLastReplicaIsCopied() {
+    getStore("a").failingJobIds.add(jobId);
+    List.of("b", "c").forEach(workerId -> getStore(workerId).blocksByJobId.clear());
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.DRAINING));
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertEquals(ErrorCode.RESULT_LOST, cluster.getStatus(jobId).reason().code());
+    assertEquals("DRAINING", cluster.getWorkerStates().getFirst());
+
+    getStore("a").restoreUnreadableBlocks();
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertEquals("DRAINED", cluster.getWorkerStates().getFirst());
+    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
+  }
+
+  @Test
   void refusesTheDownloadOfALostTableOnly() {
     JobLease lease = cluster.getLease(cluster.submitJob(""));
     CatalogMessage.PublishResult template =
