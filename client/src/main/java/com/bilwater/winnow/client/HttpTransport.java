@@ -15,8 +15,6 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends single authenticated requests.
@@ -28,17 +26,21 @@ public final class HttpTransport {
   private static final int MAX_ERROR_BYTES = 64 * 1024;
 
   private final ClientCredentials credentials;
-  private final @Nullable SSLSocketFactory socketFactory;
+  private final boolean tls;
 
   /** With {@code tls}, plaintext URLs are rejected, so that no redirect can expose the token. */
   public HttpTransport(ClientCredentials credentials, boolean tls) throws IOException {
     this.credentials = credentials;
-    socketFactory = tls ? credentials.createSslContext().getSocketFactory() : null;
+    this.tls = tls;
+    if (tls) {
+      // An invalid ca.pem fails here, instead of being retried.
+      var _ = credentials.getSocketFactory();
+    }
   }
 
   /** Throws unless {@code scheme}, which {@code subject} uses, is that of the coordinator URLs. */
   void requireScheme(String scheme, String subject) {
-    String expectedScheme = socketFactory == null ? "http" : "https";
+    String expectedScheme = tls ? "https" : "http";
     if (!expectedScheme.equals(scheme)) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
@@ -54,7 +56,7 @@ public final class HttpTransport {
     requireScheme(url.getScheme(), "URL " + url);
     HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection secureConnection) {
-      secureConnection.setSSLSocketFactory(socketFactory);
+      secureConnection.setSSLSocketFactory(credentials.getSocketFactory());
     }
     connection.setRequestMethod(method);
     connection.setInstanceFollowRedirects(false);

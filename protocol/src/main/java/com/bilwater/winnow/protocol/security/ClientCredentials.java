@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client of the HTTP API needs: {@code client.token} and, for HTTPS, {@code ca.pem}. Neither
@@ -16,6 +18,9 @@ import javax.net.ssl.SSLContext;
 public final class ClientCredentials {
   private final Path directory;
   private final Supplier<String> token;
+  private @Nullable Supplier<String> authorities;
+  private @Nullable SSLSocketFactory socketFactory;
+  private String socketFactoryPem = "";
 
   private ClientCredentials(Path directory) throws IOException {
     this.directory = directory;
@@ -32,10 +37,30 @@ public final class ClientCredentials {
     return token.get();
   }
 
+  /**
+   * Returns another factory once {@code ca.pem} has changed, because a factory's open connections
+   * and resumed sessions are not validated again.
+   */
+  public synchronized SSLSocketFactory getSocketFactory() throws IOException {
+    String pem = getAuthorities().get();
+    if (socketFactory == null || !pem.equals(socketFactoryPem)) {
+      socketFactory = createSslContext().getSocketFactory();
+      socketFactoryPem = pem;
+    }
+    return socketFactory;
+  }
+
+  private synchronized Supplier<String> getAuthorities() throws IOException {
+    if (authorities == null) {
+      authorities = createReader(CredentialFile.AUTHORITY, directory);
+    }
+    return authorities;
+  }
+
   /** Returns a context that trusts the cluster's nodes, under any host name, and nothing else. */
   public SSLContext createSslContext() throws IOException {
     try {
-      return TlsSettings.createContext(null, createReader(CredentialFile.AUTHORITY, directory));
+      return TlsSettings.createContext(null, getAuthorities());
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "Invalid certificate in %s: %s"
