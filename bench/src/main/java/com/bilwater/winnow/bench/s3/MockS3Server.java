@@ -47,12 +47,16 @@ public final class MockS3Server implements AutoCloseable {
     TRUNCATED_BODY(0, ""),
     IGNORED_PRECONDITION(0, ""),
     WRONG_RANGE(0, ""),
+    /** An upload gets the metadata that release 2.0.0 wrote. */
+    OMITTED_RESULT_DIGESTS(0, ""),
     /** The request takes effect, but the connection closes before the response. */
     LOST_RESPONSE(0, ""),
     ERROR_WITH_STATUS_OK(200, "InternalError"),
     NOT_IMPLEMENTED(501, "NotImplemented"),
     WRONG_REGION(301, "PermanentRedirect"),
     REQUEST_TIMEOUT(400, "RequestTimeout"),
+    THROTTLING(400, "Throttling"),
+    OPERATION_ABORTED(409, "OperationAborted"),
     ACCESS_DENIED(403, "AccessDenied"),
     STALE_SIGNATURE(403, "RequestTimeTooSkewed"),
     INTERNAL_ERROR(500, "InternalError"),
@@ -219,6 +223,9 @@ public final class MockS3Server implements AutoCloseable {
         String uploadId = "upload+" + createdUploadCount.incrementAndGet();
         Map<String, List<String>> metadata = new HashMap<>(exchange.getRequestHeaders());
         metadata.keySet().removeIf(name -> !name.startsWith(METADATA_PREFIX));
+        if (fault == Fault.OMITTED_RESULT_DIGESTS) {
+          metadata.remove(METADATA_PREFIX + "winnow-result-digests");
+        }
         uploads.put(uploadId, new Upload(metadata, new TreeMap<>()));
         return new Response(
             200,
@@ -226,7 +233,7 @@ public final class MockS3Server implements AutoCloseable {
                 .formatted(uploadId));
       }
       case "PUT" -> {
-        if (objects.containsKey(key) && exchange.getRequestHeaders().containsKey("If-None-Match")) {
+        if (violatesCondition(exchange, key)) {
           return Response.createError(412, "PreconditionFailed");
         }
         putObject(key, body);
@@ -252,6 +259,9 @@ public final class MockS3Server implements AutoCloseable {
         if (exchange.getRequestMethod().equals("GET")) {
           return new Response(200, new String(object.content(), UTF_8));
         }
+        exchange
+            .getResponseHeaders()
+            .set("Content-Length", Integer.toString(object.content().length));
       }
     }
     return new Response(200, "");
@@ -274,12 +284,16 @@ public final class MockS3Server implements AutoCloseable {
             .formatted(parts, upload.parts().higherKey(nextMarker) != null, nextMarker));
   }
 
-  private Response completeUpload(HttpExchange exchange, String key, String uploadId, String body) {
+  private boolean violatesCondition(HttpExchange exchange, String key) {
     S3Object previous = objects.get(key);
     String requiredTag = exchange.getRequestHeaders().getFirst("If-Match");
-    if (previous != null
+    return previous != null
         && (exchange.getRequestHeaders().containsKey("If-None-Match")
-            || (requiredTag != null && !requiredTag.equals(previous.entityTag())))) {
+            || (requiredTag != null && !requiredTag.equals(previous.entityTag())));
+  }
+
+  private Response completeUpload(HttpExchange exchange, String key, String uploadId, String body) {
+    if (violatesCondition(exchange, key)) {
       return Response.createError(412, "PreconditionFailed");
     }
     Upload upload = Objects.requireNonNull(uploads.get(uploadId));

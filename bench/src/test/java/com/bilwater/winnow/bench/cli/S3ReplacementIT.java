@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -327,5 +329,124 @@ class S3ReplacementIT {
     }
 
     assertThat(readObject(MANIFEST)).contains(replacedByBatch ? prefix + "second" : "ERROR");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"absent", "first"})
+  void earlierBatchThatEndsLastKeepsTheLaterManifest(String input) throws Exception {
+    CompletableFuture<Boolean> batchDelayed = new CompletableFuture<>();
+    server.setFaultSelector(
+        exchange -> {
+          // A batch without a result is delayed before its manifest is stored, and the other after.
+          if (MockS3Server.getAccessKey(exchange).equals("delayed")
+              && (batchDelayed.isDone()
+                  || !readObject(MANIFEST).isEmpty()
+                  || (input.equals("absent") && exchange.getRequestMethod().equals("PUT")))) {
+            batchDelayed.complete(true);
+            return Fault.SLOW_DOWN;
+          }
+          return Fault.NONE;
+        });
+    Map<String, String> variables =
+        Map.of("AWS_ACCESS_KEY_ID", "delayed", "AWS_MAX_ATTEMPTS", "100");
+    int expectedStatus = input.equals("absent") ? ExitStatus.REFUSED : ExitStatus.FAILURE;
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<String> delayedBatch =
+          executor.submit(() -> runBatch(expectedStatus, input, "csv", variables));
+      batchDelayed.get(2, TimeUnit.MINUTES);
+      runBatch(0, "second", "csv", Map.of());
+      resetFaults();
+      delayedBatch.get();
+    }
+
+    assertThat(readObject(MANIFEST)).contains(prefix + "second", "SUCCEEDED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "\"forest.csv\""})
+  void batchReplacesAManifestThatLacksItsResult(String listedFile) throws Exception {
+    String otherManifest =
+        "{'jobs': [{'name': 'forest', 'type': 'msf', 'digest': 'old', 'file': %s}]}"
+            .formatted(listedFile)
+            .replace('\'', '"');
+    AtomicInteger putCount = new AtomicInteger();
+    server.setFaultSelector(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")
+              && exchange.getRequestURI().getPath().endsWith(MANIFEST)
+              && putCount.incrementAndGet() == 1) {
+            writeObject(MANIFEST, otherManifest);
+          }
+          return Fault.NONE;
+        });
+
+    runBatch(0, "first", "csv", Map.of());
+
+    assertThat(putCount).hasValue(2);
+    assertThat(readObject(MANIFEST)).contains("SUCCEEDED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void distinguishesTheTablesOfRelease2ByTheirColumns(String format) throws Exception {
+    String command = "run msf --output " + prefixUrl + "forest%s." + format + " --input %s";
+    server.setFaultSelector(_ -> Fault.OMITTED_RESULT_DIGESTS);
+    runWinnow(0, command.formatted("", "first --list-components"), Map.of());
+    runWinnow(0, command.formatted(".unmatched", "first"), Map.of());
+    resetFaults();
+
+    runWinnow(0, command.formatted("", "second"), Map.of());
+
+    assertThat(readObject("forest.unmatched." + format)).contains("first");
+    assertThat(readObject("forest.components." + format)).isEmpty();
+  }
+
+  @Test
+  void deletesTheProbeThatAnEarlierExportLeft() throws Exception {
+    runJob(0, "first --list-components");
+    List<String> probeNames = new CopyOnWriteArrayList<>();
+    server.setFaultSelector(
+        exchange -> {
+          String name = exchange.getRequestURI().getPath().replaceAll(".*/", "");
+          if (name.startsWith(".winnow-") && exchange.getRequestMethod().equals("PUT")) {
+            probeNames.add(name);
+            return Fault.NONE;
+          }
+          return probeNames.contains(name) ? Fault.ACCESS_DENIED : Fault.NONE;
+        });
+    runJob(0, "second --list-components");
+    String probeKey = prefix + "/" + probeNames.getFirst();
+    assertThat(server.findObject(probeKey)).isPresent();
+    resetFaults();
+
+    runJob(0, "first --list-components");
+    assertThat(server.findObject(probeKey)).isEmpty();
+  }
+
+  @Test
+  void refusesAJobWhoseExtraTableIsNotWritable() throws Exception {
+    server.setFaultSelector(
+        exchange ->
+            exchange.getRequestURI().getPath().endsWith(COMPONENTS)
+                ? Fault.ACCESS_DENIED
+                : Fault.NONE);
+    assertThat(runJob(ExitStatus.REFUSED, "first --list-components"))
+        .contains("OUTPUT_NOT_ALLOWED");
+  }
+
+  @Test
+  void transientRejectionsDoNotDisableTheManifest() throws Exception {
+    Queue<Fault> faults =
+        new ConcurrentLinkedQueue<>(List.of(Fault.THROTTLING, Fault.OPERATION_ABORTED));
+    server.setFaultSelector(
+        exchange ->
+            exchange.getRequestMethod().equals("DELETE") && !faults.isEmpty()
+                ? faults.remove()
+                : Fault.NONE);
+
+    runBatch(0, "first", "csv", Map.of());
+
+    assertThat(faults).isEmpty();
+    assertThat(readObject(MANIFEST)).contains("SUCCEEDED");
   }
 }

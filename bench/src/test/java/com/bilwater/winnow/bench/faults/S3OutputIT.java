@@ -174,8 +174,8 @@ class S3OutputIT {
     for (JobStatus.Table table : job.result().tables()) {
       assertThat(saveObject(table.location())).hasDigest("SHA-256", table.digest());
     }
-    // The third checks the access before loading.
-    assertThat(server.getCreatedUploadCount() - uploadCount).isEqualTo(3);
+    // Each table has one more upload, which checks the access before loading.
+    assertThat(server.getCreatedUploadCount() - uploadCount).isEqualTo(4);
     assertThat(server.getOpenUploadIds()).isEmpty();
   }
 

@@ -6,10 +6,13 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
+import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredText;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The S3 prefix of a batch. The workers write the results. The client writes {@code _MANIFEST.json}
@@ -64,7 +67,7 @@ final class BatchPrefix implements BatchOutput {
 
   @Override
   public void startBatch() {
-    Optional<String> earlierText = findManifestText();
+    Optional<String> earlierText = findManifestText().map(StoredText::text);
     earlierManifest = OutputManifest.parseManifest(earlierText.orElse(""));
     try {
       manifestWriter.deleteObject();
@@ -84,7 +87,7 @@ final class BatchPrefix implements BatchOutput {
     }
   }
 
-  private Optional<String> findManifestText() {
+  private Optional<StoredText> findManifestText() {
     try {
       return manifestWriter.findText();
     } catch (WinnowException e) {
@@ -105,30 +108,45 @@ final class BatchPrefix implements BatchOutput {
     if (!manifestWritable) {
       return jobOutcomes;
     }
+    Set<String> otherBatchFiles =
+        OutputManifest.parseManifest(findManifestText().map(StoredText::text).orElse(""))
+            .getDigestsByFile()
+            .keySet();
     List<JobOutcome> outcomes =
-        verifyOutcomes(jobOutcomes.stream().map(this::deleteOtherFormat).toList());
-    String text = formatManifest(requestId, outcomes);
-    boolean written =
-        manifestWriter.createObject(CONTENT_TYPE, text)
-            || findManifestText().filter(text::equals).isPresent();
+        jobOutcomes.stream().map(outcome -> deleteOtherFormat(outcome, otherBatchFiles)).toList();
+    Set<String> sentTexts = new HashSet<>();
+    String writtenText = "";
     // An object can change while a request for the manifest is under way. Errors only accumulate.
     while (true) {
-      List<JobOutcome> currentOutcomes = verifyOutcomes(outcomes);
-      if (written ? currentOutcomes.equals(outcomes) : isOvertaken(currentOutcomes)) {
-        return currentOutcomes;
+      Optional<StoredText> stored = findManifestText();
+      outcomes = verifyOutcomes(outcomes);
+      String text = formatManifest(requestId, outcomes);
+      String storedText = stored.map(StoredText::text).orElse("");
+      if (text.equals(writtenText) || text.equals(storedText)) {
+        return outcomes;
       }
-      outcomes = currentOutcomes;
-      manifestWriter.putObject(CONTENT_TYPE, formatManifest(requestId, outcomes));
-      written = true;
+      OutputManifest manifest = OutputManifest.parseManifest(text);
+      if (!sentTexts.contains(storedText)
+          && OutputManifest.parseManifest(storedText).supersedesManifest(manifest)) {
+        break;
+      }
+      sentTexts.add(text);
+      if (manifestWriter.replaceObject(
+          CONTENT_TYPE, text, stored.map(StoredText::entityTag).orElse(""))) {
+        writtenText = text;
+      } else if (stored.equals(findManifestText())) {
+        // The client may not read the manifest, or the server rejects a condition that holds.
+        if (stored.isEmpty() && writtenText.isEmpty() && !manifest.hasAllResults()) {
+          break;
+        }
+        manifestWriter.putObject(CONTENT_TYPE, text);
+        writtenText = text;
+      }
     }
-  }
-
-  /** Returns whether another batch has replaced a result, and has written its own manifest. */
-  private boolean isOvertaken(List<JobOutcome> outcomes) {
-    return outcomes.stream()
-            .map(JobOutcome::getReason)
-            .anyMatch(reason -> reason != null && reason.code() == ErrorCode.OUTPUT_CHANGED)
-        && findManifestText().isPresent();
+    System.err.printf(
+        "warning: %s%s is that of another batch, which ended meanwhile%n",
+        prefix, OutputManifest.FILE_NAME);
+    return outcomes;
   }
 
   private List<JobOutcome> verifyOutcomes(List<JobOutcome> outcomes) {
@@ -144,7 +162,7 @@ final class BatchPrefix implements BatchOutput {
   }
 
   /** Deletes the objects that the earlier batch wrote for a succeeded job in another format. */
-  private JobOutcome deleteOtherFormat(JobOutcome outcome) {
+  private JobOutcome deleteOtherFormat(JobOutcome outcome, Set<String> otherBatchFiles) {
     if (outcome.findDeliveredResult() == null) {
       return outcome;
     }
@@ -155,6 +173,7 @@ final class BatchPrefix implements BatchOutput {
           .flatMap(entry -> entry.listTables().stream())
           .filter(table -> ResultFormat.fromLocation(table.file()) != format)
           .filter(table -> fileNames.contains(table.file()) && !isUsed(prefix + table.file()))
+          .filter(table -> !otherBatchFiles.contains(table.file()))
           .forEach(this::deleteTable);
       return outcome;
     } catch (WinnowException e) {

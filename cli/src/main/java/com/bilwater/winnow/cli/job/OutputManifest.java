@@ -74,6 +74,28 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
     return digestsByFile;
   }
 
+  boolean hasAllResults() {
+    return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.file() != null);
+  }
+
+  /**
+   * Returns whether this manifest stays if an overlapping batch ends with {@code verified}, whose
+   * results were compared with the objects after this manifest was read.
+   */
+  boolean supersedesManifest(OutputManifest verified) {
+    Map<String, String> digests = getDigestsByFile();
+    Map<String, String> verifiedDigests = verified.getDigestsByFile();
+    for (Map.Entry<String, String> table : verifiedDigests.entrySet()) {
+      if (!digests.getOrDefault(table.getKey(), table.getValue()).equals(table.getValue())) {
+        return false;
+      }
+    }
+    boolean hasFurtherTable = !verifiedDigests.keySet().containsAll(digests.keySet());
+    return verified.hasAllResults()
+        ? hasFurtherTable && digests.keySet().containsAll(verifiedDigests.keySet())
+        : hasFurtherTable || hasAllResults();
+  }
+
   static OutputManifest readManifest(Path file) throws IOException {
     return Files.isRegularFile(file)
         ? parseManifest(new String(Files.readAllBytes(file), UTF_8))

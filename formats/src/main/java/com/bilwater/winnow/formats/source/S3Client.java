@@ -37,9 +37,18 @@ final class S3Client {
   private static final Set<String> TOKEN_ERROR_CODES =
       Set.of("ExpiredToken", "InvalidToken", "TokenRefreshRequired");
 
-  /** A process that is paused during a request gets these, with status 400 and 403. */
+  /** Some compatible servers throttle with status 400. */
+  private static final Set<String> THROTTLING_ERROR_CODES =
+      Set.of(
+          "SlowDown",
+          "Throttling",
+          "ThrottlingException",
+          "RequestThrottled",
+          "RequestLimitExceeded");
+
+  /** A paused process gets the first two, and concurrent requests for one key the last. */
   private static final Set<String> TRANSIENT_ERROR_CODES =
-      Set.of("RequestTimeout", "RequestTimeTooSkewed");
+      Set.of("RequestTimeout", "RequestTimeTooSkewed", "OperationAborted");
 
   private final Map<String, String> environment;
   private final S3Settings settings;
@@ -173,7 +182,7 @@ final class S3Client {
           findErrorCode(new String(response.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8));
     }
     String problem = "S3 answered with status %d (%s)".formatted(status, errorCode);
-    if (THROTTLING_STATUSES.contains(status)) {
+    if (THROTTLING_STATUSES.contains(status) || THROTTLING_ERROR_CODES.contains(errorCode)) {
       throw new ThrottledException(problem);
     }
     if (TRANSIENT_STATUSES.contains(status) || TRANSIENT_ERROR_CODES.contains(errorCode)) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.InputFile;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
@@ -47,7 +48,11 @@ public final class S3ObjectWriter {
    *
    * @param resultDigests those of all tables of its result, the primary table first
    */
-  public record StoredObject(String entityTag, String digest, String resultDigests) {}
+  public record StoredObject(
+      String entityTag, long byteCount, String digest, String resultDigests) {}
+
+  /** The first 2 MiB of an object. */
+  public record StoredText(String entityTag, String text) {}
 
   /** A part that S3 has received in full. */
   public record StoredPart(int partNumber, long byteCount, String entityTag) {}
@@ -85,6 +90,7 @@ public final class S3ObjectWriter {
         : Optional.of(
             new StoredObject(
                 response.headers().apply("ETag").orElseThrow(),
+                Long.parseLong(response.headers().apply("Content-Length").orElse("0")),
                 response.headers().apply(DIGEST_HEADER).orElse(""),
                 response.headers().apply(RESULT_DIGESTS_HEADER).orElse("")));
   }
@@ -242,20 +248,33 @@ public final class S3ObjectWriter {
   }
 
   /**
-   * Creates a small object, and returns false if one exists or the server refuses that condition.
+   * Writes a small object unless it has changed, and returns whether it did. Some servers ignore
+   * the condition.
+   *
+   * @param previousEntityTag the tag of the object that may be replaced, or empty for none
    */
-  public boolean createObject(String contentType, String text) {
-    Set<Integer> expectedStatuses =
-        Set.of(
-            HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_PRECON_FAILED, NOT_IMPLEMENTED);
-    Map<String, String> headers = Map.of("content-type", contentType, "if-none-match", "*");
+  public boolean replaceObject(String contentType, String text, String previousEntityTag) {
+    Map<String, String> headers =
+        previousEntityTag.isEmpty()
+            ? Map.of("content-type", contentType, "if-none-match", "*")
+            : Map.of("content-type", contentType, "if-match", previousEntityTag);
+    Set<Integer> expectedStatuses = new HashSet<>(CHANGE_STATUSES);
+    expectedStatuses.add(NOT_IMPLEMENTED);
     int status =
         runWithRetries(
-                client ->
-                    sendRequest(
-                        client, "PUT", Map.of(), headers, createPayload(text), expectedStatuses))
-            .status();
-    return !expectedStatuses.contains(status);
+            client -> {
+              Response response =
+                  sendRequest(
+                      client, "PUT", Map.of(), headers, createPayload(text), expectedStatuses);
+              if (response.status() == HttpURLConnection.HTTP_CONFLICT) {
+                throw new IOException("another request for the object is in progress");
+              }
+              return response.status();
+            });
+    if (status == NOT_IMPLEMENTED) {
+      putObject(contentType, text);
+    }
+    return !CHANGE_STATUSES.contains(status);
   }
 
   /** Deletes the object if it exists. */
@@ -282,12 +301,29 @@ public final class S3ObjectWriter {
     return status == NOT_FOUND || !CHANGE_STATUSES.contains(status);
   }
 
-  /** Returns the first 2 MiB of the object, if it exists. */
-  public Optional<String> findText() {
+  public Optional<StoredText> findText() {
     Response response =
         runWithRetries(
             client -> sendRequest(client, "GET", Map.of(), Map.of(), null, Set.of(NOT_FOUND)));
-    return response.status() == NOT_FOUND ? Optional.empty() : Optional.of(response.body());
+    return response.status() == NOT_FOUND
+        ? Optional.empty()
+        : Optional.of(new StoredText(response.headers().apply("ETag").orElse(""), response.body()));
+  }
+
+  /** Applies {@code reader} to the content of {@code object}. */
+  public <T> T readObject(StoredObject object, Function<OpenFile, T> reader) {
+    InputFile file =
+        new InputFile(location.formatLocation(), object.byteCount(), object.entityTag());
+    return runWithRetries(
+        client -> {
+          try (ByteSource source = new S3ByteSource(file, client, location.key())) {
+            return reader.apply(
+                new OpenFile(file, source, FileSignature.readSignature(file, source)));
+          } catch (WinnowException e) {
+            // The codes of a source do not tell a network failure from denied access.
+            throw new IOException(e.getReason().message(), e);
+          }
+        });
   }
 
   private static Payload createPayload(String text) {

@@ -8,25 +8,36 @@ import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.server.driver.export.ObjectTask;
 import com.bilwater.winnow.server.driver.schedule.Stage;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Supplier;
 
 /** Refuses a job whose output cannot be written, before it loads anything. */
 public final class OutputCheckPhase implements Phase {
-  private final Stage stage;
+  private final JobServices job;
+  private final Queue<String> locations = new ArrayDeque<>();
   private final Supplier<Phase> nextPhase;
+  private Stage stage;
 
   public OutputCheckPhase(
       JobServices job, Algorithm algorithm, String output, Supplier<Phase> nextPhase) {
     JobSpec spec = job.context.assignment.spec();
-    requireOutsideInput(spec, output);
+    locations.add(output);
     for (String tableName : algorithm.listExtraTables(spec)) {
-      requireOutsideInput(spec, ResultTable.formatLocation(output, tableName));
+      locations.add(ResultTable.formatLocation(output, tableName));
     }
+    locations.forEach(location -> requireOutsideInput(spec, location));
+    this.job = job;
     this.nextPhase = nextPhase;
-    stage =
+    stage = startCheck(job, locations.remove());
+  }
+
+  private static Stage startCheck(JobServices job, String location) {
+    Stage check =
         ObjectTask.createStage(
-            "checking output", job.context, output, new ObjectOperation.CheckAccess());
-    job.scheduler.submitStage(stage);
+            "checking output", job.context, location, new ObjectOperation.CheckAccess());
+    job.scheduler.submitStage(check);
+    return check;
   }
 
   private static void requireOutsideInput(JobSpec spec, String location) {
@@ -39,6 +50,10 @@ public final class OutputCheckPhase implements Phase {
 
   @Override
   public Phase advancePhase() {
+    if (stage.checkFinished() && !locations.isEmpty()) {
+      stage = startCheck(job, locations.remove());
+      job.context.requestAdvance();
+    }
     return stage.checkFinished() ? nextPhase.get() : this;
   }
 

@@ -98,7 +98,7 @@ public final class ObjectExporter {
     // The parts are listed first, so that the object shows a completion that ended the upload.
     Optional<List<StoredPart>> parts =
         logged == null ? Optional.empty() : writer.listParts(logged.uploadId());
-    StoredObject object = writer.findObject().orElse(new StoredObject("", "", ""));
+    StoredObject object = writer.findObject().orElse(new StoredObject("", 0, "", ""));
     if (logged != null) {
       boolean replaced =
           !object.entityTag().isEmpty() && !object.entityTag().equals(logged.previousEntityTag());

@@ -2,9 +2,15 @@ package com.bilwater.winnow.server.worker.result;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.formats.parquet.ParquetReader;
+import com.bilwater.winnow.formats.source.FileSignature;
+import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
+import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredText;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +22,10 @@ import java.util.function.Function;
 /** Deletes the objects beside a primary table that would describe another result. */
 public final class ObjectReplacement {
   private static final String MANIFEST_NAME = "_MANIFEST.json";
+  private static final int HEADER_PREFIX_BYTES = 64;
+
+  /** The first columns of every primary table of release 2.0.0, and of no extra table. */
+  private static final List<String> PRIMARY_HEADER_PREFIXES = List.of("source,target", "center,");
 
   private final String primaryLocation;
   private final Function<String, S3ObjectWriter> objectOpener;
@@ -36,9 +46,8 @@ public final class ObjectReplacement {
     Map<String, StoredObject> obsoleteObjectsByLocation = new HashMap<>();
     for (ObjectOperation.ExtraTable table : work.extraTables()) {
       if (table.digest() == null) {
-        // An object whose own digest comes first is another job's primary table.
         findPermittedObject(table.location())
-            .filter(object -> !object.resultDigests().startsWith(object.digest()))
+            .filter(object -> isExtraTable(table.location(), object))
             .ifPresent(object -> obsoleteObjectsByLocation.put(table.location(), object));
       } else {
         S3ObjectWriter writer = objectOpener.apply(table.location());
@@ -61,6 +70,26 @@ public final class ObjectReplacement {
         && supportsConditionalDeletion()) {
       deleteObsoleteObject(primaryLocation, oldPrimary.get());
     }
+  }
+
+  /** Another job's primary table, or an object that no job wrote, may have such a location too. */
+  private boolean isExtraTable(String location, StoredObject object) {
+    if (object.resultDigests().isEmpty() && !object.digest().isEmpty()) {
+      // Release 2.0.0 wrote no result digests.
+      String header =
+          objectOpener.apply(location).readObject(object, ObjectReplacement::readHeaderPrefix);
+      return PRIMARY_HEADER_PREFIXES.stream().noneMatch(header::startsWith) && !header.isEmpty();
+    }
+    return !object.resultDigests().startsWith(object.digest());
+  }
+
+  private static String readHeaderPrefix(OpenFile file) {
+    if (file.signature() == FileSignature.PARQUET) {
+      return String.join(",", new ParquetReader(file).readColumnNames());
+    }
+    byte[] bytes = new byte[(int) Math.min(file.getSizeBytes(), HEADER_PREFIX_BYTES)];
+    file.openRange(0, bytes.length).fillSegment(MemorySegment.ofArray(bytes));
+    return new String(bytes, StandardCharsets.UTF_8);
   }
 
   /** Deletes a failed export's extra tables if they are beside another result's primary table. */
@@ -88,7 +117,9 @@ public final class ObjectReplacement {
         digests.isEmpty() ? Optional.empty() : findPermittedObject(location);
     if (manifest.isPresent()
         && digests.stream()
-            .anyMatch(objectOpener.apply(location).findText().orElse("")::contains)) {
+            .anyMatch(
+                objectOpener.apply(location).findText().map(StoredText::text).orElse("")
+                    ::contains)) {
       deleteObsoleteObject(location, manifest.get());
     }
   }
@@ -96,7 +127,9 @@ public final class ObjectReplacement {
   /** Without the condition, a delayed request could delete the new primary table. */
   private boolean supportsConditionalDeletion() {
     try {
-      S3ObjectWriter probe = objectOpener.apply(resolveSibling(".winnow-" + UUID.randomUUID()));
+      // The name is fixed, so that the next attempt deletes the probe of a killed one.
+      UUID probeId = UUID.nameUUIDFromBytes(primaryLocation.getBytes(StandardCharsets.UTF_8));
+      S3ObjectWriter probe = objectOpener.apply(resolveSibling(".winnow-" + probeId));
       // This fails without the permission, before there is an object to delete.
       probe.deleteObject();
       probe.putObject("text/plain", "");
