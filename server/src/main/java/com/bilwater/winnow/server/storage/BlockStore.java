@@ -294,23 +294,30 @@ final class BlockStore {
   BlockMessage.BlockList listBlocks(JobLease lease) {
     List<BlockWriter> staleWriters;
     List<StoredBlock> replicas;
+    Set<Long> unreadableIds;
     synchronized (this) {
       JobBlocks job = getJob(lease.jobId());
       job.listedEpoch = Math.max(job.listedEpoch, lease.epoch());
       staleWriters = removeValues(job.writers, writer -> writer.getEpoch() < lease.epoch());
       replicas = job.blocks.values().stream().filter(block -> !block.isCacheOnly()).toList();
+      unreadableIds =
+          job.unreadableBlocksByFileNumber.values().stream()
+              .map(block -> block.getKey().blockId())
+              .collect(Collectors.toSet());
     }
     staleWriters.forEach(BlockWriter::close);
-    return describeBlocks(replicas);
+    return describeBlocks(replicas, unreadableIds);
   }
 
-  private static BlockMessage.BlockList describeBlocks(List<StoredBlock> replicas) {
+  private static BlockMessage.BlockList describeBlocks(
+      List<StoredBlock> replicas, Set<Long> unreadableIds) {
     return new BlockMessage.BlockList(
         replicas.stream().map(StoredBlock::getInfo).toList(),
         replicas.stream()
             .filter(StoredBlock::isDurable)
             .map(block -> block.getInfo().blockId())
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        unreadableIds);
   }
 
   synchronized void recordStoreRequest(BlockKey key, long sequence) {
@@ -341,7 +348,7 @@ final class BlockStore {
         blockId -> blockIds.contains(blockId) && order.isDeleted(blockId),
         Set.copyOf(request.irreplaceableIds()),
         false);
-    return describeBlocks(keptBlocks);
+    return describeBlocks(keptBlocks, Set.of());
   }
 
   /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */

@@ -62,6 +62,8 @@ class FileErrorTest extends StorageFixture {
     holder.getStorage().scanFiles();
     assertThat(holder.listBlocks()).isEmpty();
     assertThat(holder.getStorage().getDamagedJobIds()).containsExactly(LEASE.jobId());
+    assertThat(holder.sendRequest(new BlockMessage.ListBlocks(LEASE)))
+        .isEqualTo(new BlockMessage.BlockList(List.of(), Set.of(), Set.of(block.blockId())));
     long damageCount = holder.getStorage().getDamageCount();
 
     Files.delete(file);
