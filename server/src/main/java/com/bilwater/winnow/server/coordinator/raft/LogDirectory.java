@@ -9,8 +9,10 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -34,6 +36,10 @@ final class LogDirectory {
   private final Path segmentDirectory;
   private final Path downloadDirectory;
   private final boolean replicated;
+
+  /** The latest known name of each segment, which outlasts the loss of its file. */
+  private final NavigableMap<Long, Path> segmentsByFirstIndex = new ConcurrentSkipListMap<>();
+
   private int nextSegmentIndex;
   private Listing syncedListing = new Listing(FileTime.fromMillis(0), List.of());
 
@@ -104,23 +110,41 @@ final class LogDirectory {
     syncPath(Files.writeString(rootDirectory.resolve("probe"), "probe"));
   }
 
-  /** Reads the next closed segment in rotation, and returns its path if it is corrupt. */
-  Optional<Path> findCorruptSegment() throws IOException {
-    List<LogSegmentPath> segments =
-        listDirectory(segmentDirectory).stream()
-            .filter(path -> !SegmentFile.isOpen(path))
-            .map(LogSegmentPath::matchLogSegment)
-            .filter(Objects::nonNull)
-            .toList();
+  /**
+   * Reads the next closed segment in rotation, and returns its path if it is corrupt or missing. It
+   * replaces a missing one with an empty file, because Ratis stops if a purge finds no file.
+   */
+  Optional<Path> findCorruptSegment(LongSupplier logStartIndex) throws IOException {
+    long startIndex = logStartIndex.getAsLong();
+    segmentsByFirstIndex.headMap(startIndex).clear();
+    List<Path> segments = new ArrayList<>();
+    for (Path path = segmentsByFirstIndex.get(startIndex);
+        path != null && !SegmentFile.isOpen(path);
+        path = segmentsByFirstIndex.get(SegmentFile.parseIndexes(path).getLast() + 1)) {
+      segments.add(path);
+    }
     if (segments.isEmpty()) {
       return Optional.empty();
     }
     nextSegmentIndex = (nextSegmentIndex + 1) % segments.size();
-    LogSegmentPath segment = segments.get(nextSegmentIndex);
+    Path segment = segments.get(nextSegmentIndex);
     // A purge may have deleted it meanwhile.
-    return SegmentFile.isComplete(segment) || Files.notExists(segment.getPath())
-        ? Optional.empty()
-        : Optional.of(segment.getPath());
+    if (SegmentFile.isComplete(LogSegmentPath.matchLogSegment(segment))
+        || logStartIndex.getAsLong() != startIndex) {
+      return Optional.empty();
+    }
+    if (Files.notExists(segment)) {
+      Files.createFile(segment);
+    }
+    return Optional.of(segment);
+  }
+
+  private void recordSegments(List<Path> paths) {
+    for (Path path : paths) {
+      if (LogSegmentPath.matchLogSegment(path) != null) {
+        segmentsByFirstIndex.put(SegmentFile.parseIndexes(path).getFirst(), path);
+      }
+    }
   }
 
   /** Leaves a synced log that continues {@code snapshot}. Call it before Ratis opens the log. */
@@ -150,6 +174,7 @@ final class LogDirectory {
         throw new IOException("Entry %d is missing before %s".formatted(nextIndex, segment.path()));
       }
     }
+    recordSegments(listDirectory(segmentDirectory));
     for (String ancestor : List.of(".", "..", "../..", "../../..")) {
       syncPath(segmentDirectory.resolve(ancestor));
     }
@@ -176,6 +201,7 @@ final class LogDirectory {
     if (!listing.equals(syncedListing)) {
       syncPath(segmentDirectory);
       syncedListing = listing;
+      recordSegments(listing.paths());
     }
   }
 

@@ -159,7 +159,7 @@ public final class RatisLog implements ReplicatedLog {
    * fail to read it, again and again, for a peer that is catching up.
    */
   private void purgeCorruptSegment() throws IOException {
-    Optional<Path> segment = directory.findCorruptSegment();
+    Optional<Path> segment = directory.findCorruptSegment(division.getRaftLog()::getStartIndex);
     if (segment.isPresent()) {
       LOG.warn("Taking a snapshot to replace the corrupt log segment {}", segment.get());
       server.snapshotManagement(

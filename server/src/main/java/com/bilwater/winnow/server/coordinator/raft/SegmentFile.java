@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -103,6 +104,15 @@ record SegmentFile(Path path, List<LogPosition> entries) {
     } catch (IOException | IllegalStateException _) {
       return false;
     }
+  }
+
+  /** Returns the indexes in the name of a segment: the first, and the last if it is closed. */
+  static List<Long> parseIndexes(Path path) {
+    return Pattern.compile("\\d+")
+        .matcher(path.getFileName().toString())
+        .results()
+        .map(match -> Long.parseLong(match.group()))
+        .toList();
   }
 
   /** Returns whether Ratis was still appending to the segment at {@code path}. */

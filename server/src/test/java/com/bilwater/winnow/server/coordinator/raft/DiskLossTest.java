@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -257,6 +258,42 @@ class DiskLossTest {
       cluster.stopMembers(0, 1, 2);
       cluster.startMembers(0, 1, 2);
       cluster.waitForValueCount(21);
+    }
+  }
+
+  @Test
+  void replacesMissingSegmentsWithASnapshot() throws Exception {
+    try (var cluster = startCluster(1_000)) {
+      for (int value = 20; value < 22; value++) {
+        cluster.stopMembers(0, 1, 2);
+        cluster.startMembers(0, 1, 2);
+        cluster.commitValues(value, value + 1);
+        cluster.waitForValueCount(value + 1);
+      }
+      List<Path> segments = listFiles("log_0-\\d+");
+      assertThat(segments).hasSize(3);
+      for (Path segment : segments) {
+        Files.delete(segment);
+      }
+
+      RaftCluster.waitUntil(
+          "every member has a snapshot", () -> listFiles("snapshot\\.\\d+_\\d+").size() >= 3);
+
+      cluster.replaceMembers(2);
+      cluster.commitValues(22, 23);
+      cluster.waitForValueCount(23);
+      cluster.stopMembers(0, 1, 2);
+      cluster.startMembers(0, 1, 2);
+      cluster.waitForValueCount(23);
+    }
+  }
+
+  /** Returns no file if one vanishes during the scan. */
+  private List<Path> listFiles(String namePattern) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
+    } catch (IOException | UncheckedIOException _) {
+      return List.of();
     }
   }
 
