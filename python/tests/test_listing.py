@@ -89,7 +89,17 @@ class ListingTest(unittest.TestCase):
         directory = self.create_directory("part-0")
         os.utime(directory / "part-0", (5, 5))
         upload = LocalInput(str(directory), None, True).find_upload()
-        self.assertEqual(upload and (upload.offer["files"], upload.offer["unfinished_export_millis"]), ([], 5000))
+        metadata = directory.stat()
+        export = {"modification_millis": metadata.st_mtime_ns // 1_000_000, "directory_inode": metadata.st_ino % 2**53}
+        self.assertEqual(upload and (upload.offer["files"], upload.offer["unfinished_export"]), ([], export))
+
+        os.utime(directory, (1, 1))
+        upload = LocalInput(str(directory), None, True).find_upload()
+        self.assertEqual(upload and upload.offer["unfinished_export"], dict(export, modification_millis=5000))
+
+    def test_announces_a_side_input_that_does_not_exist_yet(self) -> None:
+        upload = LocalInput("worker:///points", str(self.create_directory("part-0") / "centers.csv"), True).find_upload()
+        self.assertEqual(upload and upload.offer["side_change_time_sum"], 0)
 
     def test_refuses_a_dangling_link_that_may_lead_to_parts(self) -> None:
         directory = self.create_directory()

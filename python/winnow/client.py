@@ -167,7 +167,7 @@ class Client:
         while job.is_waiting_for_input:
             job = self._poll_job(job.id, request_id, "accepted", POLL_SECONDS)
             # The workers may have found the marker first, and the side files may have changed before it.
-            if not (job.is_waiting_for_input or (job.state == "LOADING" and upload and upload.offer["side_files"])):
+            if not (job.is_waiting_for_input or (job.state == "LOADING" and local_input.side_location)):
                 break
             previous_offer = upload.offer if upload else None
             try:

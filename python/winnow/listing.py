@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import heapq
 import os
@@ -40,14 +41,17 @@ def has_marker(location: str) -> bool:
         return False
 
 
-def find_export_millis(location: str) -> int | None:
-    """Returns when an export that has begun was last written, or None if there is none."""
+def find_unfinished_export(location: str) -> dict[str, int] | None:
+    """Describes the directory of an export without a marker, or returns None if there is none."""
     try:
-        return max((part.stat().st_mtime_ns // 1_000_000 for part in list_parts(location)), default=None)
-    except (OSError, WinnowError) as error:
-        if isinstance(error, WinnowError) and error.code == "INPUT_INCOMPLETE":
-            return _resolve_marker(Path(location)).parent.stat().st_mtime_ns // 1_000_000
+        directory = _resolve_marker(Path(location)).parent.stat()
+    except OSError:
         return None
+    # Removing the previous marker modifies the directory.
+    times = [directory.st_mtime_ns]
+    with contextlib.suppress(OSError, WinnowError):
+        times += [part.stat().st_mtime_ns for part in list_parts(location)]
+    return {"modification_millis": max(times) // 1_000_000, "directory_inode": directory.st_ino % (1 << 53)}
 
 
 def _is_current(marker: Path, parts: list[Path]) -> bool:

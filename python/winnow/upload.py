@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .listing import find_export_millis, has_marker, list_parts
+from .listing import find_unfinished_export, has_marker, list_parts
 from .model import WinnowError
 from .transport import SEND_BLOCK_BYTES, LocalInputError, RequestBody, TransientError, Transport
 
@@ -23,7 +23,7 @@ MAX_CONCURRENT_CHUNKS = 4
 class Upload:
     """The files that a client offers, with the sizes and versions that they must keep."""
 
-    def __init__(self, paths: list[Path], side_paths: list[Path], unfinished_export_millis: int | None = None) -> None:
+    def __init__(self, paths: list[Path], side_paths: list[Path], unfinished_export: dict[str, int] | None = None) -> None:
         self._files = {str(path): _describe_file(path) for path in paths + side_paths}
         # A copy or a rewrite can keep the size and the modification time, but not the change time.
         self._change_times = {str(path): path.stat().st_ctime_ns for path in paths + side_paths}
@@ -35,7 +35,7 @@ class Upload:
             "forced": False,
             "change_time_sum": self._sum_change_times(paths),
             "side_change_time_sum": self._sum_change_times(side_paths),
-            "unfinished_export_millis": unfinished_export_millis,
+            "unfinished_export": unfinished_export,
         }
 
     def renew_offer(self) -> Upload | None:
@@ -102,7 +102,7 @@ class LocalInput:
     location: str
     side_location: str | None
     marker_required: bool
-    _export_millis: int | None = None
+    _export: dict[str, int] | None = None
 
     def find_upload(self) -> Upload | None:
         """Returns None if there is nothing to offer. Until a required _SUCCESS exists, only side files are offered."""
@@ -118,10 +118,12 @@ class LocalInput:
                 side_paths = []
             if self.marker_required and not paths and _is_visible(self.location):
                 # An older marker on the workers is another export's.
-                self._export_millis = self._export_millis or find_export_millis(self.location)
-                if self._export_millis:
-                    return Upload([], side_paths, self._export_millis)
-            return Upload(paths, side_paths) if paths or side_paths else None
+                self._export = self._export or find_unfinished_export(self.location)
+                if self._export:
+                    return Upload([], side_paths, self._export)
+            # An empty offer gives this client time for side files that appear with the marker.
+            awaits_side_files = self.marker_required and (self.side_location or "").startswith("/")
+            return Upload(paths, side_paths) if paths or side_paths or awaits_side_files else None
         except OSError as error:
             # Without an offer, the workers would read whatever they have at that path.
             raise WinnowError("INPUT_UNREADABLE", f"Cannot list input {self.location}: {error}") from error

@@ -8,8 +8,9 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.job.UnfinishedExport;
 import com.bilwater.winnow.protocol.api.UploadOffer;
-import java.io.File;
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ final class OfferLister {
   private final boolean forced;
   private final Map<String, InputFile> offeredFiles = new HashMap<>();
   private @Nullable Long firstFailureNanos;
-  private @Nullable Long unfinishedExportMillis;
+  private @Nullable UnfinishedExport unfinishedExport;
 
   OfferLister(JobSpec spec, boolean forced) {
     this.spec = spec;
@@ -45,13 +46,14 @@ final class OfferLister {
     try {
       List<InputFile> files = waiting ? listMarkedFiles() : listFiles(spec.input());
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
-      if (waiting && files.isEmpty() && unfinishedExportMillis == null) {
-        unfinishedExportMillis = findExportMillis();
+      if (waiting && files.isEmpty() && unfinishedExport == null) {
+        unfinishedExport = findExport();
       }
       return files.isEmpty()
               && sideFiles.isEmpty()
-              && unfinishedExportMillis == null
+              && unfinishedExport == null
               && !(forced && isLocal(spec.input()))
+              && !(waiting && spec.sideInput() != null && isLocal(spec.sideInput()))
           ? null
           : new UploadOffer(
               files,
@@ -60,7 +62,7 @@ final class OfferLister {
               null,
               recordChangeTimes(files),
               recordChangeTimes(sideFiles),
-              files.isEmpty() ? unfinishedExportMillis : null);
+              files.isEmpty() ? unfinishedExport : null);
     } catch (WinnowException failure) {
       // Without an offer, the workers would read whatever they have at that path.
       return UploadOffer.EMPTY.withFailure(failure.getReason());
@@ -89,20 +91,30 @@ final class OfferLister {
     return ChangeTimes.computeSum(timedFiles);
   }
 
-  /** Returns when an export that has begun was last written, or null if this client sees none. */
-  private @Nullable Long findExportMillis() {
+  /** Returns null if this client cannot list the export's directory. */
+  private @Nullable UnfinishedExport findExport() {
+    if (!isLocal(spec.input()) || isDenied(Path.of(spec.input()).toAbsolutePath())) {
+      return null;
+    }
+    try {
+      Path directory = SuccessMarker.resolvePath(Path.of(spec.input())).resolveSibling("");
+      // Removing the previous marker modifies the directory.
+      return new UnfinishedExport(
+          Math.max(Files.getLastModifiedTime(directory).toMillis(), findNewestPartMillis()),
+          UnfinishedExport.readInode(directory));
+    } catch (IOException | WinnowException _) {
+      return null;
+    }
+  }
+
+  private long findNewestPartMillis() {
     try {
       return listFiles(spec.input()).stream()
-          .map(file -> new File(file.location()).lastModified())
-          .max(Long::compare)
-          .orElse(null);
-    } catch (WinnowException failure) {
-      return failure.getCode() == ErrorCode.INPUT_INCOMPLETE
-          ? SuccessMarker.resolvePath(Path.of(spec.input()))
-              .resolveSibling("")
-              .toFile()
-              .lastModified()
-          : null;
+          .mapToLong(LocalInputFiles::getModificationMillis)
+          .max()
+          .orElse(0);
+    } catch (WinnowException _) {
+      return 0;
     }
   }
 
@@ -162,7 +174,7 @@ final class OfferLister {
   /** Returns whether this user may not list the nearest visible directory of {@code path}. */
   private static boolean isDenied(Path path) {
     Path parent = path.getParent();
-    return (parent != null && !Files.exists(path))
+    return (parent != null && !Files.isDirectory(path))
         ? isDenied(parent)
         : !(Files.isReadable(path) && Files.isExecutable(path));
   }

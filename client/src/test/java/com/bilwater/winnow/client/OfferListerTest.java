@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
+import com.bilwater.winnow.core.job.UnfinishedExport;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,10 +51,32 @@ class OfferListerTest {
     assertThat(findOffer(job, false).files()).hasSize(1);
 
     Files.setLastModifiedTime(marker, FileTime.fromMillis(0));
+    Files.setLastModifiedTime(directory, FileTime.fromMillis(0));
     UploadOffer offer = findOffer(job, false);
     assertThat(offer.files()).isEmpty();
-    assertThat(offer.unfinishedExportMillis())
+    assertThat(offer.unfinishedExport().modificationMillis())
         .isEqualTo(directory.resolve("a.csv").toFile().lastModified());
+  }
+
+  @Test
+  void offersTheTimeOfAnExportDirectoryWithoutParts() throws IOException {
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory.toString()).waitForInput(Duration.ofHours(1));
+
+    assertThat(findOffer(job, false).unfinishedExport())
+        .isEqualTo(
+            new UnfinishedExport(
+                directory.toFile().lastModified(), UnfinishedExport.readInode(directory)));
+  }
+
+  @Test
+  void announcesASideInputThatDoesNotExistYet() {
+    JobSpecBuilder job =
+        JobSpec.builder("kmeans", "worker:///a")
+            .sideInput(directory + "/centers.csv")
+            .waitForInput(Duration.ofHours(1));
+
+    assertThat(findOffer(job, false).sideChangeTimeSum()).isZero();
   }
 
   @Test

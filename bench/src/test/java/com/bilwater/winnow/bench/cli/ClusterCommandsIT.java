@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The command-line contract on a local cluster of real processes. */
 class ClusterCommandsIT {
@@ -176,7 +175,6 @@ class ClusterCommandsIT {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void waitingJobWithoutAClientReadsCentersThatWereRewritten() throws Exception {
     Path export = Files.createDirectories(directory.resolve("late-points"));
     Path centers = Files.writeString(directory.resolve("late-centers.csv"), "x,y\n0,0\n");
@@ -187,6 +185,10 @@ class ClusterCommandsIT {
                 + " --wait-for-input 5m --request-id late --cluster cluster",
             Map.of());
     CommandRunner.waitUntil(() -> client.readStderr().contains("waiting for"));
+    String eventsCommand =
+        "events " + listJobs("late").getFirst().id() + " --json --cluster cluster";
+    CommandRunner.waitUntil(
+        () -> runner.runWinnow(0, eventsCommand).readStdout().contains("SIDE_INPUT_SHARED"));
     client.process().destroyForcibly().waitFor();
 
     Files.writeString(centers, "x,y\n1.5,1.5\n");

@@ -67,7 +67,7 @@ public final class ChangeTimes {
     return Long.parseLong(version.substring(version.indexOf(SEPARATOR) + 1), Character.MAX_RADIX);
   }
 
-  private static boolean isSupported() {
+  static boolean isSupported() {
     return FileSystems.getDefault().supportedFileAttributeViews().contains("unix");
   }
 

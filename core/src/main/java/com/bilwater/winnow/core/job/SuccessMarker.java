@@ -19,6 +19,11 @@ public record SuccessMarker(String location, Instant modificationTime, Duration 
   /** Matches the characters that make a name a glob, unless that name exists. */
   public static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
 
+  /**
+   * A worker without parts has none to compare its marker with, so the other workers' times count.
+   */
+  public static final long MAX_WORKER_SPREAD_MILLIS = 3_600_000;
+
   /** A copy of a directory may write the marker before the parts, and clocks differ. */
   private static final Duration MAX_PART_DELAY = Duration.ofMinutes(1);
 

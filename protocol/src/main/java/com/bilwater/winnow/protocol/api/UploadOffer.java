@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.UnfinishedExport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the client cannot provide its files; it refuses a job that is new, waits for
  *     its input, or is LOADING these files
  * @param changeTimeSum the {@link ChangeTimes} of {@code files}, which the workers' must equal too
- * @param unfinishedExportMillis when an export that the client sees without a marker was last
- *     written; an older marker on the workers is another export's
+ * @param unfinishedExport what the client sees in place of a marker; an older marker on the workers
+ *     is another export's
  */
 public record UploadOffer(
     List<InputFile> files,
@@ -25,7 +26,7 @@ public record UploadOffer(
     @Nullable Reason failure,
     @Nullable Long changeTimeSum,
     @Nullable Long sideChangeTimeSum,
-    @Nullable Long unfinishedExportMillis) {
+    @Nullable UnfinishedExport unfinishedExport) {
   public static final UploadOffer EMPTY = new UploadOffer(List.of(), List.of(), false);
 
   public UploadOffer(List<InputFile> files, List<InputFile> sideFiles, boolean forced) {
@@ -34,18 +35,17 @@ public record UploadOffer(
 
   public UploadOffer withFailure(Reason newFailure) {
     return new UploadOffer(
-        files,
-        sideFiles,
-        forced,
-        newFailure,
-        changeTimeSum,
-        sideChangeTimeSum,
-        unfinishedExportMillis);
+        files, sideFiles, forced, newFailure, changeTimeSum, sideChangeTimeSum, unfinishedExport);
   }
 
   /** Returns whether the names, sizes and versions are equal; the change times may differ. */
   public boolean hasSameFiles(UploadOffer other) {
     return files.equals(other.files) && sideFiles.equals(other.sideFiles);
+  }
+
+  public UploadOffer withoutSideFiles() {
+    return new UploadOffer(
+        files, List.of(), forced, failure, changeTimeSum, null, unfinishedExport);
   }
 
   public long getListingBytes() {

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.UnfinishedExport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,9 @@ public sealed interface TaskMessage extends Message {
   /**
    * Fails with {@code INPUT_NOT_READY} unless the worker sees the input's {@code _SUCCESS}.
    *
-   * @param clientExportMillis if set, the marker of a plain path must not be older
+   * @param clientExport if set, the marker of a plain path must not be older
    */
-  record CheckMarker(long jobId, String location, @Nullable Long clientExportMillis)
+  record CheckMarker(long jobId, String location, @Nullable UnfinishedExport clientExport)
       implements TaskMessage {}
 
   /** Asks for the {@link PartList} of a path on the worker's own disk. */

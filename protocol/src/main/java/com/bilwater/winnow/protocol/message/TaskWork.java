@@ -20,12 +20,17 @@ public sealed interface TaskWork {
    *
    * @param markerRequired whether to fail with {@code INPUT_NOT_READY} without a {@code _SUCCESS}
    * @param changeTimeSum that of the client's files; other files fail with {@code INPUT_NOT_FOUND}
+   * @param minMarkerMillis if set, an older marker of a {@code worker://} location counts as absent
    */
   record ListInput(
-      String location, long maxListingBytes, boolean markerRequired, @Nullable Long changeTimeSum)
+      String location,
+      long maxListingBytes,
+      boolean markerRequired,
+      @Nullable Long changeTimeSum,
+      @Nullable Long minMarkerMillis)
       implements TaskWork {
     public ListInput(String location, long maxListingBytes, boolean markerRequired) {
-      this(location, maxListingBytes, markerRequired, null);
+      this(location, maxListingBytes, markerRequired, null, null);
     }
   }
 

@@ -11,10 +11,8 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskMessage.WorkerMarker.Content;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -47,8 +45,10 @@ final class MarkerChecker {
               return checkWorkerMarker(request.location());
             }
             requireCurrentMarker(request.location());
-            if (request.clientExportMillis() != null && request.location().startsWith("/")) {
-              requireMarkerAfter(request.location(), request.clientExportMillis());
+            if (request.clientExport() != null && request.location().startsWith("/")) {
+              request
+                  .clientExport()
+                  .requireLaterMarker(SuccessMarker.resolvePath(Path.of(request.location())));
             }
             return new Message.Ack();
           });
@@ -90,16 +90,6 @@ final class MarkerChecker {
     }
   }
 
-  private static void requireMarkerAfter(String location, long clientExportMillis) {
-    Path marker = SuccessMarker.resolvePath(Path.of(location));
-    try {
-      new SuccessMarker(marker.toString(), Files.getLastModifiedTime(marker).toInstant())
-          .requireCurrent("the client's files", Instant.ofEpochMilli(clientExportMillis));
-    } catch (IOException _) {
-      throw SuccessMarker.createNotReady(marker.toString());
-    }
-  }
-
   private boolean hasMarker(String location) {
     try {
       inputs.requireMarker(location, 0);
@@ -110,14 +100,9 @@ final class MarkerChecker {
   }
 
   private void requireCurrentMarker(String location) {
-    long startNanos = System.nanoTime();
-    inputs.requireMarker(location, 0);
-    // An entry takes about as many lookups as the marker. S3 lists a whole page at once.
+    // S3 lists a whole page at once.
     long entryCount =
-        location.startsWith(S3Location.SCHEME)
-            ? MAX_CHECKED_ENTRIES
-            : Math.min(
-                MAX_CHECKED_ENTRIES, MAX_SCAN_NANOS / Math.max(1, System.nanoTime() - startNanos));
+        location.startsWith(S3Location.SCHEME) ? MAX_CHECKED_ENTRIES : measureEntryLimit(location);
     try {
       inputs.requireMarker(location, entryCount);
     } catch (WinnowException failure) {
@@ -125,6 +110,15 @@ final class MarkerChecker {
       if (failure.getCode() == ErrorCode.INPUT_NOT_READY) {
         throw failure;
       }
+      inputs.requireMarker(location, 0);
     }
+  }
+
+  /** An entry takes about as many lookups as the marker. */
+  private long measureEntryLimit(String location) {
+    long startNanos = System.nanoTime();
+    inputs.requireMarker(location, 0);
+    return Math.min(
+        MAX_CHECKED_ENTRIES, MAX_SCAN_NANOS / Math.max(1, System.nanoTime() - startNanos));
   }
 }

@@ -7,7 +7,10 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,25 @@ class MergedListingTest {
 
     assertThat(runJob().getState()).isEqualTo(JobState.SUCCEEDED);
     assertThat(input.unmarkedAddresses).isEmpty();
+  }
+
+  @Test
+  void comparesTheMarkersOfWorkersWithoutPartsWithTheNewestPart() {
+    input = new SimulatedInput(cluster, SimulatedInput.Location.WORKERS, 100_001, 1);
+    input.singleFile = true;
+    input.setHolders(cluster.addresses.subList(2, cluster.addresses.size()));
+    input.versionByAddress = _ -> Long.toString(3_600_005_000_000L, Character.MAX_RADIX);
+    input.inputWait = Duration.ofHours(1);
+    List<Long> minMarkerTimes = new ArrayList<>();
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.ListInput work && work.minMarkerMillis() != null) {
+            minMarkerTimes.add(work.minMarkerMillis());
+          }
+        };
+
+    assertThat(runJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(minMarkerTimes).containsExactly(5L, 5L);
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.UploadChunk;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ final class SimulatedInput {
   final Set<String> unmarkedAddresses = new HashSet<>();
 
   long minRecords;
+  Duration inputWait;
   String workerPartMode;
 
   /** The checksum of a worker's copies, by its address. */

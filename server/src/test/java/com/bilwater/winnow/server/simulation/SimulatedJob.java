@@ -53,6 +53,7 @@ final class SimulatedJob {
             .maxRounds(shape.roundCount())
             .maxInputFraction(fraction)
             .minRecords(input.minRecords)
+            .waitForInput(input.inputWait)
             .parameters(shape.toParameters())
             .build();
     capRecords =

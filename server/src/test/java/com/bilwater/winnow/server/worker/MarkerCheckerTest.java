@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.job.UnfinishedExport;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
@@ -17,10 +18,12 @@ import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,10 +69,35 @@ class MarkerCheckerTest {
     assertThat(checker.checkMarker(new TaskMessage.CheckMarker(1, "worker://" + directory, null)))
         .isEqualTo(new WorkerMarker(Content.PARTS, markerMillis));
     assertThat(
-            checker.checkMarker(new TaskMessage.CheckMarker(1, directory.toString(), markerMillis)))
+            checker.checkMarker(
+                new TaskMessage.CheckMarker(
+                    1, directory.toString(), new UnfinishedExport(markerMillis, 0))))
         .isEqualTo(new Message.Ack());
-    var request = new TaskMessage.CheckMarker(1, directory.toString(), markerMillis + 3_600_000);
+    var request =
+        new TaskMessage.CheckMarker(
+            1, directory.toString(), new UnfinishedExport(markerMillis + 3_600_000, 0));
     assertThatThrownBy(() -> checker.checkMarker(request))
+        .hasMessageContaining("the client's files");
+  }
+
+  @Test
+  void acceptsAPreservedModificationTimeOnlyInTheClientsDirectory() throws IOException {
+    var checker =
+        new MarkerChecker(
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+    Files.setLastModifiedTime(
+        Files.createFile(directory.resolve("_SUCCESS")), FileTime.fromMillis(0));
+    long inode = UnfinishedExport.readInode(directory);
+    LongFunction<Message> checkMarker =
+        clientInode ->
+            checker.checkMarker(
+                new TaskMessage.CheckMarker(
+                    1,
+                    directory.toString(),
+                    new UnfinishedExport(directory.toFile().lastModified(), clientInode)));
+
+    assertThat(checkMarker.apply(inode)).isEqualTo(new Message.Ack());
+    assertThatThrownBy(() -> checkMarker.apply(inode + 1))
         .hasMessageContaining("the client's files");
   }
 

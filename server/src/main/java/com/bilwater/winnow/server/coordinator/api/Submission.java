@@ -47,7 +47,7 @@ record Submission(
                     checkFailure(upload.failure()),
                     upload.changeTimeSum(),
                     upload.sideChangeTimeSum(),
-                    upload.unfinishedExportMillis())),
+                    upload.unfinishedExport())),
         batchRunId);
   }
 

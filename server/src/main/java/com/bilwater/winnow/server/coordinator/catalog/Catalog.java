@@ -119,6 +119,8 @@ public final class Catalog {
           updateJob(
               jobId,
               job -> JobTransitions.releaseJob(job, job.execution().upload(), observer, time));
+      case CatalogRecord.ShareSideInput(long jobId, long changeTimeSum) ->
+          updateJob(jobId, job -> InputTransitions.shareSideInput(job, changeTimeSum, time));
       case CatalogRecord.AssignDriver assign ->
           updateJob(assign.lease().jobId(), job -> JobTransitions.assignDriver(job, assign, time));
       case CatalogRecord.ApplyDriverRequest(var request) -> {

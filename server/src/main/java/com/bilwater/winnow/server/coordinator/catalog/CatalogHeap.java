@@ -67,7 +67,7 @@ public final class CatalogHeap {
         offer.failure(),
         offer.changeTimeSum(),
         offer.sideChangeTimeSum(),
-        offer.unfinishedExportMillis());
+        offer.unfinishedExport());
   }
 
   /**

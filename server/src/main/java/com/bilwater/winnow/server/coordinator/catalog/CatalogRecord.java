@@ -152,4 +152,7 @@ public sealed interface CatalogRecord {
 
   /** Deletes the entries of the {@link BatchTable} that still have the given times. */
   record DeleteBatches(Map<String, LogTime> timesByBatchId) implements CatalogRecord {}
+
+  /** Withdraws a waiting job's offer of side files, because the workers see those very files. */
+  record ShareSideInput(long jobId, long changeTimeSum) implements CatalogRecord {}
 }

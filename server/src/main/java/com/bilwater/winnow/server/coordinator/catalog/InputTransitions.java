@@ -94,13 +94,24 @@ final class InputTransitions {
         && !Set.copyOf(stored).equals(Set.copyOf(offered));
   }
 
+  /** Leaves the side input to the workers, unless the client has offered other files since. */
+  static JobEntry shareSideInput(JobEntry job, long changeTimeSum, LogTime time) {
+    UploadOffer offer = job.execution().upload();
+    return job.isWaitingForInput()
+            && offer != null
+            && Objects.equals(offer.sideChangeTimeSum(), changeTimeSum)
+        ? job.withInput(null, offer.withoutSideFiles())
+            .withEvent(
+                time,
+                "SIDE_INPUT_SHARED",
+                "The workers see the client's side input, so it needs no upload")
+        : job;
+  }
+
   /** Keeps the offer from the wait when a driver returns the job to its wait for input. */
   static JobEntry retainSideOffer(JobEntry previous, JobEntry job) {
     UploadOffer offer = previous.execution().upload();
-    return job.isWaitingForInput()
-            && offer != null
-            && offer.files().isEmpty()
-            && (!offer.sideFiles().isEmpty() || offer.unfinishedExportMillis() != null)
+    return job.isWaitingForInput() && offer != null && offer.files().isEmpty()
         ? job.withInput(null, offer)
         : job;
   }

@@ -38,8 +38,8 @@ final class InputMonitor {
   /** A location that this many workers reject, or a marker that they miss, is itself at fault. */
   private static final int MAX_TRIED_WORKERS = 8;
 
-  /** A worker without parts has none to compare its marker with, so the others' markers count. */
-  private static final long MAX_MARKER_SPREAD_MILLIS = 3_600_000;
+  /** The time that a client has to offer side files that appeared just before the marker. */
+  private static final long SIDE_OFFER_TIMEOUT_MILLIS = 5_000;
 
   /** What this leader has observed of one job's marker. */
   private static final class MarkerState {
@@ -60,7 +60,16 @@ final class InputMonitor {
     /** The workers that were probed after the deadline. */
     int lateProbeCount;
 
-    MarkerState(String subject) {
+    /** When the workers first found the marker. */
+    long foundMillis = Long.MAX_VALUE;
+
+    /** Who found it, while the release waits for the client's side files. */
+    @Nullable String observer;
+
+    final SideInputProbe sideInputProbe;
+
+    MarkerState(String subject, SideInputProbe sideInputProbe) {
+      this.sideInputProbe = sideInputProbe;
       this.subject = subject;
     }
   }
@@ -105,7 +114,8 @@ final class InputMonitor {
                       .formatted(
                           SuccessMarker.NAME,
                           job.submission().spec().input(),
-                          isUploadForced(job) ? " at the client" : ""));
+                          isUploadForced(job) ? " at the client" : ""),
+                  new SideInputProbe(environment, appender));
           if (job.driver().epoch() > 0) {
             // A driver has returned the job. The delay bounds the log entries if that repeats.
             state.nextProbeMillis = environment.getTimeMillis() + PROBE_INTERVAL_MILLIS;
@@ -127,6 +137,10 @@ final class InputMonitor {
             >= limitSeconds;
     boolean probeDue =
         state.pendingCount == 0 && environment.getTimeMillis() >= state.nextProbeMillis;
+    if (state.observer != null) {
+      releaseJob(job, state, state.observer);
+      return;
+    }
     // Even after the deadline a marker that exists is found, unless a driver has already missed it.
     if (expired && (state.missing || job.driver().epoch() > 0)) {
       appender.proposeRecord(
@@ -148,6 +162,7 @@ final class InputMonitor {
             .filter(worker -> worker.getState() == WorkerInfo.State.UP)
             .map(WorkerEntry::getInfo)
             .toList();
+    state.sideInputProbe.sendProbes(job, workers);
     if (workers.isEmpty() || isUploadForced(job)) {
       state.missing = true;
     } else if (!isOnEveryWorker(job)) {
@@ -176,6 +191,9 @@ final class InputMonitor {
     Map<String, WorkerMarker> markers = state.markersByWorkerId;
     boolean singleFile =
         markers.values().stream().anyMatch(marker -> marker.content() == Content.FILE);
+    boolean hasParts =
+        singleFile
+            || markers.values().stream().anyMatch(marker -> marker.content() == Content.PARTS);
     long newestMillis =
         markers.values().stream().mapToLong(WorkerMarker::markerMillis).max().orElse(0);
     for (Map.Entry<String, WorkerMarker> entry : List.copyOf(markers.entrySet())) {
@@ -184,7 +202,9 @@ final class InputMonitor {
       boolean lacksPath = content == Content.NO_PATH && !singleFile;
       boolean stale =
           (content == Content.NO_PATH || content == Content.NO_PARTS)
-              && entry.getValue().markerMillis() < newestMillis - MAX_MARKER_SPREAD_MILLIS;
+              && (!hasParts
+                  || entry.getValue().markerMillis()
+                      < newestMillis - SuccessMarker.MAX_WORKER_SPREAD_MILLIS);
       if (lacksPath || stale) {
         state.subject =
             "the %s of %s on every worker; %s %s"
@@ -192,14 +212,16 @@ final class InputMonitor {
                     SuccessMarker.NAME,
                     job.submission().spec().input(),
                     entry.getKey(),
-                    lacksPath ? "lacks that path" : "has no parts, and an earlier export's marker");
+                    lacksPath
+                        ? "lacks that path"
+                        : "has no parts, and its marker may be an earlier export's");
         state.missing = true;
         state.checkedWorkerIds.remove(entry.getKey());
       }
     }
     markers.keySet().retainAll(state.checkedWorkerIds);
     if (!state.missing) {
-      releaseJob(job, "the workers");
+      releaseJob(job, state, "the workers");
     }
   }
 
@@ -215,7 +237,7 @@ final class InputMonitor {
         new TaskMessage.CheckMarker(
             job.id(),
             job.submission().spec().input(),
-            offer == null ? null : offer.unfinishedExportMillis()),
+            offer == null ? null : offer.unfinishedExport()),
         PROBE_TIMEOUT_MILLIS,
         reply -> {
           state.pendingCount--;
@@ -248,7 +270,7 @@ final class InputMonitor {
       JobEntry job, MarkerState state, WorkerInfo worker, Message reply) {
     if (reply instanceof Message.Ack) {
       state.lateProbeCount = 0;
-      releaseJob(job, worker.id());
+      releaseJob(job, state, worker.id());
     }
     if (!(reply instanceof Message.Failure(Reason reason))) {
       return;
@@ -272,7 +294,20 @@ final class InputMonitor {
     }
   }
 
-  private void releaseJob(JobEntry job, String observer) {
+  private void releaseJob(JobEntry job, MarkerState state, String observer) {
+    UploadOffer offer = job.execution().upload();
+    String sideInput = job.submission().spec().sideInput();
+    state.foundMillis = Math.min(state.foundMillis, environment.getTimeMillis());
+    // The sum of no files is 0, so the client has looked for them.
+    if (sideInput != null
+        && !sideInput.contains("://")
+        && offer != null
+        && Objects.equals(offer.sideChangeTimeSum(), 0L)
+        && environment.getTimeMillis() - state.foundMillis < SIDE_OFFER_TIMEOUT_MILLIS) {
+      state.observer = observer;
+      return;
+    }
+    state.observer = null;
     appender.proposeRecord(new CatalogRecord.ReleaseJob(job.id(), observer));
   }
 }

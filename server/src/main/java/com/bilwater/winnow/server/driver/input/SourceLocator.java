@@ -111,7 +111,8 @@ public final class SourceLocator {
             && clientFiles.isEmpty()
             && purpose != ListingPurpose.RELOAD;
     TaskWork.ListInput work =
-        new TaskWork.ListInput(location, maxListingBytes, markerRequired, clientChangeTimeSum);
+        new TaskWork.ListInput(
+            location, maxListingBytes, markerRequired, clientChangeTimeSum, null);
     if (location.startsWith(WorkerPartMode.SCHEME)) {
       workerListing = new WorkerPartListing(context, workers, scheduler, stage, work, purpose);
     } else if (!uploadForced || clientFiles.isEmpty()) {

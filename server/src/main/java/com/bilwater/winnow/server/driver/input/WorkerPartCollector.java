@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.driver.input;
 
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.message.FileListing;
@@ -14,9 +16,13 @@ import com.bilwater.winnow.server.driver.schedule.Stage;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +45,12 @@ final class WorkerPartCollector {
   private final List<Task> pendingTasks = new ArrayList<>();
   private final Set<WorkerState> calledWorkers = new LinkedHashSet<>();
   private final Set<WorkerState> relistedWorkers = new LinkedHashSet<>();
+
+  /** The last request to each worker that has listed no parts so far. */
+  private final Map<WorkerState, TaskWork.ListInput> requestsByEmptyWorker = new LinkedHashMap<>();
+
+  /** Null unless a marker is required and a part has been listed. */
+  private @Nullable Long minMarkerMillis;
 
   /** Starts to fill {@code table}; {@code stage} shows the progress. */
   WorkerPartCollector(
@@ -66,6 +78,7 @@ final class WorkerPartCollector {
 
   private void requestList(WorkerState worker) {
     calledWorkers.add(worker);
+    requestsByEmptyWorker.put(worker, work);
     context.callWorker(
         worker,
         new TaskMessage.ListParts(work.location(), work.markerRequired()),
@@ -75,14 +88,48 @@ final class WorkerPartCollector {
             return;
           }
           if (reply instanceof TaskMessage.PartList list) {
-            table.addFiles(worker, list.files());
+            addFiles(worker, list.files());
           } else {
             submitTask(worker, work);
           }
         });
   }
 
+  private void addFiles(WorkerState worker, List<InputFile> files) {
+    table.addFiles(worker, files);
+    if (work.markerRequired() && !files.isEmpty()) {
+      requestsByEmptyWorker.remove(worker);
+      long millis =
+          files.stream().mapToLong(LocalInputFiles::getModificationMillis).max().orElseThrow()
+              - SuccessMarker.MAX_WORKER_SPREAD_MILLIS;
+      minMarkerMillis = minMarkerMillis == null ? millis : Math.max(minMarkerMillis, millis);
+    }
+  }
+
+  /** Has the workers without parts list again, and compare their markers with the newest part. */
+  private void requireCurrentMarkers() {
+    Set<WorkerState> pendingWorkers =
+        pendingTasks.stream().map(CopyComparison::getHolder).collect(Collectors.toSet());
+    new LinkedHashMap<>(requestsByEmptyWorker)
+        .forEach(
+            (worker, request) -> {
+              if (!pendingWorkers.contains(worker)
+                  && !Objects.equals(request.minMarkerMillis(), minMarkerMillis)) {
+                relistedWorkers.add(worker);
+                submitTask(
+                    worker,
+                    new TaskWork.ListInput(
+                        request.location(),
+                        request.maxListingBytes(),
+                        true,
+                        null,
+                        minMarkerMillis));
+              }
+            });
+  }
+
   private void submitTask(WorkerState worker, TaskWork.ListInput listing) {
+    requestsByEmptyWorker.put(worker, listing);
     // A stage per worker, because a worker without parts fails its task and not the others.
     Stage workerStage = new Stage(stage.name, Stage.Output.NONE);
     Task task =
@@ -91,8 +138,7 @@ final class WorkerPartCollector {
             new SourceTask.Source(0, List.of(), List.of(worker), null, null),
             _ -> listing,
             summary ->
-                table.addFiles(
-                    worker, RecordCodec.decode(FileListing.class, summary).decompressFiles()));
+                addFiles(worker, RecordCodec.decode(FileListing.class, summary).decompressFiles()));
     workerStage.tasks.add(task);
     scheduler.submitStage(workerStage);
     stage.tasks.add(task);
@@ -116,6 +162,9 @@ final class WorkerPartCollector {
             task.isFinished()
                 || (task.getFailure() != null
                     && task.getFailure().code() == ErrorCode.INPUT_NOT_FOUND));
+    if (calledWorkers.isEmpty() && minMarkerMillis != null) {
+      requireCurrentMarkers();
+    }
     return calledWorkers.isEmpty() && resolveMissingMarkers() ? pendingTasks : null;
   }
 

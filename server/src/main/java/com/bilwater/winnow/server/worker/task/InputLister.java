@@ -6,9 +6,12 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.protocol.message.FileListing;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +100,15 @@ final class InputLister {
   }
 
   private byte[] encodeListing(TaskWork.ListInput work, long maxListingBytes) {
+    if (work.minMarkerMillis() != null) {
+      store.requireMarker(work.location(), 0);
+      Path marker =
+          SuccessMarker.resolvePath(
+              Path.of(work.location().substring(WorkerPartMode.SCHEME.length())));
+      if (marker.toFile().lastModified() < work.minMarkerMillis()) {
+        throw SuccessMarker.createNotReady(marker.toString());
+      }
+    }
     List<InputFile> files =
         store.listFiles(work.location(), maxListingBytes, work.markerRequired()).stream()
             .map(ChangeTimes::addToVersion)

@@ -22,6 +22,7 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -223,6 +224,58 @@ class InputMonitorTest {
     harness.workers.get("c").markerReply = new WorkerMarker(unfinished, dayMillis - 600_000);
     harness.advanceTime(3_500);
     assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  void waitsWhileNoWorkerHasParts() {
+    long jobId = submitJob("worker:///input", null);
+    harness
+        .workers
+        .values()
+        .forEach(worker -> worker.markerReply = new WorkerMarker(Content.NO_PARTS, 0));
+    createMarker("a", "b", "c");
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    harness.workers.get("c").markerReply = new WorkerMarker(Content.PARTS, 0);
+    harness.advanceTime(3_500);
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1#7, 0", "1#8, 1"})
+  void leavesSideFilesToTheWorkersOnlyIfAllSeeThem(String lastVersion, int offeredCount) {
+    harness.workers.forEach(
+        (id, worker) ->
+            worker.listedFiles =
+                List.of(new InputFile("/centers", 4, id.equals("c") ? lastVersion : "1#7")));
+    offerSideFiles(List.of(new InputFile("/centers", 4, "1")), 7);
+    createMarker("a", "b", "c");
+
+    assertThat(harness.assignments.getLast().upload().sideFiles()).hasSize(offeredCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void givesTheClientTimeForSideFilesThatAppearWithTheMarker(int fileCount) {
+    offerSideFiles(List.of(), 0);
+    createMarker("a", "b", "c");
+    assertThat(harness.assignments).isEmpty();
+
+    offerSideFiles(Collections.nCopies(fileCount, new InputFile("/centers", 4, "1")), fileCount);
+    harness.advanceTime(3_500);
+    assertThat(harness.assignments.getLast().upload().sideFiles()).hasSize(fileCount);
+  }
+
+  private void offerSideFiles(List<InputFile> sideFiles, long changeTimeSum) {
+    JobSpec spec =
+        JobSpec.builder("test", "/input")
+            .sideInput("/centers")
+            .waitForInput(Duration.ofMinutes(1))
+            .build();
+    UploadOffer offer = new UploadOffer(List.of(), sideFiles, false, null, 0L, changeTimeSum, null);
+    harness.leader.submitJob(
+        new SubmitRequest("id", spec, offer), reason -> assertThat(reason).isNull());
+    harness.advanceTime(200);
   }
 
   @Test

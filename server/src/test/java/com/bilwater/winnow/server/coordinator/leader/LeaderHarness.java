@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.ClusterStatus;
@@ -73,6 +74,7 @@ final class LeaderHarness implements LeaderEnvironment {
     Reason markerFailure = SuccessMarker.createNotReady("/input/_SUCCESS").getReason();
 
     Message markerReply = new Message.Ack();
+    List<InputFile> listedFiles = List.of();
 
     FakeWorker(WorkerInfo info, FakeBlockStore store) {
       this.store = store;
@@ -265,6 +267,9 @@ final class LeaderHarness implements LeaderEnvironment {
     if (request instanceof BlockMessage message) {
       return worker.store.handleRequest(
           message, address -> workers.get(address.split(":", 2)[0]).store);
+    }
+    if (request instanceof TaskMessage.ListParts) {
+      return new TaskMessage.PartList(worker.listedFiles);
     }
     if (request instanceof TaskMessage.CheckMarker) {
       return worker.markerFailure == null

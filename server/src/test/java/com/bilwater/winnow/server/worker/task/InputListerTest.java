@@ -114,7 +114,7 @@ class InputListerTest {
     FileTime modificationTime = Files.getLastModifiedTime(path);
     List<InputFile> files = LocalInputFiles.listFiles(path.toString());
     Long sum = ChangeTimes.computeSum(files);
-    var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, false, sum);
+    var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, false, sum, null);
     lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
     assertThat(lister.listInput(work, () -> false)).isNotEmpty();
 
@@ -126,6 +126,22 @@ class InputListerTest {
     assertThat(LocalInputFiles.listFiles(path.toString())).isEqualTo(files);
     assertThatThrownBy(() -> lister.listInput(work, () -> false))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_FOUND);
+  }
+
+  @Test
+  void ignoresAMarkerBeforeTheGivenTime(@TempDir Path directory) throws Exception {
+    long millis = Files.createFile(directory.resolve("_SUCCESS")).toFile().lastModified();
+    lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
+
+    Map.of(millis, ErrorCode.INPUT_NOT_FOUND, millis + 1, ErrorCode.INPUT_NOT_READY)
+        .forEach(
+            (minMillis, code) -> {
+              var work =
+                  new TaskWork.ListInput(
+                      "worker://" + directory, MAX_LISTING_BYTES, true, null, minMillis);
+              assertThatThrownBy(() -> lister.listInput(work, () -> false))
+                  .hasFieldOrPropertyWithValue("code", code);
+            });
   }
 
   private String listLocation(String location, long maxListingBytes) {

@@ -1,0 +1,40 @@
+package com.bilwater.winnow.core.job;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+
+/**
+ * An export directory in which a client sees no current marker.
+ *
+ * @param modificationMillis when the directory or one of its parts was last written
+ * @param directoryInode its inode number modulo 2^53, which the hosts that mount it share
+ */
+public record UnfinishedExport(long modificationMillis, long directoryInode) {
+  private static final long INODE_MASK = (1L << 53) - 1;
+
+  /** Returns the inode number of {@code directory}, or -1 on a platform without one. */
+  public static long readInode(Path directory) throws IOException {
+    return ChangeTimes.isSupported()
+        ? (long) Files.getAttribute(directory, "unix:ino") & INODE_MASK
+        : -1;
+  }
+
+  /**
+   * Throws {@code INPUT_NOT_READY} if {@code marker} is an earlier export's. In the client's own
+   * directory its change time counts, because a copy may have kept an old modification time.
+   */
+  public void requireLaterMarker(Path marker) {
+    try {
+      boolean shared = readInode(marker.resolveSibling("")) == directoryInode;
+      FileTime time =
+          (FileTime) Files.getAttribute(marker, shared ? "unix:ctime" : "lastModifiedTime");
+      new SuccessMarker(marker.toString(), time.toInstant())
+          .requireCurrent("the client's files", Instant.ofEpochMilli(modificationMillis));
+    } catch (IOException _) {
+      throw SuccessMarker.createNotReady(marker.toString());
+    }
+  }
+}
