@@ -15,10 +15,13 @@ import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.task.TaskLoad;
 import com.bilwater.winnow.server.worker.task.TaskService;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the worker's state in heartbeats and metrics, and acts on the heartbeats' replies. */
 final class WorkerReporter implements MembershipAgent.Participant {
+  private static final Duration CREDENTIALS_REFRESH_INTERVAL = Duration.ofSeconds(1);
+
   private final WorkerInfo worker;
   private final StorageService storage;
   private final TaskService tasks;
@@ -27,6 +30,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   private final HealthAgent health;
   private final ClusterCredentials credentials;
   private final CatalogPositionFile catalogPosition;
+  private long credentialsRefreshNanos = System.nanoTime();
 
   WorkerReporter(
       WorkerInfo worker,
@@ -96,6 +100,15 @@ final class WorkerReporter implements MembershipAgent.Participant {
       return true;
     }
     return false;
+  }
+
+  /** The files of a running worker may miss the promotion too. */
+  @Override
+  public void refreshCredentials(CoordinatorClient coordinators) {
+    if (System.nanoTime() - credentialsRefreshNanos >= CREDENTIALS_REFRESH_INTERVAL.toNanos()) {
+      var _ = prepareRegistration(coordinators);
+      credentialsRefreshNanos = System.nanoTime();
+    }
   }
 
   @Override

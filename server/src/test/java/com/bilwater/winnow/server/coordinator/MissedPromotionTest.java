@@ -38,6 +38,27 @@ class MissedPromotionTest {
   }
 
   @Test
+  void aRunningWorkerRefusesTheRevokedToken() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      String revokedToken = cluster.credentials.getClientToken();
+      try (var worker = cluster.startWorker(addNextCredentials())) {
+        while (!worker.isReady()) {
+          Thread.sleep(20);
+        }
+        String url = worker.getWorkerInfo().httpUrl();
+        assertThat(getMetricsStatus(url, revokedToken)).isEqualTo(200);
+
+        promoteCredentials(cluster);
+
+        while (getMetricsStatus(url, revokedToken) != 401) {
+          Thread.sleep(100);
+        }
+        assertThat(getMetricsStatus(url, cluster.credentials.getClientToken())).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
   void aCoordinatorRefusesTheRevokedTokenAndReportsItsFiles() throws Exception {
     try (var cluster = new CoordinatorCluster(directory, 3, false)) {
       String revokedToken = cluster.credentials.getClientToken();
@@ -56,6 +77,13 @@ class MissedPromotionTest {
 
   /** Rotates every credential, and returns a copy of the directory from before the promotion. */
   private Path rotateCredentials(CoordinatorCluster cluster) throws Exception {
+    Path stale = addNextCredentials();
+    promoteCredentials(cluster);
+    return stale;
+  }
+
+  /** Adds a generation of every credential, and returns a copy of the directory. */
+  private Path addNextCredentials() throws Exception {
     Path current = directory.resolve("credentials");
     Path stale = directory.resolve("stale-credentials");
     CredentialRotation.addNext(current, EnumSet.allOf(CredentialRotation.Credential.class), null);
@@ -64,12 +92,16 @@ class MissedPromotionTest {
         Files.copy(path, stale.resolve(current.relativize(path)));
       }
     }
+    return stale;
+  }
+
+  private void promoteCredentials(CoordinatorCluster cluster) throws Exception {
+    Path current = directory.resolve("credentials");
     CredentialRotation.promoteNext(current);
     String promotedId = ClusterCredentials.load(current).getCredentialsId();
     while (!cluster.credentials.getCredentialsId().equals(promotedId)) {
       Thread.sleep(20);
     }
-    return stale;
   }
 
   private static int getMetricsStatus(String url, String token) throws Exception {

@@ -33,7 +33,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   /**
    * The rest of the worker. Its methods run on the heartbeat thread, and only {@link
-   * #prepareRegistration} and {@link #joinCatalog} may block.
+   * #prepareRegistration}, {@link #refreshCredentials} and {@link #joinCatalog} may block.
    */
   public interface Participant {
     MembershipMessage.Heartbeat createHeartbeat(@Nullable Long membershipVersion);
@@ -44,6 +44,9 @@ public final class MembershipAgent implements AutoCloseable {
     default boolean prepareRegistration(CoordinatorClient coordinators) {
       return true;
     }
+
+    /** Follows a promotion of the credentials. It runs after each accepted heartbeat. */
+    default void refreshCredentials(CoordinatorClient coordinators) {}
 
     /** Carries out a {@link MembershipMessage.JoinCatalog}. */
     void joinCatalog(long catalogId) throws IOException, InterruptedException;
@@ -227,6 +230,7 @@ public final class MembershipAgent implements AutoCloseable {
     for (int index = 0; index < actionCount; index++) {
       pendingActions.remove().run();
     }
+    participant.refreshCredentials(coordinators);
     return reply.intervalMillis();
   }
 }
