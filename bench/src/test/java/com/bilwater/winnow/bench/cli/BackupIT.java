@@ -47,6 +47,38 @@ class BackupIT {
     }
   }
 
+  @Test
+  void savesTheSettingsOfTheBackupAlthoughAWorkerFailsToStart() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0, "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false");
+    try {
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
+      runner.runWinnow(0, "cluster configure --max-input-fraction 0.9 --cluster cluster");
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(directory.resolve("cluster/data/coordinator-0"), directory.resolve("old-data"));
+      Path workerDirectory = directory.resolve("cluster/data/worker-1");
+      Path detachedDirectory = Files.move(workerDirectory, directory.resolve("detached"));
+      Files.createSymbolicLink(workerDirectory, directory.resolve("disk"));
+
+      assertThat(
+              runner
+                  .runWinnow(
+                      1,
+                      "cluster up cluster --coordinator-option restore="
+                          + directory.resolve("catalog.backup"))
+                  .readStderr())
+          .contains("worker-1");
+
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(detachedDirectory, directory.resolve("disk"));
+      assertThat(runner.runWinnow(0, "cluster up cluster").readStdout())
+          .contains("input fraction 1");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
   /** Runs a job whose result is one edge of {@code weight}, and checks its download. */
   private JobStatus runForest(CommandRunner runner, int weight) throws Exception {
     Files.writeString(

@@ -95,12 +95,15 @@ final class ClusterUpCommand implements Callable<Integer> {
     int stoppedCount = cluster.listNodes().size() - cluster.listRunningNodes().size();
     System.err.println("Starting " + stoppedCount + " of " + cluster.listNodes().size() + " nodes");
     cluster.startNodes(false);
-    cluster.awaitReadiness();
-    if (cluster.isRestoring()) {
+    cluster.awaitReadiness(
+        cluster.listNodes().stream().filter(node -> node.role() == NodeRole.COORDINATOR).toList());
+    // The fractions differ if an earlier command was interrupted during its restore.
+    double inputFraction = cluster.createClient(null).getClusterStatus().maxInputFraction();
+    if (cluster.isRestoring() || inputFraction != settings.maxInputFraction()) {
       cluster.saveReplicatedSettings(
           cluster.createClient(null).updateSettings(SettingsOverrides.NONE));
     }
-    double inputFraction = LocalCluster.open(directory).getSettings().maxInputFraction();
+    cluster.awaitReadiness();
     output.printResult(
         cluster.createClient(null).getClusterStatus(),
         () ->

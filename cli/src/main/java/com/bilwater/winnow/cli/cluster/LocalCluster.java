@@ -223,10 +223,15 @@ public final class LocalCluster {
 
   /** Waits until there is a leader that reports the current process of every node as up. */
   public void awaitReadiness() throws IOException, InterruptedException {
+    awaitReadiness(listNodes());
+  }
+
+  /** Waits until there is a leader that reports the current processes of {@code nodes} as up. */
+  void awaitReadiness(List<LocalNode> nodes) throws IOException, InterruptedException {
     WinnowClient client = createClient(Duration.ofMillis(100));
     Duration timeout = START_TIMEOUT.plusSeconds(getSettings().workerCount());
     long startNanos = System.nanoTime();
-    Set<LocalNode> pendingNodes = new LinkedHashSet<>(listNodes());
+    Set<LocalNode> pendingNodes = new LinkedHashSet<>(nodes);
     while (true) {
       Set<Long> readyPids = fetchReadyPids(client);
       for (LocalNode node : List.copyOf(pendingNodes)) {
