@@ -50,6 +50,11 @@ groups:
         expr: winnow_results_lost > 0
         annotations:
           summary: "{{ $value }} retained results have lost every replica of a block"
+      - alert: WinnowCatalogLost
+        expr: max(winnow_catalog_loss_detected) == 1
+        for: 2m
+        annotations:
+          summary: "The cluster rejects workers and submissions, because its catalog has lost data; 'winnow cluster check' has the remedy"
       - alert: WinnowNoLeader
         expr: absent(winnow_coordinator_leader == 1)
         for: 2m

@@ -50,6 +50,14 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="WinnowNoLeader"}', value: 1}, {labels: '{alertname="WinnowCertificateExpiring"}', value: 1}]}
+  # The coordinators start on empty directories, and the operator then recovers.
+  - interval: 1m
+    input_series:
+      - {series: 'winnow_coordinator_leader', values: '1x30'}
+      - {series: 'winnow_catalog_loss_detected', values: '0x5 1x10 0x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="WinnowCatalogLost"}', value: 1}]}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
   # A dead coordinator has no metrics of its own.
   - interval: 1m
     input_series:

@@ -396,11 +396,15 @@ class CatalogHistoryTest {
       assertThat(cluster.callApi(methodAndPath[0], methodAndPath[1], "", 503).body())
           .contains("have lost data");
     }
+    assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
+        .contains("\nwinnow_catalog_loss_detected 1");
   }
 
   private static void recoverCluster(CoordinatorCluster cluster) throws Exception {
     assertThat(
             cluster.callApi("POST", "/v1/cluster/recover", "", RecoveryOutcome.class).recovered())
         .isTrue();
+    assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
+        .contains("\nwinnow_catalog_loss_detected 0");
   }
 }

@@ -61,6 +61,10 @@ final class MonitoringRoutes {
         "winnow_coordinator_ready",
         "1 if this coordinator has caught up and knows a leader.",
         isReady() ? 1 : 0);
+    page.addGauge(
+        "winnow_catalog_loss_detected",
+        "1 if this leader rejects workers and submissions because its catalog has lost data.",
+        leading && service.isLossDetected() ? 1 : 0);
     Optional<String> diskProblem = log.findDiskProblem();
     page.addGauge(
         "winnow_coordinator_degraded",

@@ -191,6 +191,11 @@ final class ContinuityGuard {
         .isPresent();
   }
 
+  /** Returns whether {@link #checkRequest} is rejecting a worker. */
+  boolean isLossDetected() {
+    return findEvidence().isPresent();
+  }
+
   /** Throws while {@link #checkRequest} is rejecting a worker. */
   void requireNoLoss() {
     Optional<Evidence> current = findEvidence();

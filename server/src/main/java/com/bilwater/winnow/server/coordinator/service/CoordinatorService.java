@@ -245,6 +245,13 @@ public final class CoordinatorService implements AutoCloseable {
         : reply;
   }
 
+  /** Returns whether {@link #requireNoLoss} throws. */
+  public boolean isLossDetected() {
+    synchronized (catalog) {
+      return continuity.isLossDetected();
+    }
+  }
+
   /** Throws while workers show that the catalog has lost jobs. */
   public void requireNoLoss() {
     synchronized (catalog) {
