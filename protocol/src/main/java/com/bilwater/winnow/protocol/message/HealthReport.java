@@ -15,7 +15,7 @@ public record HealthReport(
     Disk disk, Load load, Loss loss, List<Transfer> transfers, List<String> unreachableAddresses) {
   public static final HealthReport EMPTY =
       new HealthReport(
-          new Disk(0, 0, null),
+          new Disk(0, 0, 0, null),
           new Load(false, 0, 0),
           new Loss(Set.of(), 0, 0, Map.of()),
           List.of(),
@@ -26,9 +26,11 @@ public record HealthReport(
    *
    * @param probeMillis the duration of the last probe, or of the current one if that is longer
    * @param bytesPerSecond what the machine's busiest disk has transferred during that time
+   * @param maxCallMillis the longest read, write or fsync of the last or the current probe
    * @param error the failure of the last two probes
    */
-  public record Disk(long probeMillis, long bytesPerSecond, @Nullable String error) {}
+  public record Disk(
+      long probeMillis, long bytesPerSecond, long maxCallMillis, @Nullable String error) {}
 
   /**
    * The load of the last few seconds, which can explain a slow transfer.

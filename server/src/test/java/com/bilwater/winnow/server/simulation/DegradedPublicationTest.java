@@ -41,6 +41,16 @@ class DegradedPublicationTest extends ScriptedScenario {
   }
 
   @Test
+  void publishesThreeReplicasIfAProbeIsLongButEachOfItsCallsReturns() {
+    WorkerFault.SLOW_DISK.injectInto(degradedWorker.health);
+    degradedWorker.health.probeCallCount = 18;
+    publishResult(1_000_000, 8);
+
+    assertThat(degradedWorker.health.createReport().disk().probeMillis()).isGreaterThan(20_000);
+    assertThat(getEntry().getResult().minReplicaCount()).isEqualTo(3);
+  }
+
+  @Test
   void keepsTheResultWhenBothHealthyMachinesLoseTheirDisks() {
     WorkerFault.SLOW_DISK.injectInto(degradedWorker.health);
     publishResult(1_000_000, 8);

@@ -28,6 +28,7 @@ final class SimulatedHealth implements PeerProber.Environment {
   /** The duration of a disk operation. */
   long diskDelayMillis = HEALTHY_PROBE_MILLIS;
 
+  int probeCallCount = 1;
   long diskBytesPerSecond;
   boolean diskFailing;
   double inboundLossShare;
@@ -133,10 +134,14 @@ final class SimulatedHealth implements PeerProber.Environment {
   HealthReport createReport() {
     long probeMillis =
         Math.min(
-            diskDelayMillis, Math.max(HEALTHY_PROBE_MILLIS, getTimeMillis() - diskFaultMillis));
+            Math.min(diskDelayMillis, Integer.MAX_VALUE) * probeCallCount,
+            Math.max(HEALTHY_PROBE_MILLIS, getTimeMillis() - diskFaultMillis));
     return new HealthReport(
         new HealthReport.Disk(
-            probeMillis, diskBytesPerSecond, diskFailing ? "Input/output error" : null),
+            probeMillis,
+            diskBytesPerSecond,
+            Math.min(diskDelayMillis, probeMillis),
+            diskFailing ? "Input/output error" : null),
         load,
         measureLoss(),
         prober.takeTransfers(),

@@ -35,7 +35,8 @@ final class DiskAssessment {
   @Nullable Finding assessDisk(ObservedWorker worker, long nowMillis) {
     HealthReport.Disk disk = worker.report.disk();
     boolean hung = disk.probeMillis() >= MIN_HUNG_MILLIS && isAboveFleet(worker);
-    worker.diskFailing = disk.error() != null || hung;
+    // A probe has many calls. A disk that completes each of them can still store replicas.
+    worker.diskFailing = disk.error() != null || (hung && disk.maxCallMillis() >= MIN_HUNG_MILLIS);
     if (disk.error() != null) {
       return new Finding("its disk fails: " + disk.error(), Severity.FAILING);
     }

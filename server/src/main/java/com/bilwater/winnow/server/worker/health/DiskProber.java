@@ -22,7 +22,7 @@ final class DiskProber implements AutoCloseable {
   private static final int PAUSE_PER_PROBE_TIME = 3;
 
   private record Start(long timeMillis, Map<String, Long> diskBytes) {
-    HealthReport.Disk measureUntil(long nowMillis, @Nullable String error) {
+    HealthReport.Disk measureUntil(long nowMillis, long maxCallMillis, @Nullable String error) {
       long maxBytes = 0;
       if (nowMillis - timeMillis >= ProbePlan.SLOW_PROBE_MILLIS) {
         for (Map.Entry<String, Long> device : KernelCounters.readDiskBytes().entrySet()) {
@@ -33,7 +33,10 @@ final class DiskProber implements AutoCloseable {
         }
       }
       return new HealthReport.Disk(
-          nowMillis - timeMillis, maxBytes * 1_000 / Math.max(1, nowMillis - timeMillis), error);
+          nowMillis - timeMillis,
+          maxBytes * 1_000 / Math.max(1, nowMillis - timeMillis),
+          maxCallMillis,
+          error);
     }
   }
 
@@ -44,6 +47,10 @@ final class DiskProber implements AutoCloseable {
   private volatile ProbePlan plan = ProbePlan.WITHOUT_PEERS;
   private volatile HealthReport.Disk lastProbe = HealthReport.EMPTY.disk();
   private volatile @Nullable Start currentProbe;
+  private volatile long callStartMillis;
+
+  /** The longest call of the current probe that has returned. */
+  private volatile long maxReturnedCallMillis;
 
   /**
    * Starts probing {@code directory}.
@@ -67,9 +74,24 @@ final class DiskProber implements AutoCloseable {
     Start start = currentProbe;
     HealthReport.Disk last = lastProbe;
     long nowMillis = clock.getAsLong();
-    return start != null && nowMillis - start.timeMillis() > last.probeMillis()
-        ? start.measureUntil(nowMillis, last.error())
-        : last;
+    if (start == null) {
+      return last;
+    }
+    long maxCallMillis = Math.max(last.maxCallMillis(), getMaxCallMillis(nowMillis));
+    return nowMillis - start.timeMillis() > last.probeMillis()
+        ? start.measureUntil(nowMillis, maxCallMillis, last.error())
+        : new HealthReport.Disk(
+            last.probeMillis(), last.bytesPerSecond(), maxCallMillis, last.error());
+  }
+
+  private long getMaxCallMillis(long nowMillis) {
+    return Math.max(maxReturnedCallMillis, nowMillis - callStartMillis);
+  }
+
+  private void recordReturnedCall() {
+    long nowMillis = clock.getAsLong();
+    maxReturnedCallMillis = getMaxCallMillis(nowMillis);
+    callStartMillis = nowMillis;
   }
 
   /** Waits briefly for a probe in progress, which could otherwise create the file again. */
@@ -88,12 +110,18 @@ final class DiskProber implements AutoCloseable {
     String previousError = null;
     for (long probeCount = 0; !Thread.currentThread().isInterrupted(); probeCount++) {
       Start start = new Start(clock.getAsLong(), KernelCounters.readDiskBytes());
+      callStartMillis = start.timeMillis();
+      maxReturnedCallMillis = 0;
       currentProbe = start;
       String error =
           file.probeDisk(
-              plan.getDiskReadBytes(), abnormalCount > 0 || probeCount % PROBES_PER_FULL_READ == 0);
+              plan.getDiskReadBytes(),
+              abnormalCount > 0 || probeCount % PROBES_PER_FULL_READ == 0,
+              this::recordReturnedCall);
+      long endMillis = clock.getAsLong();
       HealthReport.Disk probe =
-          start.measureUntil(clock.getAsLong(), previousError == null ? null : error);
+          start.measureUntil(
+              endMillis, getMaxCallMillis(endMillis), previousError == null ? null : error);
       lastProbe = probe;
       currentProbe = null;
       previousError = error;

@@ -79,14 +79,15 @@ final class ProbeFile {
    * Extends the file to {@code fileBytes}, overwrites and fsyncs its first page, and reads that
    * page or the whole file.
    *
+   * @param onCallReturned runs after each read, write and fsync
    * @return the error, or null if the disk works or is merely full
    */
-  @Nullable String probeDisk(long fileBytes, boolean fullRead) {
+  @Nullable String probeDisk(long fileBytes, boolean fullRead, Runnable onCallReturned) {
     try {
       if (!alignmentKnown) {
         alignBuffer();
       }
-      writeAndReadFile(fileBytes, fullRead);
+      writeAndReadFile(fileBytes, fullRead, onCallReturned);
       return null;
     } catch (IOException e) {
       LOG.debug("The disk probe failed", e);
@@ -112,7 +113,8 @@ final class ProbeFile {
     alignmentKnown = true;
   }
 
-  private void writeAndReadFile(long fileBytes, boolean fullRead) throws IOException {
+  private void writeAndReadFile(long fileBytes, boolean fullRead, Runnable onCallReturned)
+      throws IOException {
     try (FileChannel channel =
         openFile(
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE))) {
@@ -125,11 +127,15 @@ final class ProbeFile {
           chunk.putLong(ThreadLocalRandom.current().nextLong());
         }
         channel.write(chunk.flip(), position);
+        onCallReturned.run();
       }
       channel.write(chunk.clear().limit(pageBytes), 0);
+      onCallReturned.run();
       channel.force(false);
+      onCallReturned.run();
       for (long position = 0; position < (fullRead ? fileBytes : 1); position += chunk.capacity()) {
         channel.read(chunk.clear().limit(fullRead ? chunk.capacity() : pageBytes), position);
+        onCallReturned.run();
       }
     }
   }

@@ -37,6 +37,21 @@ class DiskProberTest {
     }
   }
 
+  @Test
+  void measuresTheLongestCallOfAProbe() throws Exception {
+    AtomicLong clock = new AtomicLong();
+    Thread testThread = Thread.currentThread();
+    try (DiskProber prober =
+        new DiskProber(
+            root,
+            256 << 20,
+            () -> clock.addAndGet(Thread.currentThread().equals(testThread) ? 0 : 500),
+            () -> {})) {
+      waitUntil(() -> prober.getReport().probeMillis() >= 8_000);
+      assertThat(prober.getReport().maxCallMillis()).isBetween(500L, 1_500L);
+    }
+  }
+
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(10);

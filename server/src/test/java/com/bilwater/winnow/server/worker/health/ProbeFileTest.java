@@ -35,14 +35,18 @@ class ProbeFileTest {
   void writesWholeBlocksOfTheFileSystem(int blockBytes) throws IOException {
     Path file = directory.resolve(ProbeFile.FILE_NAME);
     var fileSystem = new FixedFileSystem(blockBytes, Long.MAX_VALUE);
-    assertThat(new ProbeFile(directory, MEMORY_BYTES, fileSystem).probeDisk(FILE_BYTES, true))
+    assertThat(
+            new ProbeFile(directory, MEMORY_BYTES, fileSystem)
+                .probeDisk(FILE_BYTES, true, () -> {}))
         .isNull();
     assertThat(Files.size(file) % blockBytes).isZero();
 
     byte[] content = new byte[2 * FILE_BYTES];
     Arrays.fill(content, (byte) 1);
     Files.write(file, content);
-    assertThat(new ProbeFile(directory, MEMORY_BYTES, fileSystem).probeDisk(FILE_BYTES, false))
+    assertThat(
+            new ProbeFile(directory, MEMORY_BYTES, fileSystem)
+                .probeDisk(FILE_BYTES, false, () -> {}))
         .isNull();
     assertThat(Arrays.mismatch(Files.readAllBytes(file), new byte[content.length]))
         .as("the bytes that a probe overwrites")
@@ -52,7 +56,9 @@ class ProbeFileTest {
   @Test
   void probesAFileSystemWhoseBlocksExceedTheBuffer() {
     var fileSystem = new FixedFileSystem(4 << 20, Long.MAX_VALUE);
-    assertThat(new ProbeFile(directory, MEMORY_BYTES, fileSystem).probeDisk(FILE_BYTES, true))
+    assertThat(
+            new ProbeFile(directory, MEMORY_BYTES, fileSystem)
+                .probeDisk(FILE_BYTES, true, () -> {}))
         .isNull();
   }
 
@@ -73,6 +79,6 @@ class ProbeFileTest {
 
   private String probeDisk(long usableBytes) {
     return new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, usableBytes))
-        .probeDisk(FILE_BYTES, false);
+        .probeDisk(FILE_BYTES, false, () -> {});
   }
 }
