@@ -368,6 +368,10 @@ public final class MockS3Server implements AutoCloseable {
 
   private static void sendResponse(HttpExchange exchange, int status, byte[] body, Fault fault)
       throws IOException {
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(status, -1);
+      return;
+    }
     exchange.sendResponseHeaders(status, body.length);
     if (fault == Fault.TRUNCATED_BODY) {
       exchange.getResponseBody().write(body, 0, body.length / 2);
