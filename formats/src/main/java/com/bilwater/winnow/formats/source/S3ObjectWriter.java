@@ -20,6 +20,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -287,18 +288,29 @@ public final class S3ObjectWriter {
    * ignore the condition.
    */
   public boolean deleteObject(String entityTag) {
+    return deleteObject(entityTag, () -> true);
+  }
+
+  /**
+   * Asks {@code stillRequired} before each request, and returns true without one if it declines.
+   */
+  public boolean deleteObject(String entityTag, BooleanSupplier stillRequired) {
     Set<Integer> expectedStatuses = new HashSet<>(CHANGE_STATUSES);
     expectedStatuses.add(NOT_IMPLEMENTED);
-    Map<String, String> condition = Map.of("if-match", entityTag);
-    int status =
-        runWithRetries(
-                client ->
-                    sendRequest(client, "DELETE", Map.of(), condition, null, expectedStatuses))
-            .status();
+    int status = sendDeletion(Map.of("if-match", entityTag), expectedStatuses, stillRequired);
     if (status == NOT_IMPLEMENTED) {
-      deleteObject();
+      status = sendDeletion(Map.of(), Set.of(), stillRequired);
     }
     return status == NOT_FOUND || !CHANGE_STATUSES.contains(status);
+  }
+
+  private int sendDeletion(
+      Map<String, String> headers, Set<Integer> expectedStatuses, BooleanSupplier stillRequired) {
+    return runWithRetries(
+        client ->
+            stillRequired.getAsBoolean()
+                ? sendRequest(client, "DELETE", Map.of(), headers, null, expectedStatuses).status()
+                : NOT_FOUND);
   }
 
   public Optional<StoredText> findText() {

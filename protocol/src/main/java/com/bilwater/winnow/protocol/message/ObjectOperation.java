@@ -46,8 +46,13 @@ public sealed interface ObjectOperation {
    * Precedes each completion, at the primary table's location. It fails if another writer has
    * replaced a table, and deletes the objects that would describe the earlier result, except the
    * job's input.
+   *
+   * @param uploadId the upload at {@code uploadLocation} that is completed next. Once it has ended,
+   *     the attempt is stale and deletes nothing.
    */
   record PrepareCompletion(
+      String uploadLocation,
+      String uploadId,
       String primaryDigest,
       String previousEntityTag,
       boolean primaryIsInput,

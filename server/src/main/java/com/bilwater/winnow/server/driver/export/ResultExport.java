@@ -97,6 +97,8 @@ public final class ResultExport {
       preparation =
           startOperation(
               new ObjectOperation.PrepareCompletion(
+                  ResultTable.formatLocation(output, tables.get(exports.indexOf(export)).name()),
+                  export.getUploadId(),
                   tables.getFirst().digest(),
                   exports.getFirst().getPreviousEntityTag(),
                   isInput(context.assignment.spec(), output),

@@ -125,6 +125,10 @@ public final class TableExport {
     return upload == null ? "" : upload.previousEntityTag();
   }
 
+  String getUploadId() {
+    return requireNonNull(upload).uploadId();
+  }
+
   void abortIfUploaded(WinnowException cause) {
     if (step == Step.UPLOADED) {
       abortUpload(cause);

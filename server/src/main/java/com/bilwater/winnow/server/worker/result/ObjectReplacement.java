@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Deletes the objects beside a primary table that would describe another result. */
 public final class ObjectReplacement {
   private static final String MANIFEST_NAME = "_MANIFEST.json";
+  private static final long MAX_RESPONSE_AGE_NANOS = 200_000_000;
   private static final int HEADER_PREFIX_BYTES = 64;
 
   /** The first columns of every primary table of release 2.0.0, and of no extra table. */
@@ -61,15 +63,29 @@ public final class ObjectReplacement {
       }
     }
     oldObjects.addAll(obsoleteObjectsByLocation.values());
-    deleteManifest(oldObjects);
-    obsoleteObjectsByLocation.forEach(this::deleteObsoleteObject);
+    BooleanSupplier stillRequired = () -> isUploadOpen(work);
+    deleteManifest(oldObjects, stillRequired);
+    obsoleteObjectsByLocation.forEach(
+        (location, object) -> deleteObsoleteObject(location, object, stillRequired));
     if (oldPrimary.isPresent()
         && !work.primaryIsInput()
         && work.extraTables().stream()
             .anyMatch(table -> table.digest() != null && !table.completed())
         && supportsConditionalDeletion()) {
-      deleteObsoleteObject(primaryLocation, oldPrimary.get());
+      deleteObsoleteObject(primaryLocation, oldPrimary.get(), stillRequired);
     }
+  }
+
+  private boolean isUploadOpen(ObjectOperation.PrepareCompletion work) {
+    S3ObjectWriter writer = objectOpener.apply(work.uploadLocation());
+    return evaluateFreshly(() -> writer.listParts(work.uploadId()).isPresent());
+  }
+
+  /** Repeats a slow evaluation, because its response may predate a pause of this process. */
+  private static boolean evaluateFreshly(BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    return condition.getAsBoolean()
+        && (System.nanoTime() - startNanos < MAX_RESPONSE_AGE_NANOS || condition.getAsBoolean());
   }
 
   /** Another job's primary table, or an object that no job wrote, may have such a location too. */
@@ -98,18 +114,21 @@ public final class ObjectReplacement {
     if (primary.isEmpty() || primary.get().digest().equals(work.primaryDigest())) {
       return;
     }
+    BooleanSupplier primaryUnchanged =
+        () ->
+            evaluateFreshly(() -> objectOpener.apply(primaryLocation).findObject().equals(primary));
     for (ObjectOperation.ExtraTable table : work.extraTables()) {
       findPermittedObject(table.location())
           .filter(object -> object.digest().equals(table.digest()))
           .filter(object -> object.resultDigests().equals(work.resultDigests()))
           // The other result may have an equal table.
           .filter(object -> !primary.get().resultDigests().contains(object.digest()))
-          .ifPresent(object -> deleteObsoleteObject(table.location(), object));
+          .ifPresent(object -> deleteObsoleteObject(table.location(), object, primaryUnchanged));
     }
   }
 
   /** Deletes a batch's manifest if it has the digest of one of {@code oldObjects}. */
-  private void deleteManifest(List<StoredObject> oldObjects) {
+  private void deleteManifest(List<StoredObject> oldObjects, BooleanSupplier stillRequired) {
     List<String> digests =
         oldObjects.stream().map(StoredObject::digest).filter(digest -> !digest.isEmpty()).toList();
     String location = resolveSibling(MANIFEST_NAME);
@@ -120,7 +139,7 @@ public final class ObjectReplacement {
             .anyMatch(
                 objectOpener.apply(location).findText().map(StoredText::text).orElse("")
                     ::contains)) {
-      deleteObsoleteObject(location, manifest.get());
+      deleteObsoleteObject(location, manifest.get(), stillRequired);
     }
   }
 
@@ -152,10 +171,11 @@ public final class ObjectReplacement {
     }
   }
 
-  private void deleteObsoleteObject(String location, StoredObject object) {
+  private void deleteObsoleteObject(
+      String location, StoredObject object, BooleanSupplier stillRequired) {
     S3ObjectWriter writer = objectOpener.apply(location);
     try {
-      if (!writer.deleteObject(object.entityTag())) {
+      if (!writer.deleteObject(object.entityTag(), stillRequired)) {
         throw writer.createChangeFailure();
       }
     } catch (WinnowException e) {
