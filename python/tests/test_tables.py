@@ -17,6 +17,7 @@ class TablesTest(unittest.TestCase):
         (self.directory / "client.token").write_text("token\n")
         self.client = Client("http://127.0.0.1:1", self.directory, retry_timeout=0)
         (self.directory / "client.token").unlink()
+        self.side_location: str | None = None
         self.download_tables("old", ["result", "components"])
 
     def download_tables(self, text: str, names: list[str], failing_name: str = "", input_name: str = "links") -> None:
@@ -32,6 +33,7 @@ class TablesTest(unittest.TestCase):
         tables = [{"name": name, "record_count": 1, "digest": name} for name in names]
         document = {"id": "7", "name": "job", "type": "msf", "state": "SUCCEEDED", "reason": None, "progress": None}
         document["input_location"] = str(self.directory / input_name)
+        document["side_input_location"] = self.side_location
         return Job.from_json({**document, "result": {"tables": tables}})
 
     def read_files(self) -> dict[str, str]:
@@ -89,3 +91,16 @@ class TablesTest(unittest.TestCase):
         for input_name in ("part-*.csv", "*/*.csv", "forest", "{1..2000}"):
             self.download_tables(input_name, ["result"], input_name=input_name)
             self.assertEqual(self.read_files()["forest.csv"], input_name)
+
+    def test_leaves_the_initial_centers_in_place_until_their_rename(self) -> None:
+        self.side_location = str(self.directory / "forest.csv")
+        with patch.object(Path, "replace", side_effect=KeyboardInterrupt), self.assertRaises(KeyboardInterrupt):
+            self.download_tables("new", ["result", "components"])
+        self.assertEqual(self.read_files(), {"forest.csv": "old", "_previous/forest.components.csv": "old"})
+        self.download_tables("new", ["result", "components"])
+        self.assertEqual(self.read_files()["forest.csv"], "new")
+
+    def test_refuses_an_extra_table_that_is_the_initial_centers(self) -> None:
+        self.side_location = str(self.directory / "forest.components.csv")
+        with self.assertRaisesRegex(WinnowError, "is an input of"):
+            self.download_tables("new", ["result", "components"])

@@ -27,7 +27,12 @@ def replace_tables(job: Job, primary_file: Path, download_table: Callable[[Path,
     suffix = ".parquet" if primary_file.name.lower().endswith(".parquet") else ""
     files = [_get_file(primary_file, name) for name in names]
     targets = [resolve_target(file) for file in files]
-    job_input = require_outside_input(job, files)
+    # A job may start from its own earlier result, which stays in place until it is replaced.
+    matchers = [require_outside_input(job, files), require_outside_input(job, files[:-1], "side_input_location")]
+
+    def is_movable(file: Path) -> bool:
+        return file.is_file() and not any(matcher.can_select(list_aliases(file)) for matcher in matchers)
+
     staged_files = [target.with_name(f".winnow-{uuid.uuid4().hex}.tmp{suffix}") for target in targets]
     try:
         for staged_file, name in zip(staged_files, names):
@@ -41,14 +46,14 @@ def replace_tables(job: Job, primary_file: Path, download_table: Callable[[Path,
                 # Without a primary table, a file with the name of an extra table is no earlier result.
                 for name in EXTRA_TABLE_NAMES if file.exists() else names[:-1]:
                     extra_file = _get_file(file, name)
-                    if not extra_file.is_file() or job_input.can_select(list_aliases(extra_file)):
+                    if not is_movable(extra_file):
                         continue
                     if extra_file.resolve() not in targets:
                         _save_manifest(extra_file, None)
                         _save_file(extra_file)
                     elif not file.exists():
                         _save_file(extra_file)
-            saved_files = [_save_file(target) for target in reversed(targets) if len(names) > 1 and target.exists()]
+            saved_files = [_save_file(target) for target in reversed(targets) if len(names) > 1 and is_movable(target)]
             for staged_file, target in zip(staged_files, targets):
                 staged_file.replace(target)
             for saved_file in saved_files:
@@ -64,9 +69,9 @@ def _get_file(primary_file: Path, table_name: str) -> Path:
     return primary_file if table_name == "result" else primary_file.with_suffix(f".{table_name}{primary_file.suffix}")
 
 
-def require_outside_input(job: Job, files: list[Path]) -> InputMatcher:
+def require_outside_input(job: Job, files: list[Path], member_name: str = "input_location") -> InputMatcher:
     """Raises WinnowError if the job's input would select one of files, and returns its matcher."""
-    location = job.document.get("input_location")
+    location = job.document.get(member_name)
     job_input = InputMatcher(location)
     for file in files:
         if job_input.can_select(list_aliases(file)):

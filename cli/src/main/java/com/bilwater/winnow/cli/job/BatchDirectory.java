@@ -132,12 +132,12 @@ final class BatchDirectory implements BatchOutput {
             tables.downloadTable(client, status, table.name(), format, path.resolve(name));
         versionsByFile.put(name, writtenFiles.addFile(job.name(), name, stagedFile));
       }
-      // These are the job's initial centers, or files that have appeared since the start.
+      // Apart from the job's initial centers, these files have appeared since the start.
       List<Path> files = new ArrayList<>(inputs.excludeInputs(listFiles(job)));
-      if (!files.contains(getResultFile(job))) {
-        files.addFirst(getResultFile(job));
-      }
-      previous.saveFiles(files);
+      List<Path> centers =
+          files.contains(getResultFile(job)) ? List.of() : List.of(getResultFile(job));
+      files.addAll(0, centers);
+      previous.saveFiles(files, centers);
       tables.renameTables();
     }
   }

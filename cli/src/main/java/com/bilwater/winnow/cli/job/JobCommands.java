@@ -80,9 +80,7 @@ public final class JobCommands {
       // A job whose export is unfinished or has failed has a result too.
       if (status.result() != null) {
         JobInputs inputs = JobInputs.createForStatus(status);
-        for (JobStatus.Table table : status.result().tables()) {
-          inputs.requireUnread(ResultFiles.getTableFile(outputFile, table.name()).toString(), null);
-        }
+        inputs.requireSeparateTables(status.result(), outputFile.toString());
         ResultFiles.downloadTables(client, status, outputFile, inputs);
       }
       JobText.printJob(status, output);

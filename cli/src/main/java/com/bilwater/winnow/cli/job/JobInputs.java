@@ -37,7 +37,11 @@ final class JobInputs {
     return new JobInputs(
         location == null
             ? List.of()
-            : List.of(JobSpec.builder(job.type(), location).name(job.name()).build()));
+            : List.of(
+                JobSpec.builder(job.type(), location)
+                    .name(job.name())
+                    .sideInput(job.sideInputLocation())
+                    .build()));
   }
 
   private InputMatcher getMatcher(String location) {
@@ -76,6 +80,15 @@ final class JobInputs {
           requireUnread(location, null);
         }
       }
+    }
+  }
+
+  /** As {@link #requireSeparateOutput}, for the job of {@link #createForStatus}. */
+  void requireSeparateTables(JobStatus.Result result, String primaryLocation) {
+    JobSpec writer = readers.isEmpty() ? null : readers.getFirst().job();
+    for (JobStatus.Table table : result.tables()) {
+      String location = ResultTable.formatLocation(primaryLocation, table.name());
+      requireUnread(location, location.equals(primaryLocation) ? writer : null);
     }
   }
 

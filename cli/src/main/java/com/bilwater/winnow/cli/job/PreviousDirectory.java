@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,12 @@ final class PreviousDirectory {
   }
 
   /** Moves those of {@code files} that exist, in order. The tables of a result stay together. */
-  synchronized void saveFiles(List<Path> files) throws IOException {
+  void saveFiles(List<Path> files) throws IOException {
+    saveFiles(files, List.of());
+  }
+
+  /** Copies those of {@code files} that are among {@code keptFiles}, and moves the others. */
+  synchronized void saveFiles(List<Path> files, List<Path> keptFiles) throws IOException {
     List<Path> existingFiles = files.stream().filter(Files::isRegularFile).toList();
     if (existingFiles.isEmpty()) {
       return;
@@ -38,7 +44,17 @@ final class PreviousDirectory {
       }
       moveFiles(olderFiles, Files.createDirectories(path.resolve(Integer.toString(number))));
     }
-    moveFiles(existingFiles, path);
+    for (Path file : existingFiles) {
+      if (keptFiles.contains(file)) {
+        Files.copy(
+            file,
+            getSavedFile(file),
+            StandardCopyOption.COPY_ATTRIBUTES,
+            LinkOption.NOFOLLOW_LINKS);
+      } else {
+        Files.move(file, getSavedFile(file));
+      }
+    }
   }
 
   private static List<Path> listExistingFiles(Path directory, List<Path> files) {

@@ -288,17 +288,7 @@ class LocalOutputTest {
   void runKeepsTheEarlierResultIfItsRenamesFail(String option, String expectedFile)
       throws IOException {
     Files.writeString(getFile("caches.csv"), "earlier");
-    cluster.requestHook =
-        request -> {
-          if (request.contains("/parts?table=result")) {
-            for (String name : listFiles()) {
-              // The staged extra table is the first to be renamed.
-              if (Files.readString(getFile(name)).startsWith("assignments")) {
-                Files.delete(getFile(name));
-              }
-            }
-          }
-        };
+    cluster.requestHook = this::deleteStagedAssignments;
 
     assertThat(
             cluster.runCommand(
@@ -344,5 +334,33 @@ class LocalOutputTest {
     assertThatThrownBy(() -> client.downloadResult(job, getFile("forest.csv")))
         .hasMessageContaining("is an input of job 1");
     assertThat(listFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void initialCentersStayIfTheRenamesFail(boolean byBatch) throws IOException {
+    Files.writeString(getFile("caches.csv"), "earlier");
+    cluster.requestHook = this::deleteStagedAssignments;
+    String submit =
+        "submit kmeans --input DIR/viewers --list-assignments --initial-centers DIR/out/caches.csv";
+    assertThat(cluster.runCommand(submit)).isZero();
+
+    assertThat(
+            byBatch
+                ? runBatch("1", WARM_START + ", 'list_assignments': true")
+                : cluster.runCommand("result 1 --output DIR/out/caches.csv"))
+        .isEqualTo(ExitStatus.FAILURE);
+    assertThat(getFile("caches.csv")).hasContent("earlier");
+  }
+
+  private void deleteStagedAssignments(String request) throws IOException {
+    if (request.contains("/parts?table=result")) {
+      for (String name : listFiles()) {
+        // The staged extra table is the first to be renamed.
+        if (name.endsWith(".tmp") && Files.readString(getFile(name)).startsWith("assignments")) {
+          Files.delete(getFile(name));
+        }
+      }
+    }
   }
 }

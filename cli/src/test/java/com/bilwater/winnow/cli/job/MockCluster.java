@@ -166,6 +166,7 @@ final class MockCluster implements AutoCloseable {
     job.put("type", spec.type());
     job.put("request_id", requestId);
     job.put("input_location", spec.input());
+    job.put("side_input_location", spec.sideInput());
     job.put("batch_id", requestId.split("/", 2)[0]);
     job.put("state", submissionState);
     job.put("rounds", List.of());

@@ -47,7 +47,8 @@ public record JobStatus(
     @Nullable Long estimatedFinishMillis,
     boolean late,
     double inputWaitSeconds,
-    @Nullable String inputLocation) {
+    @Nullable String inputLocation,
+    @Nullable String sideInputLocation) {
   /** Returns whether the job succeeded, but a block of its result has no replica left. */
   public boolean isResultLost() {
     return state == JobState.SUCCEEDED && reason != null && reason.code() == ErrorCode.RESULT_LOST;

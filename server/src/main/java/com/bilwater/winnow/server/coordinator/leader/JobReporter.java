@@ -80,7 +80,8 @@ final class JobReporter {
         estimable ? estimateFinishMillis(job, timeline, previousRun, nowMillis) : null,
         FinishEstimator.isLate(timeline, previousRun),
         timeline.waitMillis() / 1e3,
-        submission.spec().input());
+        submission.spec().input(),
+        submission.spec().sideInput());
   }
 
   /** Returns the batches that have retained or unsubmitted jobs, oldest first. */
