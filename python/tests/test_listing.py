@@ -85,6 +85,12 @@ class ListingTest(unittest.TestCase):
             self.assertFalse(has_marker(str(directory)))
         self.assertTrue((directory / "part-0").exists())
 
+    def test_ignores_a_marker_above_a_running_export(self) -> None:
+        directory = self.create_directory("part-0", "_SUCCESS")
+        (directory / "day=2/_temporary").mkdir(parents=True)
+        upload = LocalInput(str(directory), None, True).find_upload()
+        self.assertEqual(upload and upload.offer["files"], [])
+
     def test_offers_the_time_of_an_unfinished_export(self) -> None:
         directory = self.create_directory("part-0")
         os.utime(directory / "part-0", (5, 5))

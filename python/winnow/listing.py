@@ -33,7 +33,8 @@ def has_marker(location: str) -> bool:
     if _find_metadata(marker) is None:
         return False
     try:
-        return _is_current(marker, _find_parts(location, _Listing(location).scan_parts))
+        listing = _Listing(location)
+        return _is_current(marker, _find_parts(location, listing.scan_parts)) and not listing.has_running_export()
     except FileNotFoundError as error:
         if os.path.lexists(error.filename):
             raise
@@ -171,6 +172,11 @@ class _Listing:
                 self._visit_entry(link, real_path, state, is_link=True)
         # Workers compare names by their UTF-16 code units.
         return sorted(self._parts_by_real_path.values(), key=lambda part: str(part).encode("utf-16-be", "replace"))
+
+    def has_running_export(self) -> bool:
+        """Returns whether a scanned directory that may hold parts has _temporary and no current marker."""
+        directories = (directory for directory, state in self._temporary_directories.items() if state.list_file_patterns())
+        return not all(_is_current(directory / MARKER_NAME, []) for directory in directories)
 
     def _check_no_table_log(self, parts: list[Path]) -> None:
         for log, state in self._table_logs.items():

@@ -9,6 +9,8 @@ import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.LocalInputFiles;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -149,6 +152,29 @@ class LocalInputTest {
         ErrorCode.INPUT_NOT_READY,
         "not older than");
     assertThat(store.listFiles(root + suffix)).isNotEmpty();
+  }
+
+  @Test
+  void ignoresAMarkerAboveARunningExport() throws IOException {
+    Path table = root.resolve("table");
+    Path temporary = Files.createDirectories(table.resolve("day=2/_temporary"));
+    Files.createFile(table.resolve("_SUCCESS"));
+
+    MemoryInput.assertRefused(
+        () -> store.requireMarker(table.toString(), 100), ErrorCode.INPUT_NOT_READY, "day=2");
+    store.requireMarker(table + "/day={1,3}", 100);
+    Files.delete(temporary);
+    store.requireMarker(table.toString(), 100);
+  }
+
+  @Test
+  void recognizesZstdByAnySkippableFrame() throws IOException {
+    Path path = Files.write(root.resolve("frame"), HexFormat.of().parseHex("5e2a4d1800000000"));
+    InputFile file = store.listFiles(path.toString()).getFirst();
+
+    try (ByteSource source = store.openFile(file)) {
+      assertThat(FileSignature.readSignature(file, source)).isEqualTo(FileSignature.ZSTD);
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -80,6 +81,9 @@ public final class InputPattern {
   /** If set, selected files are compared with this marker, and not recorded. */
   private @Nullable SuccessMarker marker;
 
+  /** Receives each subdirectory with {@code _temporary} in which the glob selects files. */
+  private Consumer<String> temporaryDirectoryListener = _ -> {};
+
   private final long maxListingBytes;
   private long listingBytes;
 
@@ -113,6 +117,16 @@ public final class InputPattern {
         tree.findSubdirectoryTime(baseDirectory, TEMPORARY_NAME)
             .map(found::withTemporaryDirectory)
             .orElse(found);
+    temporaryDirectoryListener =
+        directory -> {
+          try {
+            requireCommitted(tree, directory);
+          } catch (WinnowException failure) {
+            throw failure.getCode() == ErrorCode.INPUT_INCOMPLETE
+                ? SuccessMarker.createNotReady("the export in " + directory + TEMPORARY_NAME)
+                : failure;
+          }
+        };
     return this;
   }
 
@@ -160,7 +174,10 @@ public final class InputPattern {
       }
     }
     if (name.equals(TEMPORARY_NAME) && state.hasSegments()) {
-      temporaryDirectories.put(directory, state.selectsFiles());
+      boolean unknown = temporaryDirectories.put(directory, state.selectsFiles()) == null;
+      if (unknown && state.selectsFiles() && !directory.equals(baseDirectory)) {
+        temporaryDirectoryListener.accept(directory);
+      }
     }
   }
 

@@ -46,8 +46,8 @@ public enum FileSignature {
     if (prefix.startsWith("1f8b")) {
       return GZIP;
     }
-    // pzstd starts a file with a skippable frame.
-    if (prefix.startsWith("28b52ffd") || prefix.startsWith("502a4d18")) {
+    // A file may start with any of the 16 skippable frames, as those of pzstd do.
+    if (prefix.startsWith("28b52ffd") || prefix.matches("5.2a4d18.*")) {
       return ZSTD;
     }
     // "PAR1" is also a plausible site name, but in text no Thrift field header follows it.
