@@ -8,8 +8,8 @@
 
 **Fix.** The client lists again after such a release, and the catalog starts the load again with the new offer.
 
-**Still open.** If the client has ended, the job waits for an upload of the old file and is refused. Reading the workers' file instead would bring back bug 25, because nothing shows that it is the client's. `ClusterCommandsIT.waitingJobWithoutAClientReadsCentersThatWereRewritten` is marked as expected to fail.
+If the client has ended, nothing shows afterwards that the workers' file is the client's. So `SideInputProbe` asks every worker at the start of the wait. If all see the offered files with their change times, the catalog withdraws the offer. Centers that change before that check, or that some worker lacks, still need the client.
 
-**Tests.** `InputMonitorTest.replacesTheSideFilesOfTheWaitAfterTheWorkersEndedIt` fails with the restart disabled. The tester's script exits with 0 with `--running-client`.
+**Tests.** `InputMonitorTest.replacesTheSideFilesOfTheWaitAfterTheWorkersEndedIt` and `leavesSideFilesToTheWorkersOnlyIfAllSeeThem` fail with their parts disabled. `ClusterCommandsIT.waitingJobWithoutAClientReadsCentersThatWereRewritten` was expected to fail; it now waits for the check's event before it ends the client. The tester's script exits with 0, also with `--running-client`.
 
-**Cost.** None.
+**Cost.** One request per worker and one log entry for each waiting job with local centers.

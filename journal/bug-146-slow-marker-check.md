@@ -10,4 +10,6 @@
 
 **Tests.** `MarkerCheckerTest.comparesFewerPartsOnASlowMount` failed without the fix. The tester's script exits with 0.
 
+**Failed attempt.** The first version also timed a lookup in S3, where that is needless, and the second request broke `S3OutputIT`.
+
 **Cost.** One more lookup of the marker per check.
