@@ -14,6 +14,7 @@ import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ObjectUpload;
+import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -80,6 +81,25 @@ class ExportLifeCycleTest {
     assertEquals(JobState.FAILED, cluster.getStatus(jobId).state());
     assertEquals(reason, cluster.getStatus(jobId).reason());
     assertThat(cluster.catalog.getResult(jobId).holderIds()).contains("b", "c", "d");
+  }
+
+  @Test
+  void reportsNoLossIfTheDriverHasDroppedEveryHolderAfterReadErrors() {
+    FakeBlockStore store = cluster.workers.get("a").store;
+    var block = store.blocksByJobId.get(jobId);
+    cluster.workers.values().forEach(worker -> worker.store.blocksByJobId.clear());
+    store.unreadableByJobId.put(jobId, block);
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordReplicas(
+            cluster.getLease(jobId), List.of(new ResultManifest.Replicas(block, List.of()))));
+    cluster.sendAcknowledged(
+        new CatalogMessage.FinishExport(cluster.getLease(jobId), JobCounters.ZERO));
+    cluster.advanceTime(10_000);
+    assertNull(cluster.getStatus(jobId).reason());
+
+    store.restoreUnreadableBlocks();
+    cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertEquals(3, cluster.catalog.getResult(jobId).minReplicaCount());
   }
 
   @Test
