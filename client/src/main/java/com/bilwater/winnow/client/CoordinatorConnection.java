@@ -135,7 +135,7 @@ final class CoordinatorConnection {
       }
       if (location != null) {
         connection.getInputStream().close();
-        url = resolveRedirect(url, location);
+        url = resolveRedirect(url, request.path(), location);
         continue;
       }
       try (InputStream body = HttpTransport.openResponse(connection)) {
@@ -151,9 +151,8 @@ final class CoordinatorConnection {
   }
 
   /** A node redirects only to the same path and query, so any other location is truncated. */
-  private static URI resolveRedirect(URI url, String location) throws IOException {
-    String target = url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
-    if (!location.endsWith(target.substring(Math.max(0, target.indexOf("/v1/"))))) {
+  private static URI resolveRedirect(URI url, String target, String location) throws IOException {
+    if (!location.endsWith(target)) {
       throw new IOException(
           "The redirect from " + url + " has the incomplete location " + location);
     }

@@ -96,6 +96,22 @@ class WinnowClientTest {
   }
 
   @Test
+  void followsARedirectBehindAProxyWhosePrefixHasAVersion() throws Exception {
+    URI leader = startServer(exchange -> sendResponse(exchange, 200, SUCCEEDED_JOB));
+    URI proxy =
+        startServer(
+            exchange -> {
+              exchange.getResponseHeaders().add("Location", leader + "/v1/jobs/7");
+              sendResponse(exchange, requestBodies.size() == 1 ? 307 : 400, "");
+            });
+
+    WinnowClient client = createClient(Duration.ofMinutes(1), URI.create(proxy + "/api/v1/winnow"));
+
+    assertThat(client.getJob("7").id()).isEqualTo("7");
+    assertThat(requestBodies).hasSize(2);
+  }
+
+  @Test
   void rejectsJobOfAnotherRequestWithItsId() throws Exception {
     URI url =
         startServer(
