@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.google.gson.JsonObject;
@@ -60,6 +61,25 @@ class JobRemovalTest {
     assertThat(getJob().get("state").getAsString()).isEqualTo("RUNNING");
 
     assertThat(cluster.runCommand("cancel --request-id night")).isZero();
+    assertThat(getJob().get("state").getAsString()).isEqualTo("CANCELLED");
+  }
+
+  @Test
+  void cancelsJobsOnAClusterWithoutBatchCancellation() {
+    assertThat(cluster.runCommand(BATCH)).isZero();
+    AtomicBoolean requestRejected = new AtomicBoolean();
+    cluster.requestHook =
+        request -> {
+          if (request.equals("POST /v1/batches/cancel")) {
+            requestRejected.set(true);
+            getJob().addProperty("state", "RUNNING");
+            throw new WinnowException(ErrorCode.INVALID_PARAMETER, "This API has no " + request);
+          }
+        };
+
+    assertThat(cluster.runCommand("cancel --request-id night")).isZero();
+
+    assertThat(requestRejected).isTrue();
     assertThat(getJob().get("state").getAsString()).isEqualTo("CANCELLED");
   }
 
