@@ -69,6 +69,10 @@ def run_night(manifest_file: Path, output_root: str, date: str) -> bool:
     output_directory = f"{output_root.rstrip('/')}/{date}"
     entries = json.loads(manifest_file.read_bytes())["jobs"]
     require_separate_outputs(entries, manifest_file.parent, output_directory)
+    try:
+        client.start_batch(f"night-{date}", [entry["name"] for entry in entries if entry.get("name")])
+    except WinnowError as error:
+        sys.exit(str(error))
     with ThreadPoolExecutor(MAX_CONCURRENT_JOBS) as executor:
         futures = [executor.submit(run_job, client, entry, manifest_file.parent, output_directory, date) for entry in entries]
     return all([future.result() for future in futures])

@@ -1,4 +1,4 @@
-"""The checks of examples/nightly.py that precede its first request."""
+"""The checks and the declaration of examples/nightly.py."""
 
 import json
 import os
@@ -8,10 +8,19 @@ import unittest
 from pathlib import Path
 from unittest.mock import patch
 
-from winnow import Client
+from winnow import WinnowError
+from winnow.transport import Transport
 
 
 class NightlyTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.requests: list[tuple[str, dict[str, object]]] = []
+
+    def record_request(self, method: str, path: str, document: dict[str, object]) -> None:
+        self.requests.append((path, document))
+        if path == "/v1/jobs":
+            raise WinnowError("CANCELLED", "The batch is cancelled")
+
     def count_submissions(self, other_job: dict[str, str], output_root: str = "DIR/out") -> int:
         run_night = runpy.run_path(str(Path(__file__).parents[1] / "examples/nightly.py"))["run_night"]
         job = {"name": "caches", "type": "kmeans", "input": "viewers"}
@@ -19,13 +28,20 @@ class NightlyTest(unittest.TestCase):
         with (
             tempfile.TemporaryDirectory() as directory,
             patch.dict(os.environ, WINNOW_CLUSTER="http://127.0.0.1:1", WINNOW_CREDENTIALS=directory),
-            patch.object(Client, "submit_manifest_entry", side_effect=OSError) as submit_entry,
+            patch.object(Transport, "request_json", side_effect=self.record_request),
             patch("sys.stdout"),
         ):
             Path(directory, "client.token").write_text("token")
             Path(directory, "night.json").write_text(json.dumps({"jobs": jobs}))
             run_night(Path(directory, "night.json"), output_root.replace("DIR", directory), "1")
-        return int(submit_entry.call_count)
+        return sum(path == "/v1/jobs" for path, _ in self.requests)
+
+    def test_submits_every_job_in_a_declared_run(self) -> None:
+        self.count_submissions({})
+        (path, run), *submissions = self.requests
+        self.assertEqual(path, "/v1/batches")
+        self.assertEqual((run["batch_id"], run["job_names"]), ("night-1", ["caches", "other"]))
+        self.assertEqual([document["batch_run_id"] for _, document in submissions], [run["run_id"]] * 2)
 
     def test_accepts_a_start_from_the_own_result(self) -> None:
         self.assertEqual(self.count_submissions({}), 2)

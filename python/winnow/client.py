@@ -43,6 +43,16 @@ class Client:
         self._transport = Transport(url_list, Path(credentials_directory), retry_timeout)
         # The jobs that this client has submitted. Another catalog may have other jobs with their ids.
         self._request_ids_by_job_id: dict[str, str] = {}
+        self._run_ids_by_request_id: dict[str, str] = {}
+
+    def start_batch(self, batch_id: str, job_names: Sequence[str]) -> None:
+        """Declares the jobs that this client will submit with the request ids BATCH_ID/NAME.
+
+        The batch's totals then count them all, and its cancellation also rejects the later submissions.
+        """
+        run_id = str(uuid.uuid4())
+        self._transport.request_json("POST", "/v1/batches", {"batch_id": batch_id, "run_id": run_id, "job_names": list(job_names)})
+        self._run_ids_by_request_id.update({f"{batch_id}/{name}": run_id for name in job_names})
 
     def submit_job(
         self,
@@ -154,6 +164,8 @@ class Client:
 
     def _submit_request(self, members: dict[str, object], request_id: str | None, local_input: LocalInput) -> Job:
         request = dict(members, request_id=request_id or str(uuid.uuid4()))
+        if request_id in self._run_ids_by_request_id:
+            request["batch_run_id"] = self._run_ids_by_request_id[request_id]
         try:
             upload = local_input.find_upload()
         except WinnowError:
