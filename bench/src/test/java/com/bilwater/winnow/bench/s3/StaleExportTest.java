@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaleExportTest {
   private static final String PRIMARY = "s3://bucket/forest.csv";
@@ -22,6 +24,17 @@ class StaleExportTest {
   @ParameterizedTest
   @ValueSource(strings = {"HEAD", "DELETE", "none"})
   void attemptDeletesNothingOnceItsUploadHasEnded(String method) throws IOException {
+    assertNoLateDeletion(method, MockS3Server.Fault.SLOW_DOWN);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deletionThatArrivesAfterTheUploadHasEndedHasNoEffect() throws IOException {
+    assertNoLateDeletion("DELETE", MockS3Server.Fault.NONE);
+  }
+
+  private static void assertNoLateDeletion(String method, MockS3Server.Fault fault)
+      throws IOException {
     try (MockS3Server server = new MockS3Server()) {
       S3OutputStore store = new S3OutputStore(List.of("s3://"), server.getEnvironment());
       Function<String, S3ObjectWriter> opener = location -> store.openObject(location, () -> {});
@@ -36,7 +49,7 @@ class StaleExportTest {
           exchange -> {
             if (exchange.getRequestMethod().equals(method) && !uploadEnded.getAndSet(true)) {
               server.getOpenUploadIds().clear();
-              return MockS3Server.Fault.SLOW_DOWN;
+              return fault;
             }
             return MockS3Server.Fault.NONE;
           });
