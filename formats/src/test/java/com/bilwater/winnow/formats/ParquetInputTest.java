@@ -356,6 +356,16 @@ class ParquetInputTest {
   }
 
   @Test
+  void limitsTheNamesOfListElements() throws Exception {
+    String query = "SELECT range(4096)::DOUBLE[] AS ";
+    assertThat(
+            new MemoryInput(InputShape.POINTS, exportQuery(query + "x".repeat(256), "")).readRows())
+        .hasSize(1);
+    new MemoryInput(InputShape.POINTS, exportQuery(query + "x".repeat(257), ""))
+        .assertRefused(INPUT_LIMIT_EXCEEDED, "shorten the names of list columns");
+  }
+
+  @Test
   void limitsOnlyTheMetadataThatItReads() throws Exception {
     String options = ", KV_METADATA {other: repeat('x', 5000000), pandas: '{}' || repeat(' ', %d)}";
     assertThat(

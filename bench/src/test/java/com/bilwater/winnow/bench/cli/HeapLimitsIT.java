@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.cli.cluster.LocalNode;
+import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.result.ResultWriter;
+import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.ResultPartList;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -79,6 +85,30 @@ class HeapLimitsIT {
             .readStdout();
 
     assertThat(summary).contains("32 of 32 jobs succeeded");
+  }
+
+  @Test
+  void queuesJobsWithTheLongestColumnNames() throws Exception {
+    List<Column> columns =
+        IntStream.range(0, DIMENSION_COUNT)
+            .mapToObj(index -> new Column("f%0255d".formatted(index), ColumnType.FLOAT64))
+            .toList();
+    RecordBatch points = new RecordBatch(Column.getTypes(columns), 2);
+    points.getDoubles(0)[0] = 0.5;
+    points.setRowCount(2);
+    try (OutputStream output = Files.newOutputStream(directory.resolve("points.parquet"))) {
+      ResultWriter writer = ResultFormat.PARQUET.openWriter(columns, output);
+      writer.writeBatch(points);
+      writer.finish();
+    }
+    writeBatch(16, "\"type\": \"kmeans\", \"input\": \"points.parquet\", \"k\": 2");
+
+    String summary =
+        runner
+            .runWinnow(0, "batch jobs.json --cluster cluster --output results --retry-timeout 10s")
+            .readStdout();
+
+    assertThat(summary).contains("16 of 16 jobs succeeded");
   }
 
   @Test

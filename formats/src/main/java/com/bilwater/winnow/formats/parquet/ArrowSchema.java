@@ -3,6 +3,9 @@ package com.bilwater.winnow.formats.parquet;
 import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.InputLimits;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -41,21 +44,26 @@ final class ArrowSchema {
   private int fieldCount;
   private long nameLength;
 
-  private ArrowSchema(String base64) {
-    message = ByteBuffer.wrap(Base64.getDecoder().decode(base64)).order(ByteOrder.LITTLE_ENDIAN);
+  private ArrowSchema(InputStream base64, int encodedBytes) throws IOException {
+    byte[] bytes = new byte[encodedBytes * 3 / 4];
+    int byteCount =
+        Base64.getDecoder()
+            .wrap(new BufferedInputStream(base64))
+            .readNBytes(bytes, 0, bytes.length);
+    message = ByteBuffer.wrap(bytes, 0, byteCount).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Returns the unit of each duration, by its {@link ParquetColumn#name}. */
-  static Map<String, String> readUnits(String base64) {
+  static Map<String, String> readUnits(InputStream base64, int encodedBytes) {
     try {
-      ArrowSchema schema = new ArrowSchema(base64);
+      ArrowSchema schema = new ArrowSchema(base64, encodedBytes);
       // The message follows an optional continuation marker and its length.
       int root =
           schema.followOffset(schema.message.getInt(0) == -1 ? 2 * Integer.BYTES : Integer.BYTES);
       int header = schema.followOffset(schema.findSlot(root, MESSAGE_HEADER));
       schema.readFields(schema.findSlot(header, SCHEMA_FIELDS), "", true, 0);
       return schema.unitsByColumn;
-    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException _) {
       throw new ParquetException(INVALID);
     }
   }

@@ -6,7 +6,9 @@ import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import java.io.IOException;
-import java.io.StringReader;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -56,12 +58,12 @@ final class FieldDescriptions {
     hasRecords = true;
   }
 
-  private void addEntry(String key, String value) {
+  private void addEntry(String key, long byteCount, InputStream value) {
     if (key.equals(ArrowSchema.METADATA_KEY)) {
-      unitsByName = ArrowSchema.readUnits(value);
+      unitsByName = ArrowSchema.readUnits(value, (int) byteCount);
     } else {
       try {
-        readIndexNames(new JsonReader(new StringReader(value)));
+        readIndexNames(new JsonReader(new InputStreamReader(value, StandardCharsets.UTF_8)));
       } catch (IOException | IllegalStateException _) {
         throw new ParquetException("its pandas metadata is invalid");
       }

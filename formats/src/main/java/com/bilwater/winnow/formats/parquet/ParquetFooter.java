@@ -5,17 +5,17 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.formats.source.OpenFile;
 import java.io.ByteArrayInputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
@@ -27,7 +27,6 @@ final class ParquetFooter {
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_FOOTER_BYTES = 64 << 20;
   private static final int MAX_VALUE_BYTES = 4 << 20;
-  private static final int MAX_SCHEMA_BYTES = 1 << 20;
   private static final int MAX_SCHEMA_DEPTH = 32;
   private static final int SCHEMA_FIELD_ID = 2;
   private static final int ROW_GROUPS_FIELD_ID = 4;
@@ -39,15 +38,22 @@ final class ParquetFooter {
   /** A footer of up to this size is fetched once for all passes. */
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
+  /** Beyond either limit, the schema or a metadata value needs the {@link MetadataPermit}. */
+  private static final int MAX_NARROW_COLUMN_COUNT = 512;
+
+  private static final int MAX_SMALL_METADATA_BYTES = 128 << 10;
+
   private final OpenFile file;
+  private final MetadataPermit permit;
   private final ByteRange range;
   private final byte @Nullable [] bytes;
   private final List<ParquetColumn> columns = new ArrayList<>();
   private int remainingElements;
   private int nameLength;
 
-  ParquetFooter(OpenFile file) {
+  ParquetFooter(OpenFile file, MetadataPermit permit) {
     this.file = file;
+    this.permit = permit;
     long trailerOffset = file.getSizeBytes() - TRAILER_BYTES;
     ByteBuffer tail =
         ByteBuffer.allocate(Math.clamp(file.getSizeBytes(), TRAILER_BYTES, TAIL_BYTES))
@@ -124,11 +130,15 @@ final class ParquetFooter {
               nesting);
       boolean leaf = element.isSetType() && element.getNum_children() == 0;
       nameLength += Math.max(child.name().length(), String.valueOf(element.getName()).length());
-      if (columns.size() == InputLimits.MAX_FIELD_COUNT || nameLength > MAX_SCHEMA_BYTES) {
+      if (columns.size() == InputLimits.MAX_FIELD_COUNT
+          || nameLength > InputLimits.MAX_SCHEMA_BYTES) {
         throw InputErrors.createLimitExceeded(
             file.getLocation(),
             "the schema exceeds the limit of %d columns or %d bytes of names; export only the required columns"
-                .formatted(InputLimits.MAX_FIELD_COUNT, MAX_SCHEMA_BYTES));
+                .formatted(InputLimits.MAX_FIELD_COUNT, InputLimits.MAX_SCHEMA_BYTES));
+      }
+      if (columns.size() >= MAX_NARROW_COLUMN_COUNT || nameLength > MAX_SMALL_METADATA_BYTES) {
+        permit.ensureAcquired();
       }
       if (leaf) {
         columns.add(child);
@@ -147,11 +157,14 @@ final class ParquetFooter {
     readRowGroups(startPass(), consumer);
   }
 
-  /** Passes each row group that has rows, and then the key-value entries with {@code keys}. */
+  /**
+   * Passes each row group that has rows, and then the key-value entries with {@code keys}. {@code
+   * entryConsumer} need not read a value to its end.
+   */
   void readMetadata(
       Consumer<RowGroupMetadata> groupConsumer,
       Set<String> keys,
-      BiConsumer<String, String> entryConsumer) {
+      ThriftReader.ValueConsumer entryConsumer) {
     ThriftReader thrift = startPass();
     readRowGroups(thrift, groupConsumer);
     for (int count = thrift.findList(KEY_VALUES_FIELD_ID).orElse(0); count > 0; count--) {
@@ -163,8 +176,13 @@ final class ParquetFooter {
             if (!keys.contains(key)) {
               value.skipNBytes(byteCount);
             } else if (byteCount <= MAX_VALUE_BYTES) {
-              entryConsumer.accept(
-                  key, new String(value.readNBytes((int) byteCount), StandardCharsets.UTF_8));
+              if (byteCount > MAX_SMALL_METADATA_BYTES) {
+                permit.ensureAcquired();
+              }
+              BoundedInputStream bounded =
+                  BoundedInputStream.builder().setInputStream(value).setMaxCount(byteCount).get();
+              entryConsumer.consumeValue(key, byteCount, bounded);
+              value.skipNBytes(bounded.getRemaining());
             } else {
               throw InputErrors.createLimitExceeded(
                   file.getLocation(),

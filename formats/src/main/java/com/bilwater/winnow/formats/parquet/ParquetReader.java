@@ -11,6 +11,7 @@ import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.ByteRange;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.source.SourceInputStream;
 import java.lang.foreign.MemorySegment;
@@ -55,8 +56,8 @@ public final class ParquetReader {
 
   /** Returns no inspection for a file without columns, which an empty data frame produces. */
   public Optional<Inspection> inspectFile(InputRequest request) {
-    try {
-      ParquetFooter footer = new ParquetFooter(file);
+    try (MetadataPermit permit = new MetadataPermit()) {
+      ParquetFooter footer = new ParquetFooter(file, permit);
       if (footer.getColumns().isEmpty()) {
         return Optional.empty();
       }
@@ -77,8 +78,9 @@ public final class ParquetReader {
   }
 
   public List<String> readColumnNames() {
-    try {
-      return new ParquetFooter(file).getColumns().stream().map(ParquetColumn::name).toList();
+    try (MetadataPermit permit = new MetadataPermit()) {
+      return new ParquetFooter(file, permit)
+          .getColumns().stream().map(ParquetColumn::name).toList();
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
@@ -98,8 +100,8 @@ public final class ParquetReader {
 
   /** Returns, from the footer alone, the row count of the row groups that start in the range. */
   public long countRecords(long startByte, long endByte) {
-    try {
-      return visitRowGroups(new ParquetFooter(file), startByte, endByte, _ -> {});
+    try (MetadataPermit permit = new MetadataPermit()) {
+      return visitRowGroups(new ParquetFooter(file, permit), startByte, endByte, _ -> {});
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }
@@ -134,14 +136,18 @@ public final class ParquetReader {
       Supplier<MemorySegment> workspace,
       RecordWriter writer) {
     try {
-      ParquetFooter footer = new ParquetFooter(file);
-      FieldDescriptions descriptions = new FieldDescriptions(footer);
-      if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
-        return 0;
+      ParquetFooter footer;
+      ColumnSelection part;
+      try (MetadataPermit permit = new MetadataPermit()) {
+        footer = new ParquetFooter(file, permit);
+        FieldDescriptions descriptions = new FieldDescriptions(footer);
+        if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
+          return 0;
+        }
+        List<SourceField> fields = descriptions.listFields();
+        part = selection.matchPart(file.getLocation(), fields);
+        checkColumns(footer, fields, part);
       }
-      List<SourceField> fields = descriptions.listFields();
-      ColumnSelection part = selection.matchPart(file.getLocation(), fields);
-      checkColumns(footer, fields, part);
       checkEndpointTypes(footer, part);
       List<ParquetColumn> columns =
           part.getStoredFields().stream().map(footer.getColumns()::get).toList();

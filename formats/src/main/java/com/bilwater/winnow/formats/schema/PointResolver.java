@@ -54,6 +54,7 @@ final class PointResolver {
       }
     }
     checkDimensionCount(table.countValues(fields), geographic);
+    checkNameLength(fields);
     List<Column> columns = new ArrayList<>();
     for (int field : fields) {
       addColumns(
@@ -204,6 +205,21 @@ final class PointResolver {
                       : "points need a coordinate column",
                   dimensionCount,
                   table.describeFields()));
+    }
+  }
+
+  /** Each element of a list becomes a column that repeats the list's name. */
+  private void checkNameLength(List<Integer> fields) {
+    long nameLength =
+        fields.stream()
+            .mapToLong(
+                field -> (long) table.getField(field).valueCount() * table.getName(field).length())
+            .sum();
+    if (nameLength > InputLimits.MAX_SCHEMA_BYTES) {
+      throw InputErrors.createLimitExceeded(
+          table.getLocation(),
+          "the names of the coordinates have %d bytes, but the limit is %d; shorten the names of list columns"
+              .formatted(nameLength, InputLimits.MAX_SCHEMA_BYTES));
     }
   }
 

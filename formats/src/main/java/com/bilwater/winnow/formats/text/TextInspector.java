@@ -1,7 +1,5 @@
 package com.bilwater.winnow.formats.text;
 
-import com.bilwater.winnow.core.error.ErrorCode;
-import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
@@ -9,6 +7,7 @@ import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
+import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.formats.text.HeaderDetector.Table;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
 import com.bilwater.winnow.formats.text.TextSample.Row;
@@ -17,16 +16,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Detects the layout and the columns of a text file from its first 200 rows or 32 KiB. */
 public final class TextInspector {
   private static final int MAX_NARROW_LINE_BYTES = 4096;
-
-  /** Splitting and describing thousands of fields takes up to 3 MiB of heap. */
-  private static final Semaphore WIDE_SAMPLE_PERMITS =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024), true);
 
   private final TextFile text;
   private final InputRequest request;
@@ -49,20 +43,11 @@ public final class TextInspector {
     InputFormat format = Objects.requireNonNullElse(requestedFormat, InputFormat.TEXT);
     TextDialect sampleDialect = new TextDialect(format, ',');
     TextSample sample = TextSample.readSample(text, sampleDialect);
-    if (sample.lines().stream().allMatch(line -> line.bytes().length <= MAX_NARROW_LINE_BYTES)) {
+    try (MetadataPermit permit = new MetadataPermit()) {
+      if (sample.lines().stream().anyMatch(line -> line.bytes().length > MAX_NARROW_LINE_BYTES)) {
+        permit.ensureAcquired();
+      }
       return inspectSample(sample, sampleDialect, requestedFormat);
-    }
-    try {
-      WIDE_SAMPLE_PERMITS.acquire();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new WinnowException(
-          ErrorCode.CANCELLED, location + ": the inspection was interrupted", e);
-    }
-    try {
-      return inspectSample(sample, sampleDialect, requestedFormat);
-    } finally {
-      WIDE_SAMPLE_PERMITS.release();
     }
   }
 

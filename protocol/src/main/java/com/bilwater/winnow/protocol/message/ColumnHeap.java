@@ -20,7 +20,8 @@ public final class ColumnHeap {
 
   public static long estimateBytes(TaskWork work) {
     return switch (work) {
-      case TaskWork.InspectInput inspect -> estimateBytes(inspect.mainInspection());
+      case TaskWork.InspectInput inspect ->
+          estimateBytes(inspect.mainInspection()) + inspect.maxColumnBytes();
       case TaskWork.CountRecords count -> estimateBytes(count.inspection());
       case TaskWork.SampleFile sample -> estimateBytes(sample.inspection());
       case TaskWork.LoadInput load -> estimateBytes(load.inspection());
@@ -37,7 +38,7 @@ public final class ColumnHeap {
         ? 0
         : computeCharge(
             countBytes(inspection.schema().columns())
-                + inspection.sourceColumns().stream()
+                + inspection.listSourceColumns().stream()
                     .mapToLong(name -> STRING_BYTES + name.length())
                     .sum()
                 + inspection.layout().length);

@@ -9,6 +9,7 @@ import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.Run;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What an attempt does. Summaries are encoded with {@code RecordCodec}. */
@@ -55,20 +56,31 @@ public sealed interface TaskWork {
 
   /**
    * Detects the format and columns from an input's first files. The summary is an {@link
-   * Inspection}.
+   * InspectionSummary}.
    *
    * @param mainInspection set for a side input, whose columns must match the main input's
+   * @param maxColumnBytes the {@link ColumnHeap} estimate that the driver is prepared for
    */
   record InspectInput(
       List<SourceFile> files,
       InputShape shape,
       InputOptions options,
-      @Nullable Inspection mainInspection)
-      implements TaskWork {}
+      @Nullable Inspection mainInspection,
+      long maxColumnBytes)
+      implements TaskWork {
+    public InspectionSummary createSummary(Inspection inspection) {
+      long columnBytes = ColumnHeap.estimateBytes(inspection);
+      return new InspectionSummary(columnBytes, columnBytes <= maxColumnBytes ? inspection : null);
+    }
+  }
+
+  /** Has no inspection if {@code columnBytes} exceeds the task's {@code maxColumnBytes}. */
+  record InspectionSummary(long columnBytes, @Nullable Inspection inspection) {}
 
   /**
    * How to read an input; {@code layout} is opaque to the driver.
    *
+   * @param sourceColumns each column's name in the files; empty where {@code schema} has that name
    * @param readerBytes the task memory that reading the inspected files can use
    * @param nameCacheBytes the cache of each load task for string ids. The stored bindings depend on
    *     it, so the driver sets it
@@ -79,6 +91,16 @@ public sealed interface TaskWork {
       byte[] layout,
       long readerBytes,
       int nameCacheBytes) {
+    public List<String> listSourceColumns() {
+      return IntStream.range(0, sourceColumns.size())
+          .mapToObj(
+              index ->
+                  sourceColumns.get(index).isEmpty()
+                      ? schema.columns().get(index).name()
+                      : sourceColumns.get(index))
+          .toList();
+    }
+
     public Inspection withNameCache(int byteCount) {
       return new Inspection(schema, sourceColumns, layout, readerBytes, byteCount);
     }

@@ -52,11 +52,12 @@ final class WorkEvaluator {
         Arrays.fill(values, job.input.checksumByAddress.applyAsLong(worker.address));
         yield TaskResult.createSummary(TaskWork.Checksums.class, new TaskWork.Checksums(values));
       }
-      case TaskWork.InspectInput _ ->
+      case TaskWork.InspectInput inspect ->
           TaskResult.createSummary(
-              TaskWork.Inspection.class,
-              new TaskWork.Inspection(
-                  SCHEMA, List.of("x"), new byte[worker.cluster.layoutBytes], 0, 0));
+              TaskWork.InspectionSummary.class,
+              inspect.createSummary(
+                  new TaskWork.Inspection(
+                      SCHEMA, List.of("x"), new byte[worker.cluster.layoutBytes], 0, 0)));
       case TaskWork.CountRecords count ->
           TaskResult.createSummary(
               TaskWork.RecordCount.class,

@@ -55,9 +55,11 @@ final class LoadComparison {
       return finished;
     }
     List<Task> tasks = Objects.requireNonNull(stage).tasks;
-    if (!Arrays.equals(
-        tasks.getFirst().decodeSummary(TaskWork.Inspection.class).layout(),
-        loader.getInspection().layout())) {
+    TaskWork.Inspection repeated =
+        tasks.getFirst().decodeSummary(TaskWork.InspectionSummary.class).inspection();
+    if (repeated == null
+        || !repeated.schema().equals(loader.getSchema())
+        || !Arrays.equals(repeated.layout(), loader.getInspection().layout())) {
       throw createChanged(loader.getLocator().getLocation());
     }
     for (int index = 0; index < groups.size(); index++) {

@@ -9,7 +9,6 @@ import com.bilwater.winnow.core.job.SketchOptions;
 import com.bilwater.winnow.core.names.VertexIdEncoder;
 import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.core.round.TaskMemory;
-import com.bilwater.winnow.protocol.message.ColumnHeap;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
@@ -125,7 +124,7 @@ public final class SourceLoader {
   }
 
   public List<String> getSourceColumns() {
-    return Objects.requireNonNull(inspection).sourceColumns();
+    return Objects.requireNonNull(inspection).listSourceColumns();
   }
 
   /** Returns the job's share of the cluster, chosen before its own tasks made workers busy. */
@@ -197,7 +196,14 @@ public final class SourceLoader {
       startInspection(found);
     }
     if (inspection == null && stage.checkFinished()) {
-      startCount(stage.tasks.getFirst().decodeSummary(TaskWork.Inspection.class));
+      var summary = stage.tasks.getFirst().decodeSummary(TaskWork.InspectionSummary.class);
+      columnBytes = summary.columnBytes();
+      if (summary.inspection() == null) {
+        // The phase withdraws this task unless it can reserve columnBytes.
+        submitInspection();
+        return false;
+      }
+      startCount(summary.inspection());
     }
     // A partial count is a lower bound too, and loading finds the errors that it skips.
     if (!stage.checkFinished()
@@ -308,7 +314,8 @@ public final class SourceLoader {
         parts.stream().map(part -> SourceSet.locateFile(part, worker, getUpload())).toList(),
         shape,
         context.assignment.spec().inputOptions(),
-        mainLoader == null ? null : mainLoader.getInspection());
+        mainLoader == null ? null : mainLoader.getInspection(),
+        columnBytes);
   }
 
   /**
@@ -327,7 +334,6 @@ public final class SourceLoader {
         Math.max(
             hasStringIds ? MIN_TASK_BYTES : getMinTaskBytes(byteCount),
             Math.ceilDiv(byteCount, tasksPerSlot * slotCount)));
-    columnBytes = ColumnHeap.estimateBytes(found);
     inspection = hasStringIds ? found.withNameCache(chooseNameCacheBytes(found)) : found;
     stage = new Stage("counting records", Stage.Output.NONE);
     if (requiresSample()) {

@@ -1,5 +1,7 @@
 package com.bilwater.winnow.server.worker.task;
 
+import static com.bilwater.winnow.server.worker.task.InspectionCodec.decodeLayout;
+
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.data.RecordWriter;
 import com.bilwater.winnow.core.job.InputFile;
@@ -92,17 +94,14 @@ final class InputTask {
         mainInspection == null
             ? reader.inspectInput(files, work.shape(), work.options())
             : reader.inspectSideInput(files, decodeLayout(mainInspection));
+    long readerBytes =
+        work.files().stream()
+            .mapToLong(source -> getReadMemoryBytes(layout, source))
+            .max()
+            .orElse(0);
     return RecordCodec.encode(
-        TaskWork.Inspection.class,
-        new TaskWork.Inspection(
-            layout.schema(),
-            layout.sourceColumns(),
-            RecordCodec.encode(InputLayout.class, layout),
-            work.files().stream()
-                .mapToLong(source -> getReadMemoryBytes(layout, source))
-                .max()
-                .orElse(0),
-            0));
+        TaskWork.InspectionSummary.class,
+        work.createSummary(InspectionCodec.createInspection(layout, readerBytes)));
   }
 
   byte[] countRecords(TaskWork.CountRecords work) {
@@ -186,9 +185,5 @@ final class InputTask {
       uploadBuffer = memory.allocateBytes("upload buffer", UploadedFileSource.BUFFER_BYTES);
     }
     return new UploadedFileSource(file, chunks, session, uploadBuffer);
-  }
-
-  private static InputLayout decodeLayout(TaskWork.Inspection inspection) {
-    return RecordCodec.decode(InputLayout.class, inspection.layout());
   }
 }

@@ -1,0 +1,38 @@
+package com.bilwater.winnow.formats.source;
+
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Limits the threads that analyze large metadata, such as a wide header or schema. That takes
+ * several MiB of heap, which cannot be reserved before the file is read. Not thread-safe.
+ */
+public final class MetadataPermit implements AutoCloseable {
+  private static final Semaphore PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024), true);
+
+  private boolean acquired;
+
+  /** Waits for a permit, unless this instance already holds one. */
+  public void ensureAcquired() {
+    if (acquired) {
+      return;
+    }
+    try {
+      PERMITS.acquire();
+      acquired = true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new WinnowException(ErrorCode.CANCELLED, "The inspection was interrupted", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (acquired) {
+      acquired = false;
+      PERMITS.release();
+    }
+  }
+}
