@@ -130,6 +130,34 @@ class HeapLimitsIT {
   }
 
   @Test
+  void answersConcurrentSubmissionsWithLongColumnLists() throws Exception {
+    String body =
+"""
+{"job": {"type": "kmeans", "input": "/absent.csv", "parameters": {"k": "1"}, "input_options": {"columns": [%s]}}}
+"""
+            .formatted(joinValues(15_000, ",", _ -> "\"1\""));
+    Callable<Integer> submission =
+        () -> {
+          HttpURLConnection connection =
+              openConnection(cluster.getCoordinatorUrls().getFirst() + "/v1/jobs");
+          try {
+            connection.setDoOutput(true);
+            connection.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
+            return connection.getResponseCode();
+          } finally {
+            connection.disconnect();
+          }
+        };
+
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      assertThat(clients.invokeAll(Collections.nCopies(192, submission)))
+          .extracting(Future::resultNow)
+          .contains(200)
+          .isSubsetOf(200, 503);
+    }
+  }
+
+  @Test
   void downloadsManyResultsWithASmallClient() throws Exception {
     writeEdges(8000, 500);
     writeBatch(12, "\"type\": \"matching\", \"input\": \"edges.csv\"");

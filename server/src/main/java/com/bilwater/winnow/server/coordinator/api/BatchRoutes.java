@@ -15,16 +15,22 @@ import org.jspecify.annotations.Nullable;
 /** The requests that declare, inspect and cancel batches. Every answer is linearizable. */
 record BatchRoutes(CoordinatorService service) {
   void listBatches(HttpCall call) throws IOException {
-    JsonBodies.sendValue(call, new BatchList(service.readLinearizable(Leader::listBatches)));
+    JsonBodies.sendListing(
+        call,
+        () -> new BatchList(service.readLinearizable(Leader::listBatches)),
+        list -> list.batches().size());
   }
 
   void startBatch(HttpCall call) throws IOException {
-    BatchRun run = JsonBodies.readStrictBody(call, BatchRun.class);
+    JsonBodies.processStrictBody(call, BatchRun.class, this::commitBatch);
+    call.sendText(204, "");
+  }
+
+  private void commitBatch(BatchRun run) {
     requirePresent("batch_id", run.batchId());
     requirePresent("run_id", run.runId());
     requirePresent("job_names", run.jobNames());
     service.commitChange((leader, onApplied) -> leader.startBatch(run, onApplied));
-    call.sendText(204, "");
   }
 
   void cancelBatch(HttpCall call) throws IOException {

@@ -28,7 +28,9 @@ final class ClusterRoutes {
   }
 
   void getStatus(HttpCall call) throws IOException {
-    JsonBodies.sendValue(call, readStatus(peers.listCoordinators(), _ -> true));
+    List<ClusterStatus.Node> coordinators = peers.listCoordinators();
+    JsonBodies.sendListing(
+        call, () -> readStatus(coordinators, _ -> true), status -> status.nodes().size());
   }
 
   void startCheck(HttpCall call) throws IOException {

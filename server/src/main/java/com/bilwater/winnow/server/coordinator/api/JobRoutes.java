@@ -19,6 +19,7 @@ import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportException;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -27,6 +28,7 @@ import com.bilwater.winnow.server.coordinator.service.CoordinatorService;
 import com.bilwater.winnow.server.http.HttpCall;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,7 +67,24 @@ final class JobRoutes {
     JsonBodies.sendValue(
         call,
         JsonBodies.processBody(
-            call, Submission.class, body -> body.toRequest(entryParser), this::commitSubmission));
+            call,
+            Submission.class,
+            body -> body.toRequest(entryParser),
+            JobRoutes::estimateBytes,
+            this::commitSubmission));
+  }
+
+  /** Counts the options as they were parsed, which is before their validation and compression. */
+  private static long estimateBytes(SubmitRequest request) {
+    JobSpec job = request.job();
+    return RecordCodec.encode(JobSpec.class, job).length
+        + CatalogHeap.estimateBytes(
+            Arrays.asList(
+                request.requestId(),
+                request.batchRunId(),
+                request.upload(),
+                job.inputOptions(),
+                job.parameters()));
   }
 
   private JobStatus commitSubmission(SubmitRequest request) {
@@ -97,23 +116,25 @@ final class JobRoutes {
     requireValid(limit >= 0, "limit", limit, "at least 0");
     String requestId = call.getQueryParameter("request_id");
     boolean activeIncluded = call.getBooleanQueryParameter("include_active");
-    JsonBodies.sendValue(
+    JsonBodies.sendListing(
         call,
-        service.readLinearizable(
-            leader -> {
-              List<JobEntry> jobs =
-                  leader.getCatalog().getJobs().stream()
-                      .filter(job -> requestId == null || hasRequestId(job, requestId))
-                      .toList();
-              return new JobList(
-                  IntStream.range(0, jobs.size())
-                      .filter(
-                          index ->
-                              jobs.size() - index <= limit
-                                  || (activeIncluded && !jobs.get(index).isFinished()))
-                      .mapToObj(index -> leader.getJobStatus(jobs.get(index)))
-                      .toList());
-            }));
+        () ->
+            service.readLinearizable(
+                leader -> {
+                  List<JobEntry> jobs =
+                      leader.getCatalog().getJobs().stream()
+                          .filter(job -> requestId == null || hasRequestId(job, requestId))
+                          .toList();
+                  return new JobList(
+                      IntStream.range(0, jobs.size())
+                          .filter(
+                              index ->
+                                  jobs.size() - index <= limit
+                                      || (activeIncluded && !jobs.get(index).isFinished()))
+                          .mapToObj(index -> leader.getJobStatus(jobs.get(index)))
+                          .toList());
+                }),
+        list -> list.jobs().size());
   }
 
   private static boolean hasRequestId(JobEntry job, String requestId) {

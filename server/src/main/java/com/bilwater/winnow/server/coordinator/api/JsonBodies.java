@@ -5,16 +5,15 @@ import static com.bilwater.winnow.core.error.ParameterChecks.requireValid;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ApiJson;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.bilwater.winnow.server.http.HttpCall;
 import com.google.gson.JsonIOException;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.reflect.TypeToken;
-import com.google.gson.stream.MalformedJsonException;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.ByteBuffer;
@@ -22,55 +21,70 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Reads and writes the JSON bodies of the API. */
 final class JsonBodies {
   private static final int MAX_REQUEST_BYTES = 8 << 20;
   private static final int SMALL_REQUEST_BYTES = 16 << 10;
   private static final int MAX_CONCURRENT_ACTION_BYTES = 256 << 10;
-  private static final long PERMIT_TIMEOUT_SECONDS = 20;
 
   /** Large requests are parsed one at a time, which bounds their total memory. */
   private static final Semaphore LARGE_REQUEST_PERMIT = new Semaphore(1, true);
 
-  private record Converted<C>(C value, int bodyBytes) {}
+  /** An action also holds a log entry and a decoded copy of its value. */
+  private static final int ACTION_COPY_COUNT = 3;
+
+  private static final int LISTED_ITEM_BYTES = 1024;
+  private static final RequestHeap ACTION_HEAP =
+      new RequestHeap(Runtime.getRuntime().maxMemory() / 16);
+  private static final RequestHeap LISTING_HEAP =
+      new RequestHeap(Runtime.getRuntime().maxMemory() / 8);
 
   private JsonBodies() {}
 
   static <T> T readBody(HttpCall call, Class<T> type) throws IOException {
-    return processBody(call, type, Function.identity(), Function.identity());
+    return processBody(call, type, Function.identity(), _ -> 0, Function.identity());
   }
 
   /**
    * Returns what {@code action} returns for the converted body. No other large request is read
    * during the conversion, or during an action that may make several copies of a very large body.
+   *
+   * @param byteEstimator returns the heap of the converted body
    */
   static <T, C, R> R processBody(
-      HttpCall call, Class<T> type, Function<T, C> converter, Function<C, R> action)
+      HttpCall call,
+      Class<T> type,
+      Function<T, C> converter,
+      ToLongFunction<C> byteEstimator,
+      Function<C, R> action)
       throws IOException {
     InputStream input = call.openRequestBody();
     byte[] prefix = input.readNBytes(SMALL_REQUEST_BYTES);
-    if (prefix.length < SMALL_REQUEST_BYTES) {
-      return action.apply(converter.apply(parseJson(prefix, type)));
+    int permitCount = prefix.length < SMALL_REQUEST_BYTES ? 0 : 1;
+    RequestHeap.Reservation<C> reservation;
+    if (permitCount > 0) {
+      RequestHeap.acquirePermits(LARGE_REQUEST_PERMIT, permitCount);
     }
-    Converted<C> converted;
-    acquireLargeRequestPermit();
     try {
-      converted = convertBody(readRemainder(prefix, input), type, converter);
-      if (converted.bodyBytes() > MAX_CONCURRENT_ACTION_BYTES) {
-        return action.apply(converted.value());
+      byte[] body = permitCount == 0 ? prefix : readRemainder(prefix, input);
+      if (body.length > MAX_CONCURRENT_ACTION_BYTES) {
+        return action.apply(converter.apply(parseJson(body, type)));
       }
+      reservation =
+          ACTION_HEAP.reserveValue(
+              () -> converter.apply(parseJson(body, type)),
+              value -> ACTION_COPY_COUNT * byteEstimator.applyAsLong(value));
     } finally {
-      LARGE_REQUEST_PERMIT.release();
+      LARGE_REQUEST_PERMIT.release(permitCount);
     }
-    return action.apply(converted.value());
-  }
-
-  private static <T, C> Converted<C> convertBody(
-      byte[] body, Class<T> type, Function<T, C> converter) throws IOException {
-    return new Converted<>(converter.apply(parseJson(body, type)), body.length);
+    try (reservation) {
+      return action.apply(reservation.value());
+    }
   }
 
   private static byte[] readRemainder(byte[] prefix, InputStream input) throws IOException {
@@ -85,7 +99,25 @@ final class JsonBodies {
 
   /** Like {@link #readBody}, but rejects a member that {@code type} does not have. */
   static <T> T readStrictBody(HttpCall call, Class<T> type) throws IOException {
-    JsonObject body = readBody(call, JsonObject.class);
+    return processBody(
+        call, JsonObject.class, body -> convertStrictly(body, type), _ -> 0, Function.identity());
+  }
+
+  static <T> void processStrictBody(HttpCall call, Class<T> type, Consumer<T> action)
+      throws IOException {
+    var _ =
+        processBody(
+            call,
+            JsonObject.class,
+            body -> convertStrictly(body, type),
+            CatalogHeap::estimateBytes,
+            value -> {
+              action.accept(value);
+              return value;
+            });
+  }
+
+  private static <T> T convertStrictly(JsonObject body, Class<T> type) {
     T value = parseJson(body.toString().getBytes(StandardCharsets.UTF_8), type);
     Set<String> names = ApiJson.GSON.toJsonTree(value).getAsJsonObject().keySet();
     for (String name : body.keySet()) {
@@ -94,26 +126,14 @@ final class JsonBodies {
     return value;
   }
 
-  private static void acquireLargeRequestPermit() throws IOException {
-    try {
-      if (!LARGE_REQUEST_PERMIT.tryAcquire(PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        throw new WinnowException(
-            ErrorCode.CLUSTER_UNAVAILABLE, "Too many large requests are in progress; retry later");
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    }
-  }
-
-  private static <T> T parseJson(byte[] body, Class<T> type) throws IOException {
+  private static <T> T parseJson(byte[] body, Class<T> type) {
     try (BoundedJsonReader reader = new BoundedJsonReader(body, type)) {
       T value = ApiJson.GSON.fromJson(reader, TypeToken.get(type));
       if (value == null || reader.hasNext()) {
         throw new JsonParseException("Expected exactly one JSON object");
       }
       return value;
-    } catch (JsonParseException | MalformedJsonException | NumberFormatException exception) {
+    } catch (JsonParseException | IOException | NumberFormatException exception) {
       // Gson wraps the cause, appends a link and, for a syntax error, advice meant for programmers.
       String cause =
           String.valueOf(Objects.requireNonNullElse(exception.getCause(), exception).getMessage())
@@ -123,6 +143,16 @@ final class JsonBodies {
               .replaceFirst("^Use JsonReader.* to accept ", "");
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER, "The request body is invalid: " + cause, exception);
+    }
+  }
+
+  /** Sends the value of {@code query}, which has many items and may run twice. */
+  static <T> void sendListing(HttpCall call, Supplier<T> query, ToLongFunction<T> itemCounter)
+      throws IOException {
+    try (RequestHeap.Reservation<T> reservation =
+        LISTING_HEAP.reserveValue(
+            query, value -> LISTED_ITEM_BYTES * itemCounter.applyAsLong(value))) {
+      sendValue(call, reservation.value());
     }
   }
 
