@@ -98,23 +98,25 @@ final class TaskQueue<T> {
    *
    * @param coreFree whether any task may start
    * @param shortSlotFree whether a short task may start even if no core is free
+   * @param eligible selects the tasks to consider; the others delay none of them
    */
-  @Nullable Admission<T> pollTask(boolean coreFree, boolean shortSlotFree) {
-    if (entriesByAge.isEmpty() || !(coreFree || shortSlotFree)) {
+  @Nullable Admission<T> pollTask(boolean coreFree, boolean shortSlotFree, Predicate<T> eligible) {
+    Entry<T> first = coreFree || shortSlotFree ? findFirstEntry(eligible) : null;
+    if (first == null) {
       return null;
     }
-    Entry<T> first = findFirstEntry();
     Admission<T> admission = tryAdmit(first, coreFree, true);
     if (admission != null) {
       bypassCount = 0;
       startCountSinceOldest = (startCountSinceOldest + 1) % (MAX_STARTS_BEFORE_OLDEST + 1);
       return admission;
     }
-    if (shortSlotFree && !laneEntries.isEmpty()) {
-      admission = tryAdmit(laneEntries.first(), coreFree, false);
+    Iterator<Entry<T>> laneCandidates = filterEntries(laneEntries, eligible);
+    if (shortSlotFree && laneCandidates.hasNext()) {
+      admission = tryAdmit(laneCandidates.next(), coreFree, false);
     }
     boolean lacksHeap = !heapCheck.test(first.task());
-    Iterator<Entry<T>> candidates = entriesByRank.iterator();
+    Iterator<Entry<T>> candidates = filterEntries(entriesByRank, eligible);
     for (int count = 0;
         admission == null && candidates.hasNext() && count < MAX_SCANNED_ENTRIES;
         count++) {
@@ -128,11 +130,20 @@ final class TaskQueue<T> {
     return admission;
   }
 
-  private Entry<T> findFirstEntry() {
-    Entry<T> highest = entriesByRank.first();
+  private Iterator<Entry<T>> filterEntries(NavigableSet<Entry<T>> entries, Predicate<T> eligible) {
+    return entries.stream().filter(entry -> eligible.test(entry.task())).iterator();
+  }
+
+  private @Nullable Entry<T> findFirstEntry(Predicate<T> eligible) {
+    Iterator<Entry<T>> candidates = filterEntries(entriesByRank, eligible);
+    if (!candidates.hasNext()) {
+      return null;
+    }
+    Entry<T> highest = candidates.next();
     if (startCountSinceOldest == MAX_STARTS_BEFORE_OLDEST) {
       for (Entry<T> entry : entriesByAge.values()) {
-        if (entry.demand().jobPriority() == highest.demand().jobPriority()) {
+        if (entry.demand().jobPriority() == highest.demand().jobPriority()
+            && eligible.test(entry.task())) {
           return entry;
         }
       }

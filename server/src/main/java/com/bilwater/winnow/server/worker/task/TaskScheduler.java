@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * the disk; those do not occupy a core. Short tasks have slots of their own, and long tasks have a
  * lower CPU priority than they and the worker's other threads. One that turns out to be long gives
  * its slot back.
+ *
+ * <p>An S3 request can block for minutes, so the tasks that use S3 leave a thread per core to
+ * others.
  */
 final class TaskScheduler implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_NANOS = 25_000_000;
@@ -36,17 +39,21 @@ final class TaskScheduler implements AutoCloseable {
 
     /** Returns the task's threads or splits, each with its own heap and buffers. */
     int getThreadCount();
+
+    boolean usesS3();
   }
 
   private static final class RunningTask {
     private final long startNanos = System.nanoTime();
     private final boolean expectedShort;
     private final int threadCount;
+    private final boolean usesS3;
     private volatile @Nullable ThreadStateProbe probe;
     private int blockedSampleCount;
 
-    RunningTask(boolean expectedShort, int threadCount) {
-      this.threadCount = threadCount;
+    RunningTask(boolean expectedShort, Task task) {
+      threadCount = task.getThreadCount();
+      usesS3 = task.usesS3();
       this.expectedShort = expectedShort;
     }
 
@@ -90,8 +97,7 @@ final class TaskScheduler implements AutoCloseable {
   /** Starts every queued task that has a core and its memory. */
   synchronized void startTasks() {
     for (var admission = admitTask(); admission != null; admission = admitTask()) {
-      RunningTask running =
-          new RunningTask(admission.expectedShort(), admission.task().getThreadCount());
+      RunningTask running = new RunningTask(admission.expectedShort(), admission.task());
       runningTasks.add(running);
       TaskQueue.Admission<Task> admitted = admission;
       Runnable action = () -> runTask(admitted, running);
@@ -132,13 +138,18 @@ final class TaskScheduler implements AutoCloseable {
     int threadCount = 0;
     int shortCount = 0;
     int computingCount = 0;
+    int s3Count = 0;
+    int blockedS3Count = 0;
     long nowNanos = System.nanoTime();
     for (RunningTask task : runningTasks) {
       threadCount += task.threadCount;
+      s3Count += task.usesS3 ? task.threadCount : 0;
       if (task.expectedShort && nowNanos - task.startNanos < MAX_SHORT_TASK_NANOS) {
         shortCount += task.threadCount;
       } else if (task.blockedSampleCount < MIN_BLOCKED_SAMPLES) {
         computingCount++;
+      } else if (task.usesS3) {
+        blockedS3Count += task.threadCount;
       }
     }
     // Each thread of a task also uses heap and storage buffers, which these limits bound.
@@ -147,9 +158,11 @@ final class TaskScheduler implements AutoCloseable {
     if (longTaskThreads.isShutdown() || threadCount >= maxLongCount + maxShortCount) {
       return null;
     }
+    boolean s3Allowed = s3Count < maxLongCount;
     return queue.pollTask(
-        computingCount < coreCount && threadCount - shortCount < maxLongCount,
-        shortCount < maxShortCount);
+        computingCount < coreCount && threadCount - shortCount - blockedS3Count < maxLongCount,
+        shortCount < maxShortCount,
+        task -> s3Allowed || !task.usesS3());
   }
 
   /** The limits of {@link #admitTask} leave room only for a task with one split per core. */

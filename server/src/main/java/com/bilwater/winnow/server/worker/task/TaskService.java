@@ -214,6 +214,7 @@ public final class TaskService implements AutoCloseable {
     private long lastRequestNanos;
     private long startNanos;
     private volatile int threadCount;
+    private volatile boolean usesS3;
     private int columnKib;
 
     /** Dropped at the end, because it refers to the attempt's inputs, which can be large. */
@@ -244,6 +245,7 @@ public final class TaskService implements AutoCloseable {
         long memoryBytes = executor.getMemoryBytes(attempt);
         threadCount =
             Math.clamp(attempt.maxThreadCount(), 1, WorkerInfo.getMaxSplitCount(coreCount));
+        usesS3 = S3Access.isRequired(attempt.work());
         scheduler.enqueueTask(
             this,
             new TaskDemand(
@@ -303,6 +305,11 @@ public final class TaskService implements AutoCloseable {
     @Override
     public int getThreadCount() {
       return threadCount;
+    }
+
+    @Override
+    public boolean usesS3() {
+      return usesS3;
     }
 
     @Override

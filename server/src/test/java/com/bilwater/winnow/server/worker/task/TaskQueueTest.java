@@ -29,7 +29,7 @@ class TaskQueueTest {
     queue.addTask("urgent", new TaskDemand(0, 9, 0, false));
     queue.addTask("short", new TaskDemand(0, 0, 0, true));
     queue.addTask("priority", new TaskDemand(1, 0, 0, false));
-    assertThat(Stream.generate(() -> queue.pollTask(true, true).task()).limit(5))
+    assertThat(Stream.generate(() -> queue.pollTask(true, true, _ -> true).task()).limit(5))
         .containsExactly("priority", "short", "urgent", "first", "second");
   }
 
@@ -37,27 +37,27 @@ class TaskQueueTest {
   void startsShortTaskBesideTaskThatHoldsTheCoreAndAllSharedMemory() {
     queue.addTask("running", new TaskDemand(1, 0, SHARED_BYTES, false));
     queue.addTask("waiting", new TaskDemand(1, 0, 0, false));
-    assertThat(queue.pollTask(true, true).task()).isEqualTo("running");
+    assertThat(queue.pollTask(true, true, _ -> true).task()).isEqualTo("running");
     queue.addTask("short", new TaskDemand(0, 0, LANE_BYTES, true));
-    assertThat(queue.pollTask(false, false)).isNull();
-    assertThat(queue.pollTask(false, true).task()).isEqualTo("short");
-    assertThat(queue.pollTask(false, true)).isNull();
+    assertThat(queue.pollTask(false, false, _ -> true)).isNull();
+    assertThat(queue.pollTask(false, true, _ -> true).task()).isEqualTo("short");
+    assertThat(queue.pollTask(false, true, _ -> true)).isNull();
   }
 
   @Test
   void drainsMemoryForLargeTaskAfterBoundedBypasses() {
     queue.addTask("small", new TaskDemand(0, 0, 64, false));
-    MemoryReservation held = queue.pollTask(true, true).memory();
+    MemoryReservation held = queue.pollTask(true, true, _ -> true).memory();
     queue.addTask("large", new TaskDemand(0, 9, SHARED_BYTES, false));
     for (int index = 0; index < 10; index++) {
       queue.addTask("small " + index, new TaskDemand(0, 0, 64, false));
     }
     for (int index = 0; index < MAX_BYPASS_COUNT; index++) {
-      queue.pollTask(true, true).memory().close();
+      queue.pollTask(true, true, _ -> true).memory().close();
     }
-    assertThat(queue.pollTask(true, true)).isNull();
+    assertThat(queue.pollTask(true, true, _ -> true)).isNull();
     held.close();
-    assertThat(queue.pollTask(true, true).task()).isEqualTo("large");
+    assertThat(queue.pollTask(true, true, _ -> true).task()).isEqualTo("large");
   }
 
   @Test
@@ -68,7 +68,7 @@ class TaskQueueTest {
     List<String> started = new ArrayList<>();
     for (int step = 0; step < 2 * TaskQueue.MAX_STARTS_BEFORE_OLDEST; step++) {
       queue.addTask("short " + step, shortDemand);
-      TaskQueue.Admission<String> admission = queue.pollTask(true, true);
+      TaskQueue.Admission<String> admission = queue.pollTask(true, true, _ -> true);
       if (admission != null) {
         started.add(admission.task());
         running.add(admission.memory());

@@ -28,6 +28,11 @@ class TaskSchedulerTest {
     public int getThreadCount() {
       return threadCount;
     }
+
+    @Override
+    public boolean usesS3() {
+      return false;
+    }
   }
 
   @Test

@@ -125,6 +125,20 @@ class TaskServiceTest {
   }
 
   @Test
+  void startsAnAttemptWhileS3AttemptsAreBlocked() throws InterruptedException {
+    for (long attemptId = 1; attemptId < 90; attemptId++) {
+      startAttempt(attemptId, 0, new TaskWork.ListInput("s3://bucket/hung", 0, false));
+    }
+    assertThat(List.of(startedIds.take(), startedIds.take(), startedIds.take()))
+        .containsExactlyInAnyOrder(1L, 2L, 3L);
+
+    startAttempt(90, MEMORY_BYTES);
+
+    assertThat(startedIds.take()).isEqualTo(90);
+    assertThat(queryAttempt(4).state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
   void neverStartsAttemptWhoseCancellationArrivedFirst() {
     assertThat(queryAttempt(1).state()).isEqualTo(State.UNKNOWN);
     cancelAttempt(1);
