@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -21,6 +22,12 @@ import java.util.function.Predicate;
  * file.
  */
 public final class LocalInputStore implements InputStore {
+  /**
+   * Where it is bound, it receives a requested path and what that has become after each symbolic
+   * link, before the link's target is accessed. It may throw to prevent the access.
+   */
+  public static final ScopedValue<BiConsumer<Path, Path>> LINK_LISTENER = ScopedValue.newInstance();
+
   /** The limit of Linux. */
   private static final int MAX_LINK_COUNT = 40;
 
@@ -75,7 +82,7 @@ public final class LocalInputStore implements InputStore {
     Predicate<Path> known =
         directory ->
             matchesRoot(path, root -> directory.startsWith(root) || root.startsWith(directory));
-    return resolveLinks(path, known)
+    return resolveLinks(path, known, LINK_LISTENER.orElse((_, _) -> {}))
         .filter(
             realPath ->
                 roots.stream().anyMatch(realPath::startsWith)
@@ -90,14 +97,15 @@ public final class LocalInputStore implements InputStore {
   private boolean matchesRoot(Path path, Predicate<Path> predicate) {
     return roots.stream()
         .sorted(Comparator.comparing(root -> !path.startsWith(root)))
-        .anyMatch(root -> predicate.test(resolveLinks(root, _ -> true).orElse(root)));
+        .anyMatch(root -> predicate.test(resolveLinks(root, _ -> true, (_, _) -> {}).orElse(root)));
   }
 
   /**
    * Resolves links, dangling ones too, and takes absent names literally. Returns no path for a loop
    * of links, or if ".." follows a directory that {@code parentFilter} rejects.
    */
-  private static Optional<Path> resolveLinks(Path path, Predicate<Path> parentFilter) {
+  private static Optional<Path> resolveLinks(
+      Path path, Predicate<Path> parentFilter, BiConsumer<Path, Path> linkListener) {
     Deque<Path> names = new ArrayDeque<>();
     path.toAbsolutePath().forEach(names::add);
     Path resolved = Path.of("/");
@@ -116,6 +124,7 @@ public final class LocalInputStore implements InputStore {
           names.push(target.get().getName(index));
         }
         resolved = target.get().isAbsolute() ? Path.of("/") : resolved;
+        linkListener.accept(path, names.stream().reduce(resolved, Path::resolve).normalize());
       }
     }
     return Optional.of(resolved);

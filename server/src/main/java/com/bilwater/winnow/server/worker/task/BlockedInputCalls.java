@@ -18,13 +18,19 @@ final class BlockedInputCalls {
 
   private static final Duration MAX_RETRY_DELAY = Duration.ofHours(1);
 
-  /** A call that was abandoned at {@code timeNanos}; {@code names} are its path's elements. */
-  record Call(List<String> names, long timeNanos) {}
+  /** A call that was abandoned at {@code timeNanos}; {@code names} form its resolved path. */
+  record Call(String path, List<String> names, String mountPoint, long timeNanos) {}
 
   private final List<Call> calls = new ArrayList<>();
 
-  synchronized Call addCall(String path, long nowNanos) {
-    Call call = new Call(splitPath(path), nowNanos);
+  synchronized Call addCall(CallTarget target, long nowNanos) {
+    String resolvedPath = target.getResolvedPath();
+    Call call =
+        new Call(
+            target.getPath(),
+            splitPath(resolvedPath),
+            MountTable.findMountPoint(resolvedPath),
+            nowNanos);
     calls.add(call);
     return call;
   }
@@ -33,10 +39,12 @@ final class BlockedInputCalls {
     calls.remove(call);
   }
 
-  /** Returns whether {@code path} must not be called. The delay doubles with each failed retry. */
-  synchronized boolean isRejected(String path, long nowNanos) {
+  /**
+   * Returns whether {@code target} must not be called. The delay doubles with each failed retry.
+   */
+  synchronized boolean isRejected(CallTarget target, long nowNanos) {
     LongSummaryStatistics ages =
-        findAffectingCalls(path).stream()
+        findAffectingCalls(target).stream()
             .mapToLong(call -> nowNanos - call.timeNanos())
             .summaryStatistics();
     return ages.getCount() > 0
@@ -47,13 +55,30 @@ final class BlockedInputCalls {
                 MAX_RETRY_DELAY.toNanos());
   }
 
-  /** Returns the calls under the outermost hung directory of {@code path}, or at that path. */
-  private List<Call> findAffectingCalls(String path) {
+  /** Returns the calls under a hung directory on the mount of {@code target}, or at its path. */
+  private List<Call> findAffectingCalls(CallTarget target) {
     if (calls.isEmpty()) {
       return List.of();
     }
+    String resolvedPath = target.getResolvedPath();
+    List<Call> affecting = findDirectoryCalls(resolvedPath, calls);
+    // Reading the mount table is too slow for every call.
+    if (!affecting.isEmpty()) {
+      String mountPoint = MountTable.findMountPoint(resolvedPath);
+      affecting =
+          findDirectoryCalls(
+              resolvedPath,
+              calls.stream().filter(call -> call.mountPoint().equals(mountPoint)).toList());
+    }
+    return affecting.isEmpty()
+        ? calls.stream().filter(call -> call.path().equals(target.getPath())).toList()
+        : affecting;
+  }
+
+  /** Returns those of {@code blockedCalls} under the outermost hung directory of {@code path}. */
+  private static List<Call> findDirectoryCalls(String path, List<Call> blockedCalls) {
     List<String> names = splitPath(path);
-    List<Call> candidates = List.copyOf(calls);
+    List<Call> candidates = blockedCalls;
     for (int depth = 0; depth < names.size(); depth++) {
       int index = depth;
       List<Call> descendants =
@@ -67,7 +92,9 @@ final class BlockedInputCalls {
               .filter(call -> call.names().get(index).equals(names.get(index)))
               .toList();
     }
-    return candidates.stream().filter(call -> call.names().equals(names)).toList();
+    return candidates.size() >= MAX_BLOCKED_ENTRY_COUNT
+        ? candidates.stream().filter(call -> call.names().equals(names)).toList()
+        : List.of();
   }
 
   private static List<String> splitPath(String path) {

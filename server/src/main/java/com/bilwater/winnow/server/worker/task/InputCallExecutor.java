@@ -3,8 +3,9 @@ package com.bilwater.winnow.server.worker.task;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.FileLookup;
-import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.formats.source.LocalInputStore;
 import com.bilwater.winnow.formats.source.S3Location;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,38 +67,51 @@ public final class InputCallExecutor implements AutoCloseable {
 
   /** Runs a call for the request of another node, with the short timeout. */
   public <T> T runCall(String location, Supplier<T> call) {
-    return runCall(location, () -> true, call, null);
+    return runCall(location, () -> true, call);
+  }
+
+  <T> T runCall(String location, BooleanSupplier urgent, Supplier<T> call) {
+    return runCall(new CallTarget(location), urgent, call, null);
   }
 
   /**
-   * Returns the result of {@code call}, unless it stalls or {@code location} is known to hang.
+   * Returns the result of {@code call}, unless it stalls or {@code target} is known to hang.
    *
    * @param urgent whether the short timeout applies, as it does after an interrupt
    * @param cleanup runs on an input thread if the call is rejected, or returns after its timeout
    */
   <T> T runCall(
-      String location, BooleanSupplier urgent, Supplier<T> call, @Nullable Runnable cleanup) {
+      CallTarget target, BooleanSupplier urgent, Supplier<T> call, @Nullable Runnable cleanup) {
+    String location = target.getLocation();
     if (!isLocal(location)) {
       return call.get();
     }
-    String path = location.replace(WorkerPartMode.SCHEME, "");
+    BiConsumer<Path, Path> linkListener =
+        (requestedPath, resolvedPath) -> {
+          target.recordResolution(requestedPath, resolvedPath);
+          if (blockedCalls.isRejected(target, System.nanoTime())) {
+            throw createUnresponsive(location);
+          }
+        };
     AtomicReference<@Nullable ThreadStateProbe> probe = new AtomicReference<>();
     AtomicLong lookupCount = new AtomicLong();
     CompletableFuture<T> result;
     permits.acquireUninterruptibly();
     try {
-      if (blockedCalls.isRejected(path, System.nanoTime())) {
+      if (blockedCalls.isRejected(target, System.nanoTime())) {
         throw abandonCall(location, CompletableFuture.completedFuture(location), cleanup);
       }
       result =
           CompletableFuture.supplyAsync(
               () -> {
                 probe.set(THREAD_PROBE.get());
-                return ScopedValue.where(FileLookup.LOOKUP_COUNT, lookupCount).call(call::get);
+                return ScopedValue.where(FileLookup.LOOKUP_COUNT, lookupCount)
+                    .where(LocalInputStore.LINK_LISTENER, linkListener)
+                    .call(call::get);
               },
               threads);
       if (!awaitCall(result, probe, lookupCount, urgent)) {
-        BlockedInputCalls.Call blocked = blockedCalls.addCall(path, System.nanoTime());
+        BlockedInputCalls.Call blocked = blockedCalls.addCall(target, System.nanoTime());
         throw abandonCall(
             location, result.whenComplete((_, _) -> blockedCalls.removeCall(blocked)), cleanup);
       }
@@ -115,6 +130,10 @@ public final class InputCallExecutor implements AutoCloseable {
     if (cleanup != null) {
       var _ = result.whenCompleteAsync((_, _) -> cleanup.run(), threads);
     }
+    return createUnresponsive(location);
+  }
+
+  private static WinnowException createUnresponsive(String location) {
     return new WinnowException(
         ErrorCode.INPUT_UNRESPONSIVE,
         "The file system of %s does not respond; check its mount".formatted(location));

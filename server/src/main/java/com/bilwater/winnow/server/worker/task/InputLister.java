@@ -52,7 +52,7 @@ final class InputLister {
     long smallBytes = Math.min(work.maxListingBytes(), InputPattern.SMALL_LISTING_BYTES);
     try {
       // Without a permit, so that a store that hangs does not block the listings of other stores.
-      return calls.runCall(work.location(), urgent, () -> encodeListing(work, smallBytes), null);
+      return calls.runCall(work.location(), urgent, () -> encodeListing(work, smallBytes));
     } catch (WinnowException failure) {
       if (failure.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED
           || smallBytes == work.maxListingBytes()) {
@@ -68,7 +68,7 @@ final class InputLister {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     var _ = release.thenRun(permits::release);
     try {
-      return calls.runCall(work.location(), urgent, () -> encodeLargeListing(work, release), null);
+      return calls.runCall(work.location(), urgent, () -> encodeLargeListing(work, release));
     } finally {
       release.complete(true);
     }

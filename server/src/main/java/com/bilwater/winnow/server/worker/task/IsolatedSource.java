@@ -26,7 +26,7 @@ final class IsolatedSource implements ByteSource {
   }
 
   private final InputCallExecutor executor;
-  private final String location;
+  private final CallTarget callTarget;
   private final BooleanSupplier urgent;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private @Nullable ByteSource source;
@@ -37,7 +37,7 @@ final class IsolatedSource implements ByteSource {
 
   private IsolatedSource(InputCallExecutor executor, String location, BooleanSupplier urgent) {
     this.executor = executor;
-    this.location = location;
+    callTarget = new CallTarget(location);
     this.urgent = urgent;
   }
 
@@ -84,7 +84,7 @@ final class IsolatedSource implements ByteSource {
       throw timeout;
     }
     try {
-      executor.runCall(location, urgent, () -> runUnchecked(action), this::closeAbandonedSource);
+      executor.runCall(callTarget, urgent, () -> runUnchecked(action), this::closeAbandonedSource);
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     } catch (WinnowException e) {
