@@ -361,7 +361,7 @@ class ParquetInputTest {
     assertThat(
             new MemoryInput(InputShape.POINTS, exportQuery(query + "x".repeat(256), "")).readRows())
         .hasSize(1);
-    new MemoryInput(InputShape.POINTS, exportQuery(query + "x".repeat(257), ""))
+    new MemoryInput(InputShape.POINTS, exportQuery(query + "é".repeat(129), ""))
         .assertRefused(INPUT_LIMIT_EXCEEDED, "shorten the names of list columns");
   }
 

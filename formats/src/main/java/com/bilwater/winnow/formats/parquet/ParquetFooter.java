@@ -129,7 +129,10 @@ final class ParquetFooter {
               parent.maxDefinitionLevel() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
               nesting);
       boolean leaf = element.isSetType() && element.getNum_children() == 0;
-      nameLength += Math.max(child.name().length(), String.valueOf(element.getName()).length());
+      nameLength +=
+          Math.max(
+              InputLimits.countNameBytes(child.name()),
+              InputLimits.countNameBytes(String.valueOf(element.getName())));
       if (columns.size() == InputLimits.MAX_FIELD_COUNT
           || nameLength > InputLimits.MAX_SCHEMA_BYTES) {
         throw InputErrors.createLimitExceeded(

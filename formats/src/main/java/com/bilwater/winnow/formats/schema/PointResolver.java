@@ -213,7 +213,9 @@ final class PointResolver {
     long nameLength =
         fields.stream()
             .mapToLong(
-                field -> (long) table.getField(field).valueCount() * table.getName(field).length())
+                field ->
+                    (long) table.getField(field).valueCount()
+                        * InputLimits.countNameBytes(table.getName(field)))
             .sum();
     if (nameLength > InputLimits.MAX_SCHEMA_BYTES) {
       throw InputErrors.createLimitExceeded(

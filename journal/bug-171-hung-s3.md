@@ -1,0 +1,14 @@
+# Bug 171: A hung S3 server blocks other jobs
+
+**Found by** a model tester who checked client histories under faults.
+
+**Symptom.** With MinIO paused and 39 jobs checking their S3 output, a job of priority 10 without S3 waited for "a free core" for over a minute.
+
+**Cause.** An S3 call blocks its task for over 60 s, and such tasks could take all 3 x cores + 2 threads of a worker.
+
+**Fix.** The tasks that use S3 get at most 2 x cores + 1 threads, and do not count as long tasks while they are blocked. The queue skips further ones, so other tasks have a thread for each core.
+Abandoning a call after 5 s, as for a hung mount, was rejected: a healthy server can take longer to complete an upload.
+
+**Tests.** `TaskServiceTest.startsAnAttemptWhileS3AttemptsAreBlocked` timed out without the fix. The tester's script exits with 0, and its job takes 4.5 s.
+
+**Cost.** Fewer short S3 tasks run at once, which was not measured.
