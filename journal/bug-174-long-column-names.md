@@ -22,6 +22,7 @@ A recovering driver still reads its input manifest, now at most about 3 MiB of n
 
 **Tests.** `HeapLimitsIT.queuesJobsWithTheLongestColumnNames` and `ParquetInputTest.limitsTheNamesOfListElements` failed without the fix. `InspectionCodecTest` covers the encoding.
 
-**Scripts.** All jobs succeed with the tester's defaults and with `--job-count 32 --name-length 125`. So do 32 jobs on a narrow file with 3 MiB of `pandas` and 4 MiB of Arrow metadata.
+**Scripts.** All jobs succeed with the tester's defaults and with `--job-count 32 --name-length 125`. So do 32 jobs on a narrow file with 3 MiB of `pandas` and 4 MiB of Arrow metadata, which crashed both workers before,
+and 32 jobs with names of 256 bytes and initial centers.
 
 **Cost.** An input with hundreds of columns is inspected once more. A worker parses one wide footer per 32 MiB of heap at a time. Two new refusals, which the changelog lists.

@@ -11,6 +11,6 @@ Submissions and declarations of batches share 1/16 of the heap. The lists of job
 
 **Tests.** `HeapLimitsIT.answersConcurrentSubmissionsWithLongColumnLists` failed without the fix. `RequestHeapTest` covers the class. No test covers the listing routes' use of it.
 
-**Scripts.** The tester's script exits with 0, and every request gets 200. Of 250 clients that each listed 4,000 jobs and paused for 8 s, 18 got 200 and the others 503; no node exited.
+**Scripts.** The tester's script exits with 0, and every request gets 200.
 
-**Cost.** Large requests wait for each other, and can get 503. A leader of 256 MiB sends three lists of 4,000 jobs at once.
+**Cost.** Large requests wait for each other, and can get 503. A leader of 256 MiB sends about 8 lists of 4,000 jobs at once.

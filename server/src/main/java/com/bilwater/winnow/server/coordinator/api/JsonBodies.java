@@ -38,7 +38,7 @@ final class JsonBodies {
   /** An action also holds a log entry and a decoded copy of its value. */
   private static final int ACTION_COPY_COUNT = 3;
 
-  private static final int LISTED_ITEM_BYTES = 1024;
+  private static final int LISTED_ITEM_BYTES = 384;
   private static final RequestHeap ACTION_HEAP =
       new RequestHeap(Runtime.getRuntime().maxMemory() / 16);
   private static final RequestHeap LISTING_HEAP =
