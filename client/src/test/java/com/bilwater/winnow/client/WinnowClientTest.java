@@ -102,7 +102,7 @@ class WinnowClientTest {
         startServer(
             exchange -> {
               exchange.getResponseHeaders().add("Location", leader + "/v1/jobs/7");
-              sendResponse(exchange, requestBodies.size() == 1 ? 307 : 400, "");
+              sendResponse(exchange, requestBodies.isEmpty() ? 307 : 400, "");
             });
 
     WinnowClient client = createClient(Duration.ofMinutes(1), URI.create(proxy + "/api/v1/winnow"));
