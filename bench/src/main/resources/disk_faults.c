@@ -1,11 +1,13 @@
 /* Preloaded into a node to fail or delay its access to the files under WINNOW_FAULTY_DIRECTORY.
- * The first byte of the file WINNOW_DISK_FAULT_FILE selects the fault while the node runs. */
+ * The first byte of the file WINNOW_DISK_FAULT_FILE selects the fault while the node runs,
+ * and its bytes 8 to 23 count the calls that have failed. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
 #include <stdbool.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,32 +15,54 @@
 #include <unistd.h>
 
 /* The ordinals of DiskFaultLibrary.Mode. */
-enum { HEALTHY, UNREADABLE, HUNG, SLOW };
+enum { HEALTHY, UNREADABLE, HUNG, SLOW, DEAD, INTERMITTENT };
 
-static const char healthy = HEALTHY;
-static const volatile char *mode = &healthy;
+struct fault_file {
+  volatile char mode;
+  _Atomic int64_t failed_call_count;
+  _Atomic int64_t failed_block_call_count;
+};
+
+static struct fault_file healthy;
+static struct fault_file *fault = &healthy;
 static const char *directory;
 
 __attribute__((constructor)) static void map_fault_file(void) {
-  int descriptor = open(getenv("WINNOW_DISK_FAULT_FILE"), O_RDONLY);
+  int descriptor = open(getenv("WINNOW_DISK_FAULT_FILE"), O_RDWR);
   directory = getenv("WINNOW_FAULTY_DIRECTORY");
-  mode = mmap(NULL, 1, PROT_READ, MAP_SHARED, descriptor, 0);
+  fault = mmap(NULL, sizeof *fault, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   close(descriptor);
 }
 
-static bool is_in_directory(int descriptor) {
-  char link[32], path[PATH_MAX] = {0};
+/* Stores the path of the descriptor in path, which has PATH_MAX zeroed bytes. */
+static bool is_in_directory(int descriptor, char *path) {
+  char link[32];
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-  return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, directory, strlen(directory));
+  return readlink(link, path, PATH_MAX - 1) > 0 && !strncmp(path, directory, strlen(directory));
+}
+
+/* Returns true for a quarter of the calls, in no regular pattern. */
+static bool draw_failure(void) {
+  static _Atomic uint64_t call_count;
+  uint64_t hash = ++call_count * 0x9e3779b97f4a7c15;
+  return (hash ^ hash >> 31) * 0xbf58476d1ce4e5b9 >> 62 == 0;
 }
 
 /* Applies the delay of the current fault, and returns whether the call must fail. */
 static bool apply_fault(int descriptor, bool reading) {
-  if (*mode == HEALTHY || !is_in_directory(descriptor)) return false;
-  if (*mode == SLOW) usleep(500000);
-  while (*mode == HUNG) usleep(20000);
-  bool failing = reading && *mode == UNREADABLE;
-  if (failing) errno = EIO;
+  if (fault->mode == HEALTHY) return false;
+  char path[PATH_MAX] = {0};
+  if (!is_in_directory(descriptor, path)) return false;
+  if (fault->mode == SLOW) usleep(500000);
+  while (fault->mode == HUNG) usleep(20000);
+  char mode = fault->mode;
+  bool failing =
+      mode == DEAD || (mode == UNREADABLE && reading) || (mode == INTERMITTENT && draw_failure());
+  if (failing) {
+    fault->failed_call_count++;
+    fault->failed_block_call_count += !strncmp(path + strlen(directory), "blocks/", 7);
+    errno = EIO;
+  }
   return failing;
 }
 

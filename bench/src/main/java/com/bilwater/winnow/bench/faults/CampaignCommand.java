@@ -5,6 +5,7 @@ import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.node.Directories;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobStatus;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,6 +85,11 @@ final class CampaignCommand implements Callable<Integer> {
       description = "Submit the schedules' inputs as worker:// parts with exact record counts.")
   boolean workerParts;
 
+  @Option(
+      names = "--s3-output",
+      description = "Export the schedules' results to a mock S3 server that fails requests.")
+  boolean s3Output;
+
   @Option(names = "--coordinators", description = "3 or 5.")
   int coordinatorCount = 3;
 
@@ -106,7 +113,8 @@ final class CampaignCommand implements Callable<Integer> {
     Set<Fault.Kind> kinds = selectSupportedKinds();
     ExpectedResults expected = new ExpectedResults(directory.resolve("fault-free"));
     try (FaultCluster cluster =
-        new FaultCluster(directory.resolve("cluster"), createSettings(), kinds)) {
+            new FaultCluster(directory.resolve("cluster"), createSettings(), kinds);
+        ExportTarget exports = s3Output ? new ExportTarget(cluster, firstSeed) : null) {
       cluster.startNodes();
       ScheduleRun.Report report =
           new ScheduleRun(cluster, expected, expected.directory(), options.timeout)
@@ -117,25 +125,52 @@ final class CampaignCommand implements Callable<Integer> {
       }
       List<JobSpec> scheduledJobs = workerParts ? Workload.convertToWorkerParts(jobs) : jobs;
       for (long seed = firstSeed; seed < firstSeed + scheduleCount; seed++) {
-        List<JobSpec> drawnJobs = new ArrayList<>(scheduledJobs);
-        Collections.shuffle(drawnJobs, new SplittableRandom(seed));
+        List<JobSpec> drawnJobs = drawJobs(scheduledJobs, seed);
+        List<Fault> faults = FaultSchedule.drawFaults(seed, kinds, maxFaultCount);
         Path runDirectory = directory.resolve("seed-" + seed);
         cluster.getLog().appendNote("starting the schedule with seed " + seed);
         report =
             new ScheduleRun(cluster, expected, runDirectory, options.timeout)
-                .runNight(
-                    drawnJobs.stream().limit(jobCount).toList(),
-                    FaultSchedule.drawFaults(seed, kinds, maxFaultCount),
-                    seed);
+                .runNight(drawnJobs, s3Output ? FaultSchedule.startInExport(faults) : faults, seed);
+        if (exports != null) {
+          report
+              .violations()
+              .addAll(exports.checkObjects(expected.computeDigests(drawnJobs), seed));
+        }
         if (!printReport("seed " + seed, report)) {
           System.out.println("The history, the log and the disks are in " + directory);
           return 1;
         }
         Directories.deleteTree(runDirectory);
       }
+      printFailureCounts(cluster, kinds, exports);
     }
     System.out.println(scheduleCount + " schedules without a violation; injected: " + faultCounts);
     return 0;
+  }
+
+  private List<JobSpec> drawJobs(List<JobSpec> jobs, long seed) {
+    List<JobSpec> shuffledJobs = new ArrayList<>(jobs);
+    Collections.shuffle(shuffledJobs, new SplittableRandom(seed));
+    return shuffledJobs.stream()
+        .limit(jobCount)
+        .map(job -> s3Output ? ExportTarget.addOutput(job, seed) : job)
+        .toList();
+  }
+
+  private static void printFailureCounts(
+      FaultCluster cluster, Set<Fault.Kind> kinds, @Nullable ExportTarget exports)
+      throws IOException {
+    if (kinds.stream().anyMatch(Fault.Kind::usesDiskLibrary)) {
+      long callCount = 0;
+      for (NodeProcess worker : cluster.getWorkers()) {
+        callCount += worker.countFailedDiskCalls().blockCount();
+      }
+      System.out.println("Failed calls on block files: " + callCount);
+    }
+    if (exports != null) {
+      System.out.println("Failed S3 requests: " + exports.getFailedRequestCount());
+    }
   }
 
   private Set<Fault.Kind> selectSupportedKinds() {
@@ -160,7 +195,7 @@ final class CampaignCommand implements Callable<Integer> {
         maxInputFraction,
         RACK_COUNT,
         tls,
-        List.of(),
+        s3Output ? List.of("output-roots=" + ExportTarget.ROOT) : List.of(),
         scheduleCount == 0
             ? List.of()
             : List.of("worker-timeout=" + FaultSchedule.WORKER_TIMEOUT_SECONDS + "s"));

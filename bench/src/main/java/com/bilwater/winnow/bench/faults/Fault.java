@@ -41,10 +41,16 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     /** The target is drained, and then loses its data. */
     DRAIN,
     /** Every worker restarts on the address of the next one. */
-    ROTATED_ADDRESSES;
+    ROTATED_ADDRESSES,
+    /** Every read, write and fsync of a running worker fails. */
+    DEAD_DISK,
+    /** A quarter of the reads, writes and fsyncs of all workers fail for a few seconds. */
+    TRANSIENT_IO_ERRORS,
+    /** All nodes handle the requests of clients for a few seconds, but no reply arrives. */
+    LOST_REPLIES;
 
     boolean affectsAllWorkers() {
-      return this == ROLLING_REINSTALL || this == ROTATED_ADDRESSES;
+      return this == ROLLING_REINSTALL || this == ROTATED_ADDRESSES || this == TRANSIENT_IO_ERRORS;
     }
 
     /** Returns whether the fault is a documented procedure that empties disks. */
@@ -53,7 +59,10 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     }
 
     boolean usesNetworkNamespaces() {
-      return name().endsWith("PARTITION") || name().endsWith("LINK") || this == ROTATED_ADDRESSES;
+      return name().endsWith("PARTITION")
+          || name().endsWith("LINK")
+          || this == ROTATED_ADDRESSES
+          || this == LOST_REPLIES;
     }
 
     /** Returns whether the workers stay alive, so that only their probes show the fault. */
@@ -62,7 +71,11 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     }
 
     boolean usesDiskLibrary() {
-      return this == UNREADABLE_DISK || this == HUNG_DISK || this == SLOW_DISK;
+      return this == UNREADABLE_DISK
+          || this == HUNG_DISK
+          || this == SLOW_DISK
+          || this == DEAD_DISK
+          || this == TRANSIENT_IO_ERRORS;
     }
 
     /** Returns whether damage remains after the fault, until a read finds it. */
@@ -71,7 +84,7 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     }
 
     boolean damagesBlocks() {
-      return damagesFiles() || this == UNREADABLE_DISK;
+      return damagesFiles() || this == UNREADABLE_DISK || this == DEAD_DISK;
     }
 
     boolean destroysData() {
@@ -120,13 +133,18 @@ record Fault(Kind kind, Target target, Phase phase, int occurrence, int duration
     PUBLICATION(" (prepares|publishes) its result"),
     DOWNLOAD(" downloading job "),
     REPAIR(" repairs its result| resumes after round "),
-    GARBAGE_COLLECTION(" deleting job ");
+    GARBAGE_COLLECTION(" deleting job "),
+    EXPORT(ExportTarget.PART_NOTE);
 
     final String triggerRegex;
 
     Phase(String triggerRegex) {
       this.triggerRegex = triggerRegex;
     }
+  }
+
+  Fault withPhase(Phase newPhase) {
+    return new Fault(kind, target, newPhase, occurrence, durationMillis, seed);
   }
 
   @Override

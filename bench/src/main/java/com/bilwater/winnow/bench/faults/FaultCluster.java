@@ -128,6 +128,11 @@ final class FaultCluster implements AutoCloseable {
     return log;
   }
 
+  /** Returns the address at which the nodes reach this process. */
+  String getClientHost() {
+    return network == null ? "127.0.0.1" : NodeNetwork.CLIENT_HOST;
+  }
+
   NodeNetwork getNetwork() {
     return requireNonNull(network);
   }

@@ -28,6 +28,13 @@ final class FaultInjector {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_SNAPSHOT_AGE_MILLIS = 2000;
 
+  /** Limits the faults that no job can finish under. */
+  private static final int MAX_OUTAGE_MILLIS = 2000 * FaultSchedule.WORKER_TIMEOUT_SECONDS;
+
+  /** Exceeds a client's first timeout, before which TCP would retransmit the reply. */
+  private static final int MIN_REPLY_LOSS_MILLIS = 3000;
+
+  private final Object replyLossLock = new Object();
   private final FaultCluster cluster;
   private final CountDownLatch nightFinished = new CountDownLatch(1);
   private final ExecutorService executor =
@@ -181,6 +188,10 @@ final class FaultInjector {
         applyToNodes(targets, node -> cluster.getNetwork().setLossy(node, false));
       }
       case UNREADABLE_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.UNREADABLE, duration);
+      case DEAD_DISK -> failDisks(targets, DiskFaultLibrary.Mode.DEAD, duration);
+      case TRANSIENT_IO_ERRORS ->
+          failDisks(targets, DiskFaultLibrary.Mode.INTERMITTENT, limitOutage(duration, 0));
+      case LOST_REPLIES -> dropReplies(limitOutage(duration, MIN_REPLY_LOSS_MILLIS));
       case HUNG_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.HUNG, duration);
       case SLOW_DISK -> degradeDisks(targets, DiskFaultLibrary.Mode.SLOW, duration);
       case ROLLING_REINSTALL -> new MaintenanceProcedures(cluster).reinstallInTurn(targets);
@@ -214,6 +225,36 @@ final class FaultInjector {
     applyToNodes(targets, node -> node.setDiskMode(mode));
     holdFault(duration);
     applyToNodes(targets, node -> node.setDiskMode(DiskFaultLibrary.Mode.HEALTHY));
+  }
+
+  private static Duration limitOutage(Duration duration, int minMillis) {
+    return Duration.ofMillis(Math.clamp(duration.toMillis(), minMillis, MAX_OUTAGE_MILLIS));
+  }
+
+  /** Starts {@code duration} once a call has failed on every target, as its disk probes will. */
+  private void failDisks(List<NodeProcess> targets, DiskFaultLibrary.Mode mode, Duration duration)
+      throws Exception {
+    Map<NodeProcess, Long> previousCounts = new LinkedHashMap<>();
+    applyToNodes(
+        targets, node -> previousCounts.put(node, node.countFailedDiskCalls().totalCount()));
+    applyToNodes(targets, node -> node.setDiskMode(mode));
+    for (Map.Entry<NodeProcess, Long> previous : previousCounts.entrySet()) {
+      Polling.waitUntil(
+          "a disk call of " + previous.getKey() + " fails",
+          () -> previous.getKey().countFailedDiskCalls().totalCount() > previous.getValue());
+    }
+    degradeDisks(targets, mode, duration);
+  }
+
+  /** Starts {@code duration} once a reply is lost. The night's readers always send requests. */
+  private void dropReplies(Duration duration) throws Exception {
+    NodeNetwork network = cluster.getNetwork();
+    synchronized (replyLossLock) {
+      network.setRepliesDropped(true);
+      network.waitForDroppedReply();
+      holdFault(duration);
+      network.setRepliesDropped(false);
+    }
   }
 
   private void fillDisks(List<NodeProcess> targets, Duration duration) throws Exception {

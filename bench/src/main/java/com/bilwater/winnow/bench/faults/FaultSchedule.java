@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Draws from a seed either one persistent fault, or several transient ones that may overlap.
@@ -53,6 +54,14 @@ final class FaultSchedule {
     return faults;
   }
 
+  /** Returns {@code faults} with the first one in the phase {@code EXPORT}. */
+  static List<Fault> startInExport(List<Fault> faults) {
+    return Stream.concat(
+            faults.stream().limit(1).map(fault -> fault.withPhase(Fault.Phase.EXPORT)),
+            faults.stream().skip(1))
+        .toList();
+  }
+
   private static Fault drawFault(
       SplittableRandom random,
       Set<Fault.Kind> kinds,
@@ -70,7 +79,8 @@ final class FaultSchedule {
     Fault.Phase phase =
         repairExpected && random.nextBoolean()
             ? Fault.Phase.REPAIR
-            : drawElement(random, EnumSet.complementOf(EnumSet.of(Fault.Phase.REPAIR)));
+            : drawElement(
+                random, EnumSet.complementOf(EnumSet.of(Fault.Phase.REPAIR, Fault.Phase.EXPORT)));
     return new Fault(
         wholeCluster ? Fault.Kind.KILL : drawElement(random, new TreeSet<>(kinds)),
         wholeCluster ? Fault.Target.CLUSTER : drawElement(random, WEIGHTED_TARGETS),

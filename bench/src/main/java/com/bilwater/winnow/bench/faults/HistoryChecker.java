@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryChecker {
   private static final long MIN_CAP_RECORDS = 4096;
   private static final int FINISHED = Integer.MAX_VALUE;
+  private static final int EXPORTING = FINISHED - 1;
 
   private final List<Operation> operations;
   private final List<JobStatus> statuses;
@@ -100,7 +101,7 @@ final class HistoryChecker {
         if (knownProgress > 0 && operation.endMicros() < deletionMicros) {
           reportViolation("P1", "was not found after it had been acknowledged");
         }
-      } else if (operation.hasError(ErrorCode.JOB_NOT_FINISHED) && knownProgress == FINISHED) {
+      } else if (operation.hasError(ErrorCode.JOB_NOT_FINISHED) && knownProgress >= EXPORTING) {
         reportViolation("P5", "had no result after it had finished");
       }
       progressByTime.put(
@@ -109,15 +110,17 @@ final class HistoryChecker {
   }
 
   /** Returns a number that never decreases during a job; 0 if the operation observed nothing. */
-  private static int getProgress(Operation operation) {
+  private int getProgress(Operation operation) {
     JobStatus status = operation.status();
     if (status == null) {
-      return operation.digest() == null ? 0 : FINISHED;
+      int publishedProgress = spec.output() == null ? FINISHED : EXPORTING;
+      return operation.digest() == null ? 0 : publishedProgress;
     }
     return switch (status.state()) {
       case LOADING -> 1;
       case ACCEPTED -> 2;
-      case RUNNING, EXPORTING -> 3 + status.committedRounds();
+      case RUNNING -> 3 + status.committedRounds();
+      case EXPORTING -> EXPORTING;
       case REFUSED, SUCCEEDED, FAILED, CANCELLED -> FINISHED;
     };
   }
@@ -177,7 +180,8 @@ final class HistoryChecker {
   }
 
   private void checkBounds(JobStatus status) {
-    if (status.result() != null && status.state() != JobState.SUCCEEDED) {
+    boolean exporting = spec.output() != null && status.state() == JobState.EXPORTING;
+    if (status.result() != null && status.state() != JobState.SUCCEEDED && !exporting) {
       reportViolation("P5", "has a result while it is " + status.state());
     }
     checkBound("P4", "planned_rounds", status.plannedRounds(), spec.maxRounds());

@@ -13,6 +13,9 @@ import java.util.List;
 final class NodeNetwork implements AutoCloseable {
   static final int NODE_PORT = 7401;
 
+  /** The address of the bridge, where nodes reach this process. */
+  static final String CLIENT_HOST = "10.210.0.1";
+
   private static final String DROP_GATEWAY = "10.210.0.2";
   private static final int DROP_TABLE = 100;
 
@@ -23,7 +26,7 @@ final class NodeNetwork implements AutoCloseable {
 
   NodeNetwork(int nodeCount) throws IOException {
     shell.runCommand(
-        "ip link add name nodes up type bridge && ip address add 10.210.0.1/16 dev nodes");
+        "ip link add name nodes up type bridge && ip address add " + CLIENT_HOST + "/16 dev nodes");
     for (int index = 0; index < nodeCount; index++) {
       Process holder = new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; exec cat").start();
       holders.add(holder);
@@ -108,6 +111,29 @@ final class NodeNetwork implements AutoCloseable {
                 + " u32 match u8 3 7 at 5 action mirred egress redirect dev lo"
             : "tc qdisc delete dev %1$s ingress";
     shell.runCommand(command.formatted("node" + node.getIndex()));
+  }
+
+  /**
+   * Starts or stops dropping the TCP segments with the PSH flag, which ends each write, that nodes
+   * send to clients. Handshakes and acknowledgements pass, so requests still take effect.
+   */
+  void setRepliesDropped(boolean dropped) throws IOException {
+    shell.runCommand(
+        dropped
+            ? "ip link add name discard up type bridge && tc qdisc add dev nodes ingress"
+                + " && tc filter add dev nodes ingress protocol ip"
+                + " u32 match u8 8 8 at 33 action mirred egress redirect dev discard"
+            : "tc qdisc delete dev nodes ingress && ip link delete discard");
+  }
+
+  /** Throws unless {@link #setRepliesDropped} drops a segment within the polling timeout. */
+  void waitForDroppedReply() throws IOException {
+    // The shared shell would delay the end of other faults.
+    try (Shell pollingShell = new Shell()) {
+      pollingShell.runCommand(
+          "timeout %d sh -c \"until tc -s filter show dev nodes ingress | grep -q 'Sent [1-9]'; do sleep 0.1; done\""
+              .formatted(Polling.TIMEOUT.toSeconds()));
+    }
   }
 
   private void runIpCommands(int nodeIndex, List<String> commands) throws IOException {

@@ -70,7 +70,7 @@ final class NodeProcess {
 
   /** Makes {@link #setDiskMode} take effect, from the next start. */
   void preloadDiskLibrary(Path library) throws IOException {
-    setDiskMode(DiskFaultLibrary.Mode.HEALTHY);
+    Files.write(getDiskFaultFile(), new byte[DiskFaultLibrary.FAULT_FILE_BYTES]);
     addPreloadedLibrary(library);
     setVariables(
         Map.of(
@@ -94,6 +94,10 @@ final class NodeProcess {
         new byte[] {(byte) mode.ordinal()},
         StandardOpenOption.CREATE,
         StandardOpenOption.WRITE);
+  }
+
+  DiskFaultLibrary.FailedCalls countFailedDiskCalls() throws IOException {
+    return DiskFaultLibrary.FailedCalls.readCounts(getDiskFaultFile());
   }
 
   private Path getDiskFaultFile() {

@@ -83,6 +83,12 @@ enum Workload {
     return replaceInput(job, (hasWorkerParts(job) ? WORKER_SCHEME : "") + link, job.minRecords());
   }
 
+  static JobSpec replaceOutput(JobSpec job, String output) {
+    JsonObject fields = ApiJson.GSON.toJsonTree(job).getAsJsonObject();
+    fields.addProperty("output", output);
+    return ApiJson.GSON.fromJson(fields, JobSpec.class);
+  }
+
   private static JobSpec replaceInput(JobSpec job, String input, long minRecords) {
     JsonObject fields = ApiJson.GSON.toJsonTree(job).getAsJsonObject();
     fields.addProperty("input", input);

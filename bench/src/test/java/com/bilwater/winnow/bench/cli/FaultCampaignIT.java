@@ -50,6 +50,24 @@ class FaultCampaignIT {
         .contains("2 schedules without a violation", "ROLLING_REINSTALL=1", "DRAIN=1");
   }
 
+  /** A disk dies and replies are lost during loading, and all disks fail calls during exports. */
+  @Test
+  void seededScheduleKeepsEveryPromiseOfExportsUnderIoErrorsAndLostReplies() throws Exception {
+    assertThat(
+            runFaults(
+                "run --output run --workload shapes --scale 0.002 --seed 1202943 --schedules 1"
+                    + " --s3-output --faults DEAD_DISK,TRANSIENT_IO_ERRORS,LOST_REPLIES"))
+        .contains("1 schedules without a violation", "in EXPORT=1")
+        .containsPattern("Failed S3 requests: [1-9]")
+        .containsPattern("LOST_REPLIES=[1-9]|Skipping LOST_REPLIES")
+        .satisfiesAnyOf(
+            output -> assertThat(output).contains("Skipping DEAD_DISK"),
+            output ->
+                assertThat(output)
+                    .contains("DEAD_DISK=1", "TRANSIENT_IO_ERRORS=1")
+                    .containsPattern("Failed calls on block files: [1-9]"));
+  }
+
   @Test
   void resultsAreIdenticalOnAnotherClusterSize() throws Exception {
     CommandRunner runner = CommandRunner.create(directory);
