@@ -14,6 +14,7 @@ a driver gave up the third replica after 10 s without room, which a short fault 
   It receives at most 8 MiB of a job at a time, so that a slow link does not make all copies time out together.
 - It counts as down if the leader reports that its disk fails or hangs, if it does not list its blocks within 5 s, or if a copy fails after 10 s without a successful one.
   The last verdict lasts 5 minutes. Its failed copies are not attributed to their sources.
+- A disk hangs only if one call of a probe takes 8 s. On real processes, a disk with 0.5 s per call had counted as hung because its whole probe took 10 s, so the first version of this fix still lost the result.
 - A publication waits for room for half of `--wait-timeout`. Other commits still wait 10 s.
 - `InvariantChecker` no longer accepts the leader's verdict alone. It allows two replicas only if a machine was not up, or was degraded while its modelled fault prevented every copy:
   a failing or hung disk, a link that delivers no page in time, or a partition.
@@ -34,7 +35,17 @@ a driver gave up the third replica after 10 s without room, which a short fault 
 While the third disk stays full, each publication waits 150 s by default instead of 10 s. Release 2.0.0 failed such a job after 300 s.
 
 **What remains.** The leader's repair does not copy to a degraded worker, so a published result that loses a holder can stay on two machines until a third is healthy.
+`DegradedRepairTest` shows this and is marked as expected to fail. No fix was tried: slow copies would occupy the repair slots that results with one replica need, and delay drains.
 The check has no exception for lack of room. So it still fails degraded seed 1273, the only one of those 3,500, where a disk hangs for 82 s at input fraction 0.48.
 
 **Tests.** `DegradedPublicationTest.publishesThreeReplicas`, `keepsTheResultWhenBothHealthyMachinesLoseTheirDisks` and
 `StorageShortageTest.publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute` failed without the fix.
+
+On three real workers, one run each of a small job beside a degraded worker gave these results. After the first, both healthy disks were erased, and the result was downloaded.
+
+| Fault | Time | Replica on the degraded worker |
+|---|---|---|
+| 0.5 s per disk call | 5.4 s | Yes |
+| Link of 512 kbit/s | 5.0 s | Yes |
+| Hung disk | 1.1 s | No |
+| Unreachable from the other workers | 5.5 s | No |
