@@ -224,7 +224,12 @@ public final class Catalog {
   private void addWorkers(List<MembershipMessage.RegisterWorker> registrations) {
     List<String> addedIds = new ArrayList<>();
     for (MembershipMessage.RegisterWorker registration : registrations) {
+      WorkerEntry previous = workers.findWorker(registration.worker().id());
       if (workers.addWorker(registration)) {
+        if (previous == null || previous.mode() == WorkerEntry.Mode.REMOVED) {
+          // A catalog that lacks this worker would omit its parts from a job's input.
+          versions = versions.countChange();
+        }
         addedIds.add(registration.worker().id());
       }
     }

@@ -19,8 +19,8 @@ public record CatalogVersions(
   static final CatalogVersions NONE = new CatalogVersions(0, 0, List.of());
 
   /**
-   * Returns the versions after {@code record}. Membership, leases and repairs get no version,
-   * because every leader derives them again from the workers' state.
+   * Returns the versions after {@code record}. Restarts, leases and repairs get no version, because
+   * every leader derives them again from the workers' state.
    */
   CatalogVersions countRecord(CatalogRecord record) {
     return switch (record) {
@@ -38,11 +38,14 @@ public record CatalogVersions(
           CatalogRecord.FinishRepair _,
           CatalogRecord.AnnounceHealthChange _ ->
           this;
-      default ->
-          nextVersion == 0
-              ? this
-              : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges);
+      default -> countChange();
     };
+  }
+
+  CatalogVersions countChange() {
+    return nextVersion == 0
+        ? this
+        : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges);
   }
 
   /** Returns the versions after a possible rollback, which continue from {@code minVersion}. */
@@ -55,6 +58,13 @@ public record CatalogVersions(
     return nextVersion == 0
         ? new CatalogVersions(version, version + 1, ranges)
         : new CatalogVersions(lastVersion, version, ranges);
+  }
+
+  /**
+   * Returns whether a loss was accepted since the first start, which skipped the lowest versions.
+   */
+  public boolean hasAcceptedLoss() {
+    return !isLost(1);
   }
 
   /** Returns whether another history assigned {@code version}, and its loss is not accepted. */

@@ -43,6 +43,19 @@ class CatalogRollbackTest {
   }
 
   @Test
+  void countsANewWorkerAsAChangeButNoRestart() throws IOException {
+    restartCoordinators(lost, 1_000_000);
+    restartCoordinators(resumed, 1_000_000);
+    restartCoordinators(resumed, 1_010_000);
+    var versions = resumed.catalog.getVersions();
+
+    lost.startWorker("a");
+    assertThat(versions.isLost(lost.catalog.getVersions().lastVersion())).isFalse();
+    lost.startWorker("d");
+    assertThat(versions.isLost(lost.catalog.getVersions().lastVersion())).isTrue();
+  }
+
+  @Test
   void skipsDriverEpochsAndMembershipVersions() throws IOException {
     long jobId = lost.submitJob("");
     resumed.submitJob("");
