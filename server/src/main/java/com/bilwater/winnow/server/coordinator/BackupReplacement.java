@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.coordinator.raft.BackupFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import org.apache.ratis.util.function.CheckedFunction;
 
 /** Keeps the backup of a lost catalog from being replaced by one of an empty or older catalog. */
 public final class BackupReplacement {
@@ -16,10 +17,10 @@ public final class BackupReplacement {
 
   /** Throws unless {@code newFile} is an intact backup that may replace {@code outputFile}. */
   public static void checkReplacement(Path newFile, Path outputFile) throws IOException {
-    CatalogHistory history = readHistory(newFile);
+    CatalogHistory history = readSnapshot(newFile, CatalogFormat::readHistory);
     long previousId;
     try {
-      previousId = readHistory(outputFile).catalogId();
+      previousId = readSnapshot(outputFile, CatalogFormat::readHistory).catalogId();
     } catch (IOException _) {
       // outputFile is absent, or is not a usable backup.
       return;
@@ -32,8 +33,7 @@ public final class BackupReplacement {
                + " file")
               .formatted(outputFile, previousId, history.catalogId()));
     }
-    if (previousId == history.catalogId()
-        && readVersions(newFile).isLost(readVersions(outputFile).lastVersion())) {
+    if (previousId == history.catalogId() && hasLostChanges(newFile, outputFile)) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           ("%s has changes that the coordinators lack, so it was kept. Start them on their current"
@@ -42,15 +42,32 @@ public final class BackupReplacement {
     }
   }
 
-  private static CatalogVersions readVersions(Path file) throws IOException {
-    try (InputStream snapshot = BackupFile.openSnapshot(file)) {
-      return CatalogFormat.readVersions(snapshot);
-    }
+  private static boolean hasLostChanges(Path newFile, Path previousFile) throws IOException {
+    CatalogVersions versions = readSnapshot(newFile, CatalogFormat::readVersions);
+    long previousVersion = readSnapshot(previousFile, CatalogFormat::readVersions).lastVersion();
+    return previousVersion > 0
+        ? versions.isLost(previousVersion)
+        : !versions.hasAcceptedLoss() && hasLostJobs(newFile, previousFile);
   }
 
-  private static CatalogHistory readHistory(Path file) throws IOException {
+  /** Compares the jobs, because a backup from before release 3.0.0 has no version. */
+  private static boolean hasLostJobs(Path newFile, Path previousFile) throws IOException {
+    CatalogHistory history = readSnapshot(newFile, CatalogFormat::readHistory);
+    long lastJobId = readSnapshot(newFile, CatalogFormat::readLastJobId);
+    var timesByJobId = readSnapshot(newFile, CatalogFormat::readFinishTimes);
+    return readSnapshot(previousFile, CatalogFormat::readFinishTimes).entrySet().stream()
+        .anyMatch(
+            previous ->
+                timesByJobId.containsKey(previous.getKey())
+                    ? previous.getValue().isPresent()
+                        && !previous.getValue().equals(timesByJobId.get(previous.getKey()))
+                    : previous.getKey() > lastJobId || history.isSkipped(previous.getKey()));
+  }
+
+  private static <T> T readSnapshot(Path file, CheckedFunction<InputStream, T, IOException> reader)
+      throws IOException {
     try (InputStream snapshot = BackupFile.openSnapshot(file)) {
-      return CatalogFormat.readHistory(snapshot);
+      return reader.apply(snapshot);
     }
   }
 }

@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -88,6 +91,26 @@ public final class CatalogFormat {
     for (int index = 0; index < header.batchCount(); index++) {
       catalog.getBatches().putEntry(readValue(data, BatchEntry.class));
     }
+  }
+
+  /** Reads the job ids of a snapshot, each with the time at which its job finished, if it has. */
+  public static Map<Long, Optional<LogTime>> readFinishTimes(InputStream input) throws IOException {
+    DataInputStream data = new DataInputStream(input);
+    Catalog.Header header = readValue(data, Catalog.Header.class);
+    for (int index = 0; index < header.workerCount(); index++) {
+      readValue(data, WorkerEntry.class);
+    }
+    Map<Long, Optional<LogTime>> timesByJobId = new HashMap<>();
+    for (int index = 0; index < header.jobCount(); index++) {
+      JobEntry job = readValue(data, JobEntry.class);
+      timesByJobId.put(job.id(), Optional.ofNullable(job.outcome()).map(JobEntry.Outcome::time));
+    }
+    return timesByJobId;
+  }
+
+  /** Reads only the last job id of a snapshot. */
+  public static long readLastJobId(InputStream input) throws IOException {
+    return readValue(new DataInputStream(input), Catalog.Header.class).lastJobId();
   }
 
   /** Reads only the history from a snapshot. */
