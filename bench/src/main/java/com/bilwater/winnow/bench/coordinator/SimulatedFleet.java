@@ -111,7 +111,7 @@ final class SimulatedFleet implements AutoCloseable {
                           JobCounters.ZERO,
                           0,
                           null,
-                          false))
+                          null))
               .toList();
       var usage = new MembershipMessage.WorkerUsage(0, 0, 200L << 20, 1L << 30, 1L << 39, 0, "", 0);
       return new MembershipMessage.Heartbeat(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicatedBlockCount blocks with too few replicas on workers that are up
  * @param inputBytes the size of the input once this driver has listed it, and otherwise 0
  * @param replicaReport null until the driver knows the blocks that the job cannot recompute
- * @param blockUnavailable whether the job has waited for several seconds for such a block
+ * @param shortage what the job has been lacking, if anything
  */
 public record DriverProgress(
     JobLease lease,
@@ -24,7 +24,15 @@ public record DriverProgress(
     JobCounters counters,
     long inputBytes,
     @Nullable ReplicaReport replicaReport,
-    boolean blockUnavailable) {
+    @Nullable Shortage shortage) {
+  /** What a driver may find on another side of a network partition. */
+  public enum Shortage {
+    /** A replica of a block that the job cannot recompute, for several seconds. */
+    BLOCK,
+    /** Anything, for three quarters of the wait timeout. */
+    PROLONGED
+  }
+
   /**
    * The replication of the job's committed input and manifests, or of its published result.
    *

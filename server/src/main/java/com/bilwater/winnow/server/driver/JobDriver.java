@@ -42,9 +42,9 @@ public final class JobDriver {
    * A pass scans the workers, the started tasks and the changed blocks, so larger jobs make fewer
    * passes.
    */
-  private static final long UNAVAILABLE_REPORT_DELAY_MILLIS = 5_000;
-
   private static final long SCANNED_ENTRIES_PER_MILLI = 400;
+
+  private static final long SHORTAGE_DELAY_MILLIS = 5_000;
 
   private static final long MAX_ADVANCE_DELAY_MILLIS = 100;
 
@@ -112,9 +112,17 @@ public final class JobDriver {
             job.context.getCounters(),
             job.context.getInputBytes(),
             areReferencesKnown() ? job.storage.reporter.getReport() : null,
-            job.context.hasWaitedFor(ErrorCode.INPUT_LOST, UNAVAILABLE_REPORT_DELAY_MILLIS)
-                || job.context.hasWaitedFor(
-                    ErrorCode.RESULT_LOST, UNAVAILABLE_REPORT_DELAY_MILLIS)));
+            findShortage()));
+  }
+
+  private DriverProgress.@Nullable Shortage findShortage() {
+    if (job.context.getWaitMillis() > job.context.settings.waitTimeoutMillis() * 3 / 4) {
+      return DriverProgress.Shortage.PROLONGED;
+    }
+    return job.context.hasWaitedFor(ErrorCode.INPUT_LOST, SHORTAGE_DELAY_MILLIS)
+            || job.context.hasWaitedFor(ErrorCode.RESULT_LOST, SHORTAGE_DELAY_MILLIS)
+        ? DriverProgress.Shortage.BLOCK
+        : null;
   }
 
   /** Returns whether the block table has every block that earlier drivers have committed. */

@@ -199,7 +199,7 @@ final class DriverHost implements AutoCloseable {
               assignment.counters(),
               0,
               null,
-              false);
+              null);
     }
 
     @Override

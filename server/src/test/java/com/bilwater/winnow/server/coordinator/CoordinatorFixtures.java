@@ -92,7 +92,7 @@ public final class CoordinatorFixtures {
             .map(
                 lease ->
                     new DriverProgress(
-                        lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0, null, false))
+                        lease, "working", 1, 2, null, false, 0, JobCounters.ZERO, 0, null, null))
             .toList();
     return new MembershipMessage.Heartbeat(
         worker.id(),

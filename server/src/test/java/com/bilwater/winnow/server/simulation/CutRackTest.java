@@ -2,6 +2,8 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -48,6 +50,50 @@ class CutRackTest extends ScriptedScenario {
     assertThat(loop.runUntil(() -> !getDriverRack().equals(rack), 120_000)).isTrue();
 
     assertJobEndsWithoutFailure();
+  }
+
+  @Test
+  void leavesTheLargestRackIfOnlyTheOthersHaveTheWholeInput() {
+    loadOnUnequalRacks();
+
+    cutRack("rack-0");
+
+    assertJobEndsWithoutFailure();
+  }
+
+  @Test
+  void returnsToTheLargestRackIfTheOthersCannotRunTheJob() {
+    loadOnUnequalRacks();
+    cutRack("rack-0");
+    waitUntil(
+        "the driver leaves the largest rack",
+        () -> getEntry().events().getLast().message().contains("cannot reach the job's input"));
+
+    cluster.getWorkers().stream()
+        .filter(worker -> !worker.info.rack().equals("rack-0") && !worker.equals(getDriverHost()))
+        .toList()
+        .forEach(faults::destroyWorker);
+
+    assertThat(loop.runUntil(() -> getDriverRack().equals("rack-0"), 300_000)).isTrue();
+  }
+
+  private void loadOnUnequalRacks() {
+    startRacks(9, 3);
+    for (int index : List.of(7, 8)) {
+      cluster.restartInRack(cluster.getWorker(cluster.addresses.get(index)), "rack-0");
+    }
+    loop.advanceTime(10_000);
+    cluster.driverSettings =
+        new DriverSettings(120_000, 1_000_000, DriverSettings.DEFAULTS.requestLimits());
+    delayTasks(_ -> true, 10_000);
+    submitJob(SHAPE, 20_000_000, 0.9);
+    waitForAcceptance();
+    Set<String> largeRack = listAddresses("rack-0"::equals);
+    assertThat(largeRack).hasSize(5);
+    assertThat(job.essentialBlocks)
+        .anyMatch(
+            block ->
+                getHolders(block).stream().noneMatch(holder -> largeRack.contains(holder.address)));
   }
 
   private String getDriverRack() {

@@ -46,7 +46,7 @@ final class HostedDriver implements DriverEnvironment {
             assignment.counters(),
             0,
             null,
-            false);
+            null);
   }
 
   boolean isStarted() {

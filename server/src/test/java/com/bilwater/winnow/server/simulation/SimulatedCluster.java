@@ -94,6 +94,11 @@ final class SimulatedCluster {
     restartWorker(worker, worker.info.slotCount());
   }
 
+  void restartInRack(SimulatedWorker worker, String rack) {
+    worker.killProcess();
+    startWorker(worker.address, rack, worker.disk, worker.info.slotCount());
+  }
+
   void restartWorker(SimulatedWorker worker, int slotCount) {
     startWorker(worker.address, worker.info.rack(), worker.disk, slotCount);
   }

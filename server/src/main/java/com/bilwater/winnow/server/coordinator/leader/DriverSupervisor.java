@@ -281,8 +281,8 @@ final class DriverSupervisor {
         state.observedMillis = nowMillis;
         state.failure = null;
         state.progress = progress;
-        if (progress.blockUnavailable()) {
-          partitions.locateBlocks(job, host);
+        if (progress.shortage() != null) {
+          partitions.recordShortage(job, host, progress.shortage());
         }
         if (job.getState() == JobState.ACCEPTED && progress.waitingFor() == null) {
           appender.proposeRecord(new CatalogRecord.MarkJobRunning(job.id()));

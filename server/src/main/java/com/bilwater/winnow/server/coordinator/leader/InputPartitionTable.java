@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BrokenPath;
+import com.bilwater.winnow.protocol.message.DriverProgress;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -9,26 +10,23 @@ import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
 import com.bilwater.winnow.server.coordinator.health.FleetHealth;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The jobs that loaded their input during a network partition, and so stored it on one side only.
- * Their drivers stay on that side, even once it is the smaller one. It is soft state, which {@link
- * #locateBlocks} recovers.
+ * The jobs whose input is complete on only one side of a network partition. Their drivers stay on
+ * that side, even once it is the smaller one. It is soft state, which {@link #recordShortage}
+ * recovers.
  */
 final class InputPartitionTable {
   private final Catalog catalog;
   private final FailureDetector detector;
   private final FleetHealth health;
   private final Map<Long, WorkerInfo> loadHostsByJobId = new HashMap<>();
+  private final Map<Long, Integer> moveCountsByJobId = new HashMap<>();
 
   InputPartitionTable(Catalog catalog, FailureDetector detector) {
     this.catalog = catalog;
@@ -39,6 +37,7 @@ final class InputPartitionTable {
   void updateLoadHosts() {
     if (health.getUnusablePaths().isEmpty()) {
       loadHostsByJobId.clear();
+      moveCountsByJobId.clear();
       return;
     }
     for (JobEntry job : catalog.getJobs()) {
@@ -49,32 +48,32 @@ final class InputPartitionTable {
       }
     }
     loadHostsByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
+    moveCountsByJobId.keySet().removeIf(jobId -> catalog.findJob(jobId) == null);
     loadHostsByJobId.values().removeIf(loadHost -> !hasReachableHost(loadHost));
   }
 
   /**
-   * Infers the side of a job whose driver on {@code host} reaches no replica of some block. A job
-   * from before the partition has similar numbers of blocks on both sides, and stays where it is.
+   * Lets a job whose driver on {@code host} lacks a block try the other side, once per partition.
+   * It returns if it is about to time out there, as on too few workers.
    */
-  void locateBlocks(JobEntry job, WorkerProcess host) {
+  void recordShortage(JobEntry job, WorkerProcess host, DriverProgress.Shortage shortage) {
     WorkerEntry hostEntry = catalog.getWorkers().findLiveWorker(host);
-    if (hostEntry == null || health.getUnusablePaths().isEmpty()) {
+    int moveCount = moveCountsByJobId.getOrDefault(job.id(), 0);
+    if (hostEntry == null
+        || moveCount != (shortage == DriverProgress.Shortage.BLOCK ? 0 : 1)
+        || findHostingProblem(job, hostEntry.getInfo()) != null) {
       return;
     }
-    Map<Boolean, List<WorkerEntry>> workersByReachability =
-        catalog.getWorkers().getEntries().stream()
-            .collect(
-                Collectors.partitioningBy(
-                    worker -> isReachable(hostEntry.getInfo(), worker.getInfo())));
-    List<WorkerEntry> reachableWorkers = workersByReachability.getOrDefault(true, List.of());
-    List<WorkerEntry> separatedWorkers = workersByReachability.getOrDefault(false, List.of());
-    ToLongFunction<WorkerEntry> blockCounter = worker -> countBlocks(job, worker);
-    if (separatedWorkers.stream().mapToLong(blockCounter).sum()
-        > 2 * reachableWorkers.stream().mapToLong(blockCounter).sum()) {
-      loadHostsByJobId.put(
-          job.id(),
-          Collections.max(separatedWorkers, Comparator.comparingLong(blockCounter)).getInfo());
-    }
+    catalog.getWorkers().getEntries().stream()
+        .filter(
+            worker ->
+                !isReachable(hostEntry.getInfo(), worker.getInfo()) && countBlocks(job, worker) > 0)
+        .max(Comparator.comparingLong(worker -> countBlocks(job, worker)))
+        .ifPresent(
+            holder -> {
+              loadHostsByJobId.put(job.id(), holder.getInfo());
+              moveCountsByJobId.put(job.id(), moveCount + 1);
+            });
   }
 
   private long countBlocks(JobEntry job, WorkerEntry worker) {
