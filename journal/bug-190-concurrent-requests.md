@@ -13,4 +13,4 @@ Submissions and declarations of batches share 1/16 of the heap. The lists of job
 
 **Scripts.** The tester's script exits with 0, and every request gets 200.
 
-**Cost.** Large requests wait for each other, and can get 503. A leader of 256 MiB sends about 8 lists of 4,000 jobs at once.
+**Cost.** Large requests wait for each other, and can get 503.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ final class S3ByteSource implements ByteSource {
   private final InputFile file;
   private final S3Client client;
   private final String key;
+  private final Runnable timeoutListener;
   private final byte[] buffer;
 
   /** The responses that have been read from, least recently used first. */
@@ -86,6 +88,11 @@ final class S3ByteSource implements ByteSource {
   }
 
   S3ByteSource(InputFile file, S3Client client, String key) {
+    this(file, client, key, () -> {});
+  }
+
+  S3ByteSource(InputFile file, S3Client client, String key, Runnable timeoutListener) {
+    this.timeoutListener = timeoutListener;
     this.file = file;
     this.client = client;
     this.key = key;
@@ -131,6 +138,15 @@ final class S3ByteSource implements ByteSource {
     if (position >= file.sizeBytes()) {
       return -1;
     }
+    try {
+      return readWithRetries(position, target);
+    } catch (SocketTimeoutException e) {
+      timeoutListener.run();
+      throw e;
+    }
+  }
+
+  private int readWithRetries(long position, ByteBuffer target) throws IOException {
     return client.runWithRetries(
         () -> {
           OpenRange range = takeRange(position, target.remaining());

@@ -35,6 +35,7 @@ final class S3InputStore implements InputStore {
   private final List<String> roots;
   private final Map<String, String> environment;
   private final Map<String, String> regionsByBucket = new ConcurrentHashMap<>();
+  private final S3Outages outages = new S3Outages();
 
   S3InputStore(List<String> roots, Map<String, String> environment) {
     this.roots = roots;
@@ -283,7 +284,10 @@ final class S3InputStore implements InputStore {
   @Override
   public ByteSource openFile(InputFile file) {
     S3Location name = parseAllowedLocation(file.location());
-    return new S3ByteSource(file, createClient(name), name.key());
+    outages.requireResponsive(name.bucket());
+    S3Client client = createClient(name);
+    return new S3ByteSource(
+        file, client, name.key(), () -> outages.recordTimeout(name.bucket(), client));
   }
 
   private S3Client createClient(S3Location name) {
