@@ -1,6 +1,7 @@
 package com.bilwater.winnow.protocol.message;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,17 @@ public sealed interface BlockMessage extends Message {
    *
    * @param durableIds the blocks that this process has verified and fsynced
    * @param unreadableIds the blocks with a file that could not be read, and is tried again
+   * @param unusableRecordsByBlockId the capped records in files that exist but are no replicas,
+   *     because a read or an unlink has failed; 0 if the worker does not know the count
    */
-  record BlockList(List<BlockInfo> blocks, Set<Long> durableIds, Set<Long> unreadableIds)
+  record BlockList(
+      List<BlockInfo> blocks,
+      Set<Long> durableIds,
+      Set<Long> unreadableIds,
+      Map<Long, Long> unusableRecordsByBlockId)
       implements BlockMessage {
     public BlockList(List<BlockInfo> blocks, Set<Long> durableIds) {
-      this(blocks, durableIds, Set.of());
+      this(blocks, durableIds, Set.of(), Map.of());
     }
   }
 
@@ -44,7 +51,8 @@ public sealed interface BlockMessage extends Message {
    *
    * @param irreplaceableIds those of {@code blockIds} that the job still needs, and that are not
    *     proven surplus. The worker keeps a complete or unreadable file of one. The reply is a
-   *     {@link BlockList} of the complete ones, or {@link Message.Ack} if there is none.
+   *     {@link BlockList} of the files of {@code blockIds} that remain, or {@link Message.Ack} if
+   *     there is none.
    */
   record DeleteBlocks(
       JobLease lease, List<Long> blockIds, List<Long> irreplaceableIds, long sequence)

@@ -25,6 +25,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +56,10 @@ public final class BlockDirectory {
   private final long sharedDeviceId;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong lastFileNumber = new AtomicLong();
-  private final Map<Path, Long> undeletedBytesByFile = new ConcurrentHashMap<>();
+  private final Map<Path, UndeletedFile> undeletedFiles = new ConcurrentHashMap<>();
+
+  /** A file whose unlink has failed. {@code block} is null if the file is incomplete. */
+  private record UndeletedFile(long reservedBytes, @Nullable StoredBlock block) {}
 
   /** A complete block file. */
   public record BlockFile(Path path, long jobId, BlockInfo info) {}
@@ -89,9 +94,10 @@ public final class BlockDirectory {
         file -> {
           Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
           if (name.matches()) {
+            // A size of 0 marks an absent file, but length() also returns it after an error.
+            long byteCount = Math.max(1, file.toFile().length());
             BlockInfo info =
-                new BlockInfo(
-                    Long.parseUnsignedLong(name.group(2), 16), 0, file.toFile().length(), false);
+                new BlockInfo(Long.parseUnsignedLong(name.group(2), 16), 0, byteCount, false);
             unreadableBlockConsumer.accept(
                 registerFile(Long.parseLong(name.group(1)), info, Long.parseLong(name.group(3))));
           }
@@ -162,21 +168,34 @@ public final class BlockDirectory {
    * Deletes {@code file} and releases its reservation, or leaves that to {@link #retryDeletions}.
    */
   void deleteFile(Path file, long reservedBytes) {
+    unlinkOrDefer(file, new UndeletedFile(reservedBytes, null));
+  }
+
+  private void unlinkOrDefer(Path file, UndeletedFile entry) {
     try {
-      unlinkFile(file, reservedBytes);
+      unlinkFile(file, entry.reservedBytes());
     } catch (IOException e) {
       LOG.warn("Cannot delete {}, which will be retried: {}", file, e.toString());
-      undeletedBytesByFile.put(file, reservedBytes);
+      undeletedFiles.put(file, entry);
     }
   }
 
+  /** Returns the job's complete files whose unlink has failed. */
+  List<StoredBlock> listUndeletedBlocks(long jobId) {
+    return undeletedFiles.values().stream()
+        .flatMap(entry -> Stream.ofNullable(entry.block()))
+        .filter(block -> block.getKey().jobId() == jobId)
+        .toList();
+  }
+
   /** Repeats the deletions that have failed. Only one thread may call it. */
-  void retryDeletions() {
-    undeletedBytesByFile.forEach(
-        (file, reservedBytes) -> {
+  void retryDeletions(Runnable onDeleted) {
+    undeletedFiles.forEach(
+        (file, entry) -> {
           try {
-            unlinkFile(file, reservedBytes);
-            undeletedBytesByFile.remove(file);
+            unlinkFile(file, entry.reservedBytes());
+            undeletedFiles.remove(file);
+            onDeleted.run();
           } catch (IOException e) {
             LOG.debug("Cannot delete {}", file, e);
           }
@@ -199,7 +218,7 @@ public final class BlockDirectory {
   }
 
   void deleteFile(StoredBlock block) {
-    deleteFile(getFilePath(block), block.getInfo().byteCount());
+    unlinkOrDefer(getFilePath(block), new UndeletedFile(block.getInfo().byteCount(), block));
   }
 
   /** Frees the page cache of a large, fsynced block. A small one is not worth a later disk read. */

@@ -102,7 +102,9 @@ final class BlockRequestHandler {
       case DeleteBlocks request -> {
         environment.checkLease(request.lease());
         BlockList keptBlocks = store.deleteBlocks(request);
-        yield keptBlocks.blocks().isEmpty() ? new Ack() : keptBlocks;
+        yield keptBlocks.blocks().isEmpty() && keptBlocks.unusableRecordsByBlockId().isEmpty()
+            ? new Ack()
+            : keptBlocks;
       }
       case VerifyBlock(long jobId, long blockId) -> {
         verifier.verifyBlock(store.getBlock(new BlockKey(jobId, blockId)));

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +93,12 @@ final class BlockStore {
     damageCount++;
   }
 
-  /** Returns how often a replica was discarded, or has become readable again. */
+  /** Makes the drivers list the blocks again, so that they stop charging an unusable file. */
+  synchronized void reportReleasedFile() {
+    damageCount++;
+  }
+
+  /** Returns how often a replica was discarded, or an unusable file was restored or released. */
   synchronized long getDamageCount() {
     return damageCount;
   }
@@ -131,6 +137,9 @@ final class BlockStore {
             key.jobId(), new BlockInfo(key.blockId(), 0, 0, false), fileNumber, false, false);
     if (job != null && job.unreadableBlocksByFileNumber.replace(fileNumber, block, emptyBlock)) {
       directory.addUsedBytes(-block.getInfo().byteCount());
+      if (block.getInfo().byteCount() > 0) {
+        reportReleasedFile();
+      }
     }
   }
 
@@ -142,6 +151,7 @@ final class BlockStore {
       }
     }
     directory.deleteFile(block);
+    reportReleasedFile();
   }
 
   BlockDirectory getDirectory() {
@@ -295,6 +305,7 @@ final class BlockStore {
     List<BlockWriter> staleWriters;
     List<StoredBlock> replicas;
     Set<Long> unreadableIds;
+    Map<Long, Long> unusableRecords;
     synchronized (this) {
       JobBlocks job = getJob(lease.jobId());
       job.listedEpoch = Math.max(job.listedEpoch, lease.epoch());
@@ -304,20 +315,35 @@ final class BlockStore {
           job.unreadableBlocksByFileNumber.values().stream()
               .map(block -> block.getKey().blockId())
               .collect(Collectors.toSet());
+      unusableRecords = countUnusableRecords(lease.jobId(), _ -> true);
     }
     staleWriters.forEach(BlockWriter::close);
-    return describeBlocks(replicas, unreadableIds);
+    return describeBlocks(replicas, unreadableIds, unusableRecords);
+  }
+
+  /** Returns {@link BlockMessage.BlockList#unusableRecordsByBlockId} for {@code blockIds}. */
+  private synchronized Map<Long, Long> countUnusableRecords(long jobId, LongPredicate blockIds) {
+    return Stream.concat(
+            Stream.ofNullable(jobs.get(jobId))
+                .flatMap(job -> job.unreadableBlocksByFileNumber.values().stream()),
+            directory.listUndeletedBlocks(jobId).stream())
+        .map(StoredBlock::getInfo)
+        // An absent file has no bytes, and one that was unreadable at start has no record count.
+        .filter(info -> info.byteCount() > 0 && (info.capped() || info.recordCount() == 0))
+        .filter(info -> blockIds.test(info.blockId()))
+        .collect(Collectors.toMap(BlockInfo::blockId, BlockInfo::recordCount, Long::sum));
   }
 
   private static BlockMessage.BlockList describeBlocks(
-      List<StoredBlock> replicas, Set<Long> unreadableIds) {
+      List<StoredBlock> replicas, Set<Long> unreadableIds, Map<Long, Long> unusableRecords) {
     return new BlockMessage.BlockList(
         replicas.stream().map(StoredBlock::getInfo).toList(),
         replicas.stream()
             .filter(StoredBlock::isDurable)
             .map(block -> block.getInfo().blockId())
             .collect(Collectors.toSet()),
-        unreadableIds);
+        unreadableIds,
+        unusableRecords);
   }
 
   synchronized void recordStoreRequest(BlockKey key, long sequence) {
@@ -348,7 +374,10 @@ final class BlockStore {
         blockId -> blockIds.contains(blockId) && order.isDeleted(blockId),
         Set.copyOf(request.irreplaceableIds()),
         false);
-    return describeBlocks(keptBlocks, Set.of());
+    return describeBlocks(
+        keptBlocks,
+        Set.of(),
+        countUnusableRecords(lease.jobId(), Set.copyOf(request.blockIds())::contains));
   }
 
   /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */

@@ -26,7 +26,7 @@ final class FileScanner {
   void scanFiles() {
     discardMissingBlocks();
     store.getUnreadableBlocks().forEach(this::retryUnreadableBlock);
-    store.getDirectory().retryDeletions();
+    store.getDirectory().retryDeletions(store::reportReleasedFile);
   }
 
   /** Discards the blocks whose file does not exist, which reports their jobs as damaged. */

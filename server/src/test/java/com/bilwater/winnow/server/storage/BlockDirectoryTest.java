@@ -19,7 +19,7 @@ class BlockDirectoryTest {
     Path file = Files.createFile(directory.getFilePath(new BlockKey(1, 1), 1));
 
     directory.deleteFile(file, 0);
-    directory.retryDeletions();
+    directory.retryDeletions(() -> {});
 
     assertThat(file).exists();
   }

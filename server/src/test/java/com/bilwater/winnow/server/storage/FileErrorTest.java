@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,7 @@ class FileErrorTest extends StorageFixture {
 
   @BeforeEach
   void storeDurableBlock() throws IOException {
+    maxBlockRecords = 200_000;
     holder = startNode();
     block = writeBlocks(holder, 200_000).getFirst();
     assertThat(storeBlock(holder, block).stored()).isTrue();
@@ -63,7 +65,12 @@ class FileErrorTest extends StorageFixture {
     assertThat(holder.listBlocks()).isEmpty();
     assertThat(holder.getStorage().getDamagedJobIds()).containsExactly(LEASE.jobId());
     assertThat(holder.sendRequest(new BlockMessage.ListBlocks(LEASE)))
-        .isEqualTo(new BlockMessage.BlockList(List.of(), Set.of(), Set.of(block.blockId())));
+        .isEqualTo(
+            new BlockMessage.BlockList(
+                List.of(),
+                Set.of(),
+                Set.of(block.blockId()),
+                Map.of(block.blockId(), restarting ? 0 : block.recordCount())));
     long damageCount = holder.getStorage().getDamageCount();
 
     Files.delete(file);
@@ -116,6 +123,39 @@ class FileErrorTest extends StorageFixture {
     holder.getStorage().scanFiles();
     assertThat(holder.listFiles()).isEmpty();
     assertThat(holder.getStorage().getStoredBytes()).isZero();
+  }
+
+  @ParameterizedTest(name = "unreadable={0}")
+  @ValueSource(booleans = {false, true})
+  void reportsTheRecordsThatADeletionLeavesUntilTheFileIsGone(boolean unreadable)
+      throws IOException {
+    Files.delete(file);
+    Path entry = Files.createDirectories(file.resolve("x".repeat(100)));
+    List<Long> blockIds = List.of(block.blockId());
+    if (unreadable) {
+      assertFailure(
+          holder.sendRequest(new BlockMessage.VerifyBlock(LEASE.jobId(), block.blockId())),
+          ErrorCode.BLOCK_UNAVAILABLE);
+    }
+    var listing = new BlockMessage.ListBlocks(LEASE);
+    for (BlockMessage request :
+        List.of(
+            new BlockMessage.DeleteBlocks(
+                LEASE, blockIds, unreadable ? blockIds : List.of(), Long.MAX_VALUE),
+            listing)) {
+      assertThat(holder.sendRequest(request))
+          .hasFieldOrPropertyWithValue(
+              "unusableRecordsByBlockId", Map.of(block.blockId(), block.recordCount()));
+    }
+    long damageCount = holder.getStorage().getDamageCount();
+
+    Files.delete(entry);
+    Files.delete(file);
+    holder.getStorage().scanFiles();
+    holder.getStorage().scanFiles();
+    assertThat(holder.sendRequest(listing))
+        .hasFieldOrPropertyWithValue("unusableRecordsByBlockId", Map.of());
+    assertThat(holder.getStorage().getDamageCount()).isEqualTo(damageCount + 1);
   }
 
   @Test

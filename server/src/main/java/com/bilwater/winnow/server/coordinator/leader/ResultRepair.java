@@ -67,6 +67,9 @@ final class ResultRepair {
     /** The blocks whose file may still prove intact when the worker reads it again. */
     final Set<Long> unreadableIds = new HashSet<>();
 
+    /** The capped records in files that are no replicas, or 0 for a block's own count. */
+    final Map<Long, Long> unusableRecordsByBlockId = new HashMap<>();
+
     final List<Runnable> listingCallbacks = new ArrayList<>();
     boolean listed;
     boolean failed;
@@ -158,6 +161,7 @@ final class ResultRepair {
     if (reply instanceof BlockMessage.BlockList listing) {
       listing.blocks().forEach(block -> holder.blocksById.put(block.blockId(), block));
       holder.unreadableIds.addAll(listing.unreadableIds());
+      holder.unusableRecordsByBlockId.putAll(listing.unusableRecordsByBlockId());
     } else {
       holder.failed = true;
     }
@@ -224,8 +228,20 @@ final class ResultRepair {
                   .toList();
       recordCount +=
           blocks.stream().filter(BlockInfo::capped).mapToLong(BlockInfo::recordCount).sum();
+      recordCount += holder != null && listed ? countUnusableRecords(holder) : 0;
     }
     return recordCount <= manifest.maxStoredRecords();
+  }
+
+  private long countUnusableRecords(Holder holder) {
+    Map<Long, Long> recordsByBlockId = new HashMap<>(holder.unusableRecordsByBlockId);
+    if (recordsByBlockId.containsValue(0L)) {
+      manifest.blocks().stream()
+          .map(Replicas::block)
+          .filter(BlockInfo::capped)
+          .forEach(block -> recordsByBlockId.replace(block.blockId(), 0L, block.recordCount()));
+    }
+    return recordsByBlockId.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** The steps for one block, with one request at a time. */
@@ -306,7 +322,7 @@ final class ResultRepair {
     private void advanceRepair() {
       List<Holder> sources = listSources();
       keptHolders.removeIf(holder -> !sources.contains(holder));
-      if (sources.isEmpty() && !damagedHolders.isEmpty()) {
+      if (!damagedHolders.isEmpty()) {
         listUnreadableBlocks(damagedHolders.removeLast());
         return;
       }
@@ -360,6 +376,8 @@ final class ResultRepair {
             } else if (reply instanceof Message.Failure(Reason reason)
                 && reason.code() == ErrorCode.BLOCK_UNAVAILABLE) {
               holder.blocksById.remove(block.blockId());
+              // The file counts against the cap until the next listing shows otherwise.
+              holder.unusableRecordsByBlockId.putIfAbsent(block.blockId(), 0L);
               damagedHolders.add(holder);
             } else {
               holder.failed = true;
@@ -374,7 +392,11 @@ final class ResultRepair {
           reply -> {
             if (!(reply instanceof BlockMessage.BlockList listing)) {
               holder.failed = true;
-            } else if (listing.unreadableIds().contains(block.blockId())
+              return;
+            }
+            holder.unusableRecordsByBlockId.compute(
+                block.blockId(), (id, _) -> listing.unusableRecordsByBlockId().get(id));
+            if (listing.unreadableIds().contains(block.blockId())
                 || listing.blocks().contains(block)) {
               holder.unreadableIds.add(block.blockId());
             }

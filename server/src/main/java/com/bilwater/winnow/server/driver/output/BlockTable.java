@@ -37,6 +37,7 @@ public final class BlockTable {
 
   private final DriverContext context;
   private final Map<Long, Block> blocks = new LinkedHashMap<>();
+  final UnusableFiles unusableFiles;
   private final Set<Block> changedBlocks = new LinkedHashSet<>();
   private final Set<WorkerState> deletingWorkers = new HashSet<>();
   private final Map<WorkerState, Deletions> deletions = new LinkedHashMap<>();
@@ -53,6 +54,7 @@ public final class BlockTable {
 
   BlockTable(DriverContext context) {
     this.context = context;
+    unusableFiles = new UnusableFiles(context, blocks);
   }
 
   public Collection<Block> getBlocks() {
@@ -123,7 +125,9 @@ public final class BlockTable {
 
   /** Returns the block that a manifest or an inventory describes, adding it if it is new. */
   public Block registerBlock(BlockInfo info) {
-    return blocks.computeIfAbsent(info.blockId(), _ -> new Block(info, true));
+    Block block = blocks.computeIfAbsent(info.blockId(), _ -> new Block(info, true));
+    unusableFiles.recordBlockSize(block);
+    return block;
   }
 
   /** Raises the replication of {@code block}. */
@@ -283,6 +287,9 @@ public final class BlockTable {
             batch.forEach(block -> removeReplica(block, worker));
             if (reply instanceof BlockMessage.BlockList keptBlocks) {
               restoreReplicas(worker, batch, keptBlocks);
+              keptBlocks
+                  .unusableRecordsByBlockId()
+                  .forEach((id, count) -> unusableFiles.chargeFiles(worker, id, count));
             }
           } else {
             context.scheduleAction(DriverContext.TICK_MILLIS, () -> deletingWorkers.remove(worker));

@@ -108,6 +108,7 @@ public final class Inventory {
           requests.getValue(worker).nextMillis = context.getTimeMillis() + RETRY_MILLIS;
           if (reply instanceof BlockMessage.BlockList list) {
             worker.recordInventory(damageCount);
+            blocks.unusableFiles.applyListing(worker, list, requestId);
             for (BlockInfo info : list.blocks()) {
               if (knownReplicas.containsKey(info.blockId())) {
                 expectedBlocks.remove(blocks.findBlock(info.blockId()));

@@ -34,7 +34,9 @@ final class FakeBlockStore {
               Set.of(),
               Stream.ofNullable(unreadableByJobId.get(lease.jobId()))
                   .map(BlockInfo::blockId)
-                  .collect(Collectors.toSet()));
+                  .collect(Collectors.toSet()),
+              Stream.ofNullable(unreadableByJobId.get(lease.jobId()))
+                  .collect(Collectors.toMap(BlockInfo::blockId, BlockInfo::recordCount)));
       case BlockMessage.VerifyBlock verify ->
           readBlock(verify.jobId()) == null
               ? new Message.Failure(new Reason(ErrorCode.BLOCK_UNAVAILABLE, "absent"))

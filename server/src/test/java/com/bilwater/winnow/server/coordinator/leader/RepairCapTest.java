@@ -15,12 +15,43 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairCapTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c");
+  private final FakeBlockStore neighborStore = new FakeBlockStore();
 
   @ParameterizedTest
   @ValueSource(longs = {9, 10})
   void chargesAMachineForTheFilesOfItsStoppedWorker(long maxStoredRecords) {
+    JobLease lease = publishResult(maxStoredRecords);
+    cluster.workers.get("a").state = LeaderHarness.ProcessState.KILLED;
+    cluster.advanceTime(2_000);
+    assertEquals(List.of("b", "c"), cluster.catalog.getResult(lease.jobId()).holderIds());
+
+    cluster.advanceTime(120_000);
+    assertEquals(maxStoredRecords == 10, neighborStore.hasIntactReplica(lease.jobId()));
+
+    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
+    cluster.advanceTime(120_000);
+    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(lease.jobId()).holderIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9, 10})
+  void chargesAMachineForItsUnreadableFile(long maxStoredRecords) {
+    long jobId = publishResult(maxStoredRecords).jobId();
+    FakeBlockStore store = cluster.workers.get("a").store;
+    store.unreadableByJobId.put(jobId, store.blocksByJobId.remove(jobId));
+    cluster.startWorker("b");
+    cluster.advanceTime(120_000);
+    assertEquals(
+        maxStoredRecords == 10 ? 3 : 2, cluster.catalog.getResult(jobId).holderIds().size());
+
+    store.unreadableByJobId.clear();
+    cluster.advanceTime(120_000);
+    assertEquals(3, cluster.catalog.getResult(jobId).holderIds().size());
+  }
+
+  /** Adds worker "d" to the machine of "a", and publishes a result of 5 records. */
+  private JobLease publishResult(long maxStoredRecords) {
     var neighbor = CoordinatorFixtures.createRegistration("d", 100, "d:1", "a");
-    FakeBlockStore neighborStore = new FakeBlockStore();
     cluster.workers.put("d", new LeaderHarness.FakeWorker(neighbor.worker(), neighborStore));
     cluster.sendAcknowledged(neighbor);
     JobLease lease = cluster.getLease(cluster.submitJob(""));
@@ -34,15 +65,6 @@ class RepairCapTest {
             new ResultManifest(
                 manifest.tables(), manifest.blocks(), manifest.metrics(), maxStoredRecords),
             JobCounters.ZERO));
-    cluster.workers.get("a").state = LeaderHarness.ProcessState.KILLED;
-    cluster.advanceTime(2_000);
-    assertEquals(List.of("b", "c"), cluster.catalog.getResult(lease.jobId()).holderIds());
-
-    cluster.advanceTime(120_000);
-    assertEquals(maxStoredRecords == 10, neighborStore.hasIntactReplica(lease.jobId()));
-
-    cluster.commitRecord(new CatalogRecord.SetWorkerMode(List.of("a"), WorkerEntry.Mode.REMOVED));
-    cluster.advanceTime(120_000);
-    assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(lease.jobId()).holderIds());
+    return lease;
   }
 }

@@ -34,9 +34,7 @@ class BlockTableTest {
     DriverContext context = createContext();
     BlockTable blocks = new BlockTable(context);
     Block block = blocks.registerBlock(new BlockInfo(1, 1, 8, true));
-    WorkerState worker =
-        WorkerFixtures.createWorker(
-            new WorkerInfo("a", 1, "a:1", "", "a", "", 1, 1, 1, WorkerInfo.State.UP));
+    WorkerState worker = createWorker();
     blocks.addReplica(block, worker, Replica.State.PRESENT);
 
     blocks.applyReplicaFailures(List.of(new ReplicaFailure(1, "a:1", true)), context.createId());
@@ -65,6 +63,49 @@ class BlockTableTest {
 
     blocks.applyReplicaFailures(failures, context.createId());
     assertThat(replica.state).isEqualTo(Replica.State.DELETING);
+  }
+
+  @Test
+  void chargesAFileThatADeletionLeavesUntilALaterListingOmitsIt() {
+    DriverContext context = createContext();
+    BlockTable blocks = new BlockTable(context);
+    WorkerState worker = createWorker();
+    Block block = blocks.registerBlock(new BlockInfo(1, 5, 8, true));
+    Replica replica = blocks.addReplica(block, worker, Replica.State.PRESENT);
+    var listing = new BlockMessage.BlockList(List.of(), Set.of(), Set.of(1L), Map.of(1L, 5L));
+    var emptyListing = new BlockMessage.BlockList(List.of(), Set.of());
+    long earlierRequestId = context.createId();
+    blocks.unusableFiles.applyListing(worker, listing, context.createId());
+    assertThat(worker.getMachine().getChargedRecords()).isEqualTo(5);
+
+    blocks.deleteReplica(block, replica);
+    blocks.sendDeletions();
+    replyConsumer.accept(listing);
+    blocks.unusableFiles.applyListing(worker, emptyListing, earlierRequestId);
+    assertThat(block.listWorkers()).isEmpty();
+    assertThat(worker.getMachine().getChargedRecords()).isEqualTo(5);
+
+    blocks.unusableFiles.applyListing(worker, emptyListing, context.createId());
+    assertThat(worker.getMachine().getChargedRecords()).isZero();
+  }
+
+  @Test
+  void chargesAFileOfUnknownSizeOnceItsBlockIsKnown() {
+    DriverContext context = createContext();
+    BlockTable blocks = new BlockTable(context);
+    WorkerState worker = createWorker();
+    blocks.unusableFiles.applyListing(
+        worker,
+        new BlockMessage.BlockList(List.of(), Set.of(), Set.of(1L), Map.of(1L, 0L)),
+        context.createId());
+
+    blocks.registerBlock(new BlockInfo(1, 5, 8, true));
+    assertThat(worker.getMachine().getChargedRecords()).isEqualTo(5);
+  }
+
+  private static WorkerState createWorker() {
+    return WorkerFixtures.createWorker(
+        new WorkerInfo("a", 1, "a:1", "", "a", "", 1, 1, 1, WorkerInfo.State.UP));
   }
 
   @SuppressWarnings("unchecked")
