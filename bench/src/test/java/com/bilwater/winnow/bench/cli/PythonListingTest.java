@@ -2,13 +2,16 @@ package com.bilwater.winnow.bench.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import com.bilwater.winnow.core.job.SuccessMarker;
+import com.bilwater.winnow.formats.source.InputStores;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,11 @@ class PythonListingTest {
       parts = e.getCode().name();
     }
     boolean marked = Files.exists(SuccessMarker.resolvePath(Path.of(location)));
+    try {
+      InputStores.createUnrestricted(Map.of()).requireMarker(location, Long.MAX_VALUE);
+    } catch (WinnowException e) {
+      marked &= e.getCode() != ErrorCode.INPUT_NOT_READY;
+    }
     return location + (marked ? " True " : " False ") + parts;
   }
 }
