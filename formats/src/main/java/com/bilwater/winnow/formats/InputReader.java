@@ -94,7 +94,7 @@ public final class InputReader {
   /** Returns the task memory to reserve for an inspection that may open {@code file}. */
   public static long getInspectionMemoryBytes(InputFile file) {
     String name = file.location().toLowerCase(Locale.ROOT);
-    return name.endsWith(".zst") || name.endsWith(".zstd")
+    return name.endsWith(".zst") || name.endsWith(".zstd") || name.endsWith(".parquet")
         ? ZstdInputStream.MAX_WORKSPACE_BYTES
         : 0;
   }
@@ -232,15 +232,15 @@ public final class InputReader {
     if (format != null) {
       checkContainer(file, format);
     }
-    if (file.signature() == FileSignature.PARQUET) {
-      return new ParquetReader(file)
-          .inspectFile(request)
-          .map(
-              inspection ->
-                  new InputLayout(
-                      inspection.selection(), null, file.signature(), inspection.hasRecords()));
-    }
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
+      if (file.signature() == FileSignature.PARQUET) {
+        return new ParquetReader(file)
+            .inspectFile(request, () -> memory.getSegment(ZstdInputStream.MAX_WORKSPACE_BYTES))
+            .map(
+                inspection ->
+                    new InputLayout(
+                        inspection.selection(), null, file.signature(), inspection.hasRecords()));
+      }
       return Optional.ofNullable(new TextInspector(openText(file, memory), request).inspectFile())
           .map(
               inspection ->

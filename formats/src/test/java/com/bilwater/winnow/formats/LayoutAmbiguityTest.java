@@ -7,6 +7,7 @@ import static com.bilwater.winnow.formats.MemoryInput.createPoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.job.InputShape;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -148,5 +149,56 @@ class LayoutAmbiguityTest {
         .hasSize(20);
     assertThat(exportRows(directory, InputShape.POINTS, "i AS x, i / 3 AS y").readRows())
         .hasSize(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(100 + 3 * i)::INTEGER",
+        "nullif(3 * i, 6)",
+        "1800000000000000000 + 3 * i",
+        "(3 * i)::DECIMAL(38, 0)"
+      })
+  void refusesAscendingIdsWithGapsInBothFormats(String id, @TempDir Path directory)
+      throws Exception {
+    for (MemoryInput input : exportBothFormats(directory, id + " AS patient, i / 7 AS dose")) {
+      input.assertRefused(INPUT_AMBIGUOUS, "--columns patient,dose or --columns dose");
+      assertThat(input.setOption("columns", "dose").readRows()).hasSize(1000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"i * 7919 % 5003", "18 + i // 2", "3 * (i % 150)", "3 * i - 500"})
+  void readsOrdinaryIntegerCoordinatesInBothFormats(String value, @TempDir Path directory)
+      throws Exception {
+    for (MemoryInput input : exportBothFormats(directory, value + " AS height, i / 7 AS dose")) {
+      assertThat(input.readRows()).hasSize(1000).allMatch(row -> row.size() == 2);
+    }
+  }
+
+  @Test
+  void readsIntegerCoordinateWhosePageExceedsTheInspectionMemory(@TempDir Path directory)
+      throws Exception {
+    byte[] content =
+        DuckDb.exportParquet(
+            directory,
+            "SELECT hash(i) >> 20 AS height, 0.5::FLOAT AS dose FROM range(1200000) t(i)",
+            ", COMPRESSION lz4_raw, ROW_GROUP_SIZE 2000000");
+    assertThat(
+            new MemoryInput(InputShape.POINTS, content)
+                .inspectInput()
+                .schema()
+                .getCoordinateCount())
+        .isEqualTo(2);
+  }
+
+  private static List<MemoryInput> exportBothFormats(Path directory, String columns)
+      throws Exception {
+    String query = "SELECT %s FROM range(1000) t(i)".formatted(columns);
+    Path textFile = directory.resolve("input.csv");
+    DuckDb.runQuery("COPY (%s) TO '%s'".formatted(query, textFile));
+    return List.of(
+        new MemoryInput(InputShape.POINTS, DuckDb.exportParquet(directory, query, "")),
+        createPoints(Files.readString(textFile)));
   }
 }

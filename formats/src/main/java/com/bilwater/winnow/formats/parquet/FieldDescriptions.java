@@ -29,7 +29,7 @@ final class FieldDescriptions {
   private final boolean[] largeIntegers;
   private final Set<String> indexNames = new HashSet<>();
   private Map<String, String> unitsByName = Map.of();
-  private @Nullable StatisticsSample firstGroupSample;
+  private ParquetFooter.@Nullable RowGroupMetadata firstGroup;
   private boolean hasRecords;
 
   FieldDescriptions(ParquetFooter footer) {
@@ -53,7 +53,7 @@ final class FieldDescriptions {
       }
     }
     if (!hasRecords) {
-      firstGroupSample = new StatisticsSample(columns, group);
+      firstGroup = group;
     }
     hasRecords = true;
   }
@@ -91,9 +91,9 @@ final class FieldDescriptions {
     return hasRecords;
   }
 
-  /** Returns the statistics of the first row group, or null if the file has no record. */
-  @Nullable StatisticsSample getFirstGroupSample() {
-    return firstGroupSample;
+  /** Returns the first row group, or null if the file has no record. */
+  ParquetFooter.@Nullable RowGroupMetadata getFirstGroup() {
+    return firstGroup;
   }
 
   List<SourceField> listFields() {

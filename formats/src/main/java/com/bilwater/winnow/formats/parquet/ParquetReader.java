@@ -55,7 +55,7 @@ public final class ParquetReader {
   }
 
   /** Returns no inspection for a file without columns, which an empty data frame produces. */
-  public Optional<Inspection> inspectFile(InputRequest request) {
+  public Optional<Inspection> inspectFile(InputRequest request, Supplier<MemorySegment> workspace) {
     try (MetadataPermit permit = new MetadataPermit()) {
       ParquetFooter footer = new ParquetFooter(file, permit);
       if (footer.getColumns().isEmpty()) {
@@ -66,9 +66,11 @@ public final class ParquetReader {
       ColumnResolver resolver = new ColumnResolver(file.getLocation(), request, fields);
       ColumnSelection selection = resolver.resolveColumns();
       checkColumns(footer, fields, selection);
-      StatisticsSample sample = descriptions.getFirstGroupSample();
-      if (sample != null) {
-        resolver.checkRoles(selection, sample);
+      ParquetFooter.RowGroupMetadata group = descriptions.getFirstGroup();
+      if (group != null) {
+        ColumnSampler sampler = new ColumnSampler(file, footer.getColumns(), group, workspace);
+        resolver.checkRoles(
+            selection, new StatisticsSample(footer.getColumns(), group, sampler::readValues));
       }
       return Optional.of(
           new Inspection(addWeightBits(footer, selection), descriptions.hasRecords()));

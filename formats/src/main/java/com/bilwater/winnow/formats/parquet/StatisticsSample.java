@@ -4,19 +4,27 @@ import com.bilwater.winnow.formats.schema.RoleChecks;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.Type;
 
-/** The minimum and the maximum of each column in one row group, where the footer has them. */
+/**
+ * The bounds of each column in one row group, and its first values where the bounds do not decide.
+ */
 final class StatisticsSample implements RoleChecks.ValueSample {
   private final List<ParquetColumn> columns;
   private final long rowCount;
+  private final IntFunction<List<String>> valueReader;
 
   /** By field, the two bounds without their fractions, or no value. */
   private final List<List<Long>> bounds;
 
-  StatisticsSample(List<ParquetColumn> columns, ParquetFooter.RowGroupMetadata group) {
+  StatisticsSample(
+      List<ParquetColumn> columns,
+      ParquetFooter.RowGroupMetadata group,
+      IntFunction<List<String>> valueReader) {
+    this.valueReader = valueReader;
     this.columns = columns;
     rowCount = group.rowCount();
     bounds =
@@ -56,12 +64,18 @@ final class StatisticsSample implements RoleChecks.ValueSample {
     return !columns.get(field).isFloatingPoint() && columns.get(field).getScale() == 0;
   }
 
-  /** The bounds show no order, but they show a range that has one integer for each row. */
+  /** A range that has one integer for each row shows row numbers in any order. */
   @Override
   public boolean hasRowNumbers(int field) {
+    if (rowCount < RoleChecks.MIN_NUMBERED_ROWS || columns.get(field).isList()) {
+      return false;
+    }
     List<Long> range = bounds.get(field);
-    return rowCount >= RoleChecks.MIN_NUMBERED_ROWS
-        && !range.isEmpty()
-        && range.getLast() - range.getFirst() == rowCount - 1;
+    // It is negative if the bounds are unknown or their difference overflows.
+    long difference = range.isEmpty() ? -1 : range.getLast() - range.getFirst();
+    if (difference >= 0 && difference < RoleChecks.MIN_NUMBERED_ROWS - 1) {
+      return false;
+    }
+    return difference == rowCount - 1 || RoleChecks.hasAscendingIntegers(valueReader.apply(field));
   }
 }

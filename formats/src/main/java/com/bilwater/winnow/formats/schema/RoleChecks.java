@@ -1,12 +1,19 @@
 package com.bilwater.winnow.formats.schema;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Refuses timestamps as a weight by position, and row numbers as a coordinate. */
 public final class RoleChecks {
   /** Fewer values may number the rows by chance. */
   public static final int MIN_NUMBERED_ROWS = 10;
+
+  /** The most rows that an inspection samples. */
+  public static final int MAX_SAMPLED_ROWS = 200;
+
+  private static final Pattern UNSIGNED_INTEGER = Pattern.compile("[0-9]{1,38}");
 
   /** A Unix time from 1989 to 2039, in seconds, milliseconds, microseconds or nanoseconds. */
   private static final Pattern UNIX_TIME =
@@ -27,6 +34,22 @@ public final class RoleChecks {
   }
 
   private RoleChecks() {}
+
+  /** Returns whether {@code value} is an integer without a sign, as a numeric identifier is. */
+  public static boolean isUnsignedInteger(String value) {
+    return UNSIGNED_INTEGER.matcher(value).matches();
+  }
+
+  /** Returns whether the first {@code values} of a column are at least ten ascending integers. */
+  public static boolean hasAscendingIntegers(List<String> values) {
+    return values.size() >= MIN_NUMBERED_ROWS
+        && values.stream().allMatch(RoleChecks::isUnsignedInteger)
+        && IntStream.range(1, values.size())
+            .allMatch(
+                row ->
+                    new BigInteger(values.get(row - 1)).compareTo(new BigInteger(values.get(row)))
+                        < 0);
+  }
 
   static void checkRoles(
       FieldTable table, InputRequest request, ColumnSelection selection, ValueSample sample) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.text;
 
 import com.bilwater.winnow.formats.schema.DigitGrouping;
 import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.RoleChecks;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record TextSample(
     List<Line> lines, List<String> comments, @Nullable Line possibleRecord, boolean complete) {
-  private static final int MAX_LINE_COUNT = 200;
+  private static final int MAX_LINE_COUNT = RoleChecks.MAX_SAMPLED_ROWS;
   private static final int MIN_LINE_COUNT = 4;
   private static final int MAX_BYTES = 32 * 1024;
   private static final Pattern DELIMITED_COMMENT =

@@ -3,14 +3,12 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputRequest;
-import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** What the sampled records show about the roles of the columns and the type of the ids. */
 final class ValueChecks implements RoleChecks.ValueSample {
@@ -28,15 +26,12 @@ final class ValueChecks implements RoleChecks.ValueSample {
 
   @Override
   public boolean hasOnlyIntegers(int field) {
-    return listValues(field).stream().allMatch(NumberParser::isCount);
+    return listValues(field).stream().allMatch(RoleChecks::isUnsignedInteger);
   }
 
   @Override
   public boolean hasRowNumbers(int field) {
-    List<String> counts = listValues(field);
-    return counts.size() >= RoleChecks.MIN_NUMBERED_ROWS
-        && IntStream.range(1, counts.size())
-            .allMatch(row -> Long.parseLong(counts.get(row - 1)) < Long.parseLong(counts.get(row)));
+    return RoleChecks.hasAscendingIntegers(listValues(field));
   }
 
   /**
