@@ -45,14 +45,21 @@ def has_marker(location: str) -> bool:
 def find_unfinished_export(location: str) -> dict[str, int] | None:
     """Describes the directory of an export without a marker, or returns None if there is none."""
     try:
-        directory = _resolve_marker(Path(location)).parent.stat()
+        path = _resolve_marker(Path(location)).parent
+        # An absent input may be a single file, whose marker is in the parent.
+        input_absent = _find_metadata(path) is None
+        directory = (path.parent if input_absent else path).stat()
     except OSError:
         return None
     # Removing the previous marker modifies the directory.
     times = [directory.st_mtime_ns]
     with contextlib.suppress(OSError, WinnowError):
         times += [part.stat().st_mtime_ns for part in list_parts(location)]
-    return {"modification_millis": max(times) // 1_000_000, "directory_inode": directory.st_ino % (1 << 53)}
+    return {
+        "modification_millis": max(times) // 1_000_000,
+        "directory_inode": directory.st_ino % (1 << 53),
+        "input_absent": input_absent,
+    }
 
 
 def _is_current(marker: Path, parts: list[Path]) -> bool:

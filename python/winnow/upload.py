@@ -118,7 +118,7 @@ class LocalInput:
                 side_paths = []
             if self.marker_required and not paths and _is_visible(self.location):
                 # An older marker on the workers is another export's.
-                self._export = self._export or find_unfinished_export(self.location)
+                self._record_export()
                 if self._export:
                     return Upload([], side_paths, self._export)
             # An empty offer gives this client time for side files that appear with the marker.
@@ -127,6 +127,13 @@ class LocalInput:
         except OSError as error:
             # Without an offer, the workers would read whatever they have at that path.
             raise WinnowError("INPUT_UNREADABLE", f"Cannot list input {self.location}: {error}") from error
+
+    def _record_export(self) -> None:
+        """Keeps the first description, except that the input's own replaces that of its parent."""
+        if not self._export or self._export["input_absent"]:
+            current = find_unfinished_export(self.location)
+            if not self._export or (current and not current["input_absent"]):
+                self._export = current
 
     def _is_ready(self) -> bool:
         return not self.marker_required or (_is_visible(self.location) and has_marker(self.location))

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
+import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.LocalInputFiles;
@@ -46,8 +47,8 @@ final class OfferLister {
     try {
       List<InputFile> files = waiting ? listMarkedFiles() : listFiles(spec.input());
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
-      if (waiting && files.isEmpty() && unfinishedExport == null) {
-        unfinishedExport = findExport();
+      if (waiting && files.isEmpty()) {
+        recordExport();
       }
       return files.isEmpty()
               && sideFiles.isEmpty()
@@ -91,6 +92,16 @@ final class OfferLister {
     return ChangeTimes.computeSum(timedFiles);
   }
 
+  /** Keeps the first description, except that the input's own replaces that of its parent. */
+  private void recordExport() {
+    if (unfinishedExport == null || unfinishedExport.inputAbsent()) {
+      UnfinishedExport current = findExport();
+      if (unfinishedExport == null || (current != null && !current.inputAbsent())) {
+        unfinishedExport = current;
+      }
+    }
+  }
+
   /** Returns null if this client cannot list the export's directory. */
   private @Nullable UnfinishedExport findExport() {
     if (!isLocal(spec.input()) || isDenied(Path.of(spec.input()).toAbsolutePath())) {
@@ -98,10 +109,15 @@ final class OfferLister {
     }
     try {
       Path directory = SuccessMarker.resolvePath(Path.of(spec.input())).resolveSibling("");
+      boolean inputAbsent = !FileLookup.isPresent(directory);
+      if (inputAbsent) {
+        directory = directory.resolveSibling("");
+      }
       // Removing the previous marker modifies the directory.
       return new UnfinishedExport(
           Math.max(Files.getLastModifiedTime(directory).toMillis(), findNewestPartMillis()),
-          UnfinishedExport.readInode(directory));
+          UnfinishedExport.readInode(directory),
+          inputAbsent);
     } catch (IOException | WinnowException _) {
       return null;
     }

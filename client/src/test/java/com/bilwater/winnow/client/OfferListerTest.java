@@ -3,6 +3,7 @@ package com.bilwater.winnow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
 import com.bilwater.winnow.core.job.UnfinishedExport;
@@ -14,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfferListerTest {
   @TempDir Path directory;
@@ -66,7 +68,44 @@ class OfferListerTest {
     assertThat(findOffer(job, false).unfinishedExport())
         .isEqualTo(
             new UnfinishedExport(
-                directory.toFile().lastModified(), UnfinishedExport.readInode(directory)));
+                directory.toFile().lastModified(), UnfinishedExport.readInode(directory), false));
+  }
+
+  @Test
+  void offersTheParentOfAnAbsentInputUntilItExists() throws IOException {
+    Path input = directory.resolve("edges");
+    var lister =
+        new OfferLister(
+            JobSpec.builder("msf", input.toString()).waitForInput(Duration.ofHours(1)).build(),
+            false);
+
+    assertThat(lister.findOffer())
+        .isNotNull()
+        .extracting(UploadOffer::unfinishedExport)
+        .isEqualTo(
+            new UnfinishedExport(
+                directory.toFile().lastModified(), UnfinishedExport.readInode(directory), true));
+    Files.createDirectory(input);
+    assertThat(lister.findOffer().unfinishedExport())
+        .isEqualTo(
+            new UnfinishedExport(
+                input.toFile().lastModified(), UnfinishedExport.readInode(input), false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The client's directory equals that of an export that has no part yet",
+      withExceptions = WinnowException.class)
+  void unrelatedClientDirectoryDoesNotRejectTheWorkersMarker(@TempDir Path workerDirectory)
+      throws IOException {
+    Files.setLastModifiedTime(
+        Files.createFile(workerDirectory.resolve("_SUCCESS")),
+        FileTime.fromMillis(System.currentTimeMillis() - 300_000));
+    Files.writeString(directory.resolve("night.json"), "{}");
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory + "/*.csv").waitForInput(Duration.ofHours(1));
+
+    findOffer(job, false).unfinishedExport().requireLaterMarker(workerDirectory);
   }
 
   @Test

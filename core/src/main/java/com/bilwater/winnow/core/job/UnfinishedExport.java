@@ -11,8 +11,10 @@ import java.time.Instant;
  *
  * @param modificationMillis when the directory or one of its parts was last written
  * @param directoryInode its inode number modulo 2^53, which the hosts that mount it share
+ * @param inputAbsent whether the client lacks the input's path and describes its parent, which is
+ *     the export directory only if the input is a single file
  */
-public record UnfinishedExport(long modificationMillis, long directoryInode) {
+public record UnfinishedExport(long modificationMillis, long directoryInode, boolean inputAbsent) {
   private static final long INODE_MASK = (1L << 53) - 1;
 
   /** Returns the inode number of {@code directory}, or -1 on a platform without one. */
@@ -23,16 +25,24 @@ public record UnfinishedExport(long modificationMillis, long directoryInode) {
   }
 
   /**
-   * Throws {@code INPUT_NOT_READY} if {@code marker} is an earlier export's. In the client's own
-   * directory its change time counts, because a copy may have kept an old modification time.
+   * Throws {@code INPUT_NOT_READY} if the marker of {@code input} is an earlier export's. In the
+   * client's own directory its change time counts, because a copy may have kept an old modification
+   * time.
    */
-  public void requireLaterMarker(Path marker) {
+  public void requireLaterMarker(Path input) {
+    Path marker = SuccessMarker.resolvePath(input);
+    if (inputAbsent && !Files.isRegularFile(input)) {
+      return;
+    }
     try {
       boolean shared = readInode(marker.resolveSibling("")) == directoryInode;
       FileTime time =
           (FileTime) Files.getAttribute(marker, shared ? "unix:ctime" : "lastModifiedTime");
       new SuccessMarker(marker.toString(), time.toInstant())
-          .requireCurrent("the client's files", Instant.ofEpochMilli(modificationMillis));
+          .requireCurrent(
+              "the client's files and their directory (if only the workers have this export, submit"
+                  + " it without --wait-for-input)",
+              Instant.ofEpochMilli(modificationMillis));
     } catch (IOException _) {
       throw SuccessMarker.createNotReady(marker.toString());
     }

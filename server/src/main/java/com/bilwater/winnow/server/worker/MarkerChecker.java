@@ -46,9 +46,7 @@ final class MarkerChecker {
             }
             requireCurrentMarker(request.location());
             if (request.clientExport() != null && request.location().startsWith("/")) {
-              request
-                  .clientExport()
-                  .requireLaterMarker(SuccessMarker.resolvePath(Path.of(request.location())));
+              request.clientExport().requireLaterMarker(Path.of(request.location()));
             }
             return new Message.Ack();
           });

@@ -71,13 +71,31 @@ class MarkerCheckerTest {
     assertThat(
             checker.checkMarker(
                 new TaskMessage.CheckMarker(
-                    1, directory.toString(), new UnfinishedExport(markerMillis, 0))))
+                    1, directory.toString(), new UnfinishedExport(markerMillis, 0, false))))
         .isEqualTo(new Message.Ack());
     var request =
         new TaskMessage.CheckMarker(
-            1, directory.toString(), new UnfinishedExport(markerMillis + 3_600_000, 0));
+            1, directory.toString(), new UnfinishedExport(markerMillis + 3_600_000, 0, false));
     assertThatThrownBy(() -> checker.checkMarker(request))
         .hasMessageContaining("the client's files");
+  }
+
+  @Test
+  void comparesTheClientsParentDirectoryOnlyWithTheMarkerOfAFile() throws IOException {
+    var checker =
+        new MarkerChecker(
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+    Path file = Files.writeString(directory.resolve("edges.csv"), "1,2\n");
+    long markerMillis = Files.createFile(directory.resolve("_SUCCESS")).toFile().lastModified();
+    var export = new UnfinishedExport(markerMillis + 3_600_000, 0, true);
+
+    assertThatThrownBy(
+            () -> checker.checkMarker(new TaskMessage.CheckMarker(1, file.toString(), export)))
+        .hasMessageContaining("the client's files");
+    for (String input : List.of(directory.toString(), directory + "/*.csv")) {
+      assertThat(checker.checkMarker(new TaskMessage.CheckMarker(1, input, export)))
+          .isEqualTo(new Message.Ack());
+    }
   }
 
   @Test
@@ -94,7 +112,7 @@ class MarkerCheckerTest {
                 new TaskMessage.CheckMarker(
                     1,
                     directory.toString(),
-                    new UnfinishedExport(directory.toFile().lastModified(), clientInode)));
+                    new UnfinishedExport(directory.toFile().lastModified(), clientInode, false)));
 
     assertThat(checkMarker.apply(inode)).isEqualTo(new Message.Ack());
     assertThatThrownBy(() -> checkMarker.apply(inode + 1))
