@@ -9,6 +9,8 @@ import io.airlift.compress.v3.zstd.ZstdOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
@@ -120,5 +122,27 @@ class CompressedTextTest {
                     compressTexts("zstd", text),
                     text.getBytes(StandardCharsets.UTF_8))))
         .isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 65_524, 10 << 20})
+  void skipsSkippableZstdFramesOfAnySize(int byteCount) throws IOException {
+    byte[] skippableFrame =
+        ByteBuffer.allocate(8 + byteCount)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(0x184d2a5f)
+            .putInt(byteCount)
+            .array();
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    content.write(skippableFrame);
+    for (String text : List.of("1,2\n", "3,4\n")) {
+      content.write(compressTexts("zstd", text));
+      content.write(skippableFrame);
+    }
+
+    assertThat(new MemoryInput(InputShape.EDGES, content.toByteArray()).readRows())
+        .containsExactly(List.of(1L, 2L), List.of(3L, 4L));
+    new MemoryInput(InputShape.EDGES, Arrays.copyOf(content.toByteArray(), content.size() - 1))
+        .assertRefused(ErrorCode.INPUT_MALFORMED, "zstd");
   }
 }

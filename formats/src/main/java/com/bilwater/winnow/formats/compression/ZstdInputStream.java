@@ -10,6 +10,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ public final class ZstdInputStream extends BlockInputStream {
 
   private static final int BUFFER_BYTES = 64 * 1024;
   private static final int MAX_FRAME_HEADER_BYTES = 18;
+  private static final int SKIPPABLE_HEADER_BYTES = 8;
+  private static final int SKIPPABLE_MAGIC = 0x184d2a50;
 
   // The word indexes in ZSTD_inBuffer and ZSTD_outBuffer.
   private static final int ADDRESS = 0;
@@ -74,6 +78,9 @@ public final class ZstdInputStream extends BlockInputStream {
       if (inputBytes == 0) {
         return null;
       }
+      if (skipSkippableFrame(inputBytes)) {
+        return MemorySegment.NULL;
+      }
       prepareDecoder(inputBytes);
     }
     outputState.setAtIndex(JAVA_LONG, POSITION, 0);
@@ -97,6 +104,32 @@ public final class ZstdInputStream extends BlockInputStream {
       inputState.setAtIndex(JAVA_LONG, SIZE, byteCount);
     }
     return byteCount;
+  }
+
+  /**
+   * Returns false if the next frame is not skippable. libzstd would take the size of a skippable
+   * frame for its content size, and need buffers that its estimate omits.
+   */
+  private boolean skipSkippableFrame(long inputBytes) throws EOFException {
+    ByteBuffer header =
+        input
+            .asSlice(inputState.getAtIndex(JAVA_LONG, POSITION), inputBytes)
+            .asByteBuffer()
+            .order(ByteOrder.LITTLE_ENDIAN);
+    if (inputBytes < SKIPPABLE_HEADER_BYTES || (header.getInt() & ~0xf) != SKIPPABLE_MAGIC) {
+      return false;
+    }
+    long remainingBytes = SKIPPABLE_HEADER_BYTES + Integer.toUnsignedLong(header.getInt());
+    while (remainingBytes > 0) {
+      long byteCount = Math.min(remainingBytes, fillInput());
+      if (byteCount == 0) {
+        throw new EOFException("a skippable zstd frame is incomplete");
+      }
+      inputState.setAtIndex(
+          JAVA_LONG, POSITION, inputState.getAtIndex(JAVA_LONG, POSITION) + byteCount);
+      remainingBytes -= byteCount;
+    }
+    return true;
   }
 
   private void prepareDecoder(long inputBytes) throws IOException {
