@@ -79,4 +79,16 @@ class S3OutputTest {
           .hasMessageContaining("output-roots");
     }
   }
+
+  @Test
+  void readsAllOfALargeManifest() {
+    S3ObjectWriter writer = openObject("out/_MANIFEST.json", S3TestServer.SECRET_KEY);
+    // The digest spans two blocks of a search.
+    String text = " ".repeat((3 << 20) - 3) + "digest";
+    writer.putObject("application/json", text);
+
+    assertThat(writer.findText().orElseThrow().text().length()).isEqualTo(text.length());
+    assertThat(writer.containsAnyText(List.of("other", "digest"))).isTrue();
+    assertThat(writer.containsAnyText(List.of("other"))).isFalse();
+  }
 }

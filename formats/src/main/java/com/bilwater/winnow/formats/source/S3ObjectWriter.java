@@ -39,6 +39,7 @@ public final class S3ObjectWriter {
   private static final String DIGEST_HEADER = "x-amz-meta-winnow-digest";
   private static final String RESULT_DIGESTS_HEADER = "x-amz-meta-winnow-result-digests";
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
+  private static final int SEARCH_BLOCK_BYTES = 64 << 10;
   private static final int NOT_FOUND = HttpURLConnection.HTTP_NOT_FOUND;
   private static final int NOT_IMPLEMENTED = HttpURLConnection.HTTP_NOT_IMPLEMENTED;
   private static final Set<Integer> CHANGE_STATUSES =
@@ -52,8 +53,12 @@ public final class S3ObjectWriter {
   public record StoredObject(
       String entityTag, long byteCount, String digest, String resultDigests) {}
 
-  /** The first 2 MiB of an object. */
+  /** The content of an object. */
   public record StoredText(String entityTag, String text) {}
+
+  private interface ContentReader<T> {
+    T readContent(ResponseInputStream response) throws IOException;
+  }
 
   /** A part that S3 has received in full. */
   public record StoredPart(int partNumber, long byteCount, String entityTag) {}
@@ -313,13 +318,46 @@ public final class S3ObjectWriter {
                 : NOT_FOUND);
   }
 
+  /** Holds the whole object on the heap, so workers use {@link #containsAnyText}. */
   public Optional<StoredText> findText() {
-    Response response =
-        runWithRetries(
-            client -> sendRequest(client, "GET", Map.of(), Map.of(), null, Set.of(NOT_FOUND)));
-    return response.status() == NOT_FOUND
-        ? Optional.empty()
-        : Optional.of(new StoredText(response.headers().apply("ETag").orElse(""), response.body()));
+    return findContent(
+        response ->
+            new StoredText(
+                response.header("ETag").orElse(""),
+                new String(response.readAllBytes(), StandardCharsets.UTF_8)));
+  }
+
+  /** Searches the object for the ASCII {@code texts}, in memory that is independent of its size. */
+  public boolean containsAnyText(List<String> texts) {
+    int overlapLength = texts.stream().mapToInt(String::length).max().orElse(0);
+    return findContent(
+            response -> {
+              String window = "";
+              while (texts.stream().noneMatch(window::contains)) {
+                byte[] block = response.readNBytes(SEARCH_BLOCK_BYTES);
+                if (block.length == 0) {
+                  return false;
+                }
+                window =
+                    window.substring(Math.max(0, window.length() - overlapLength))
+                        + new String(block, StandardCharsets.ISO_8859_1);
+              }
+              return true;
+            })
+        .orElse(false);
+  }
+
+  private <T> Optional<T> findContent(ContentReader<T> reader) {
+    S3Request request = new S3Request("GET", location.key(), Map.of(), Map.of(), null);
+    return runWithRetries(
+        client -> {
+          cancellationCheck.run();
+          try (ResponseInputStream response = client.openResponse(request, Set.of(NOT_FOUND))) {
+            return response.statusCode() == NOT_FOUND
+                ? Optional.empty()
+                : Optional.of(reader.readContent(response));
+          }
+        });
   }
 
   /** Applies {@code reader} to the content of {@code object}. */

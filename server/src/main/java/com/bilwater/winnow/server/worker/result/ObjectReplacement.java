@@ -7,7 +7,6 @@ import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
-import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredText;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
@@ -134,11 +133,7 @@ public final class ObjectReplacement {
     String location = resolveSibling(MANIFEST_NAME);
     Optional<StoredObject> manifest =
         digests.isEmpty() ? Optional.empty() : findPermittedObject(location);
-    if (manifest.isPresent()
-        && digests.stream()
-            .anyMatch(
-                objectOpener.apply(location).findText().map(StoredText::text).orElse("")
-                    ::contains)) {
+    if (manifest.isPresent() && objectOpener.apply(location).containsAnyText(digests)) {
       deleteObsoleteObject(location, manifest.get(), stillRequired);
     }
   }
