@@ -10,4 +10,4 @@
 
 **Tests.** Both cases of `S3ReplacementIT.earlierBatchThatEndsLastKeepsTheLaterManifest` failed before the fix. `batchReplacesAManifestThatLacksItsResult` covers the opposite order. Both variants of the tester's script, and that of bug 106, exit with 0.
 
-**Cost.** Three more GET requests per batch. The client reads 2 MiB of a manifest, and takes a larger one for empty.
+**Cost.** Three more GET requests per batch. The client read 2 MiB of a manifest, and took a larger one for empty until the fix of bug 207.

@@ -29,5 +29,5 @@ Counting reads the first part once more, up to the suspected edge count, in the 
 coordinate, need `--columns` unless their names show the role.
 
 The inspection of Parquet reads no rows, so `RoleChecks` takes its evidence from the bounds of the first row group: Unix times, or a range with one integer for each row.
-Four further cases failed without that. Identifiers with gaps, and files without statistics, give no such evidence.
+Four further cases failed without that. Identifiers with gaps, and files without statistics, give no such evidence; the fix of bug 205 samples their rows.
 An identifier with an unknown name and unordered values is still a coordinate, since the file then holds no evidence against that.
