@@ -8,6 +8,8 @@ import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
+import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Faults of the holders of a result whose export takes a minute or more. */
@@ -73,6 +75,50 @@ class ExportReplicaTest extends ScriptedScenario {
     assertThat(runCheck().underReplicatedJobIds()).containsExactly("1");
     assertThat(getEntry().getState()).isEqualTo(JobState.EXPORTING);
     assertThat(cluster.coordinator.leader.getFleet().countUnderReplicatedBlocks()).isPositive();
+  }
+
+  @Test
+  void usesTheMachineOfAStoppedWorkerOnlyForASecondReplica() {
+    startCluster(4, 2, LARGE_DISK_BYTES);
+    cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? 600_000 : 0;
+    submitJob(new JobShape(1, 4, 16, 10, false, 8), 300_000, 0.99);
+    job.spec = job.spec.toBuilder().output("s3://bucket/result.csv").build();
+    waitForAcceptance();
+    SimulatedWorker stoppedWorker =
+        cluster.getWorkers().stream()
+            .filter(worker -> !worker.disk.machineId.equals(getDriverHost().disk.machineId))
+            .toList()
+            .getLast();
+    stoppedWorker.killProcess();
+    waitUntil("the export starts", () -> getEntry().getState() == JobState.EXPORTING);
+    loop.advanceTime(40_000);
+    Predicate<SimulatedWorker> isNeighbor =
+        worker -> worker.disk.machineId.equals(stoppedWorker.disk.machineId);
+    SimulatedBlock block =
+        cluster.catalog.getResult(job.id).decodeManifest().blocks().stream()
+            .filter(replicas -> replicas.block().capped())
+            .map(replicas -> job.blocks.get(replicas.block().blockId()))
+            .filter(candidate -> getHolders(candidate).stream().noneMatch(isNeighbor))
+            .findFirst()
+            .orElseThrow();
+    List<String> machineIds =
+        getHolders(block).stream()
+            .map(worker -> worker.disk.machineId)
+            .filter(machineId -> !machineId.equals(getDriverHost().disk.machineId))
+            .toList();
+
+    killMachine(machineIds.get(0));
+    assertThat(getHolders(block)).noneMatch(isNeighbor);
+
+    killMachine(machineIds.get(1));
+    assertThat(getHolders(block)).anyMatch(isNeighbor);
+  }
+
+  private void killMachine(String machineId) {
+    cluster.getWorkers().stream()
+        .filter(worker -> worker.disk.machineId.equals(machineId))
+        .forEach(SimulatedWorker::killProcess);
+    loop.advanceTime(20_000);
   }
 
   private void assertLoggedReplicasIntact() {

@@ -87,9 +87,14 @@ public final class MachineLedger {
     }
   }
 
+  /** Returns whether the counts include all records, even those of workers that stay down. */
+  public boolean isFullyAccounted() {
+    return unaccountedWorkers.isEmpty();
+  }
+
   /** Returns whether the counts include all records, apart from those of workers that stay down. */
   public boolean isAccounted(long nowMillis) {
-    return unaccountedWorkers.isEmpty()
+    return isFullyAccounted()
         || (nowMillis - unaccountedMillis > UNACCOUNTED_TIMEOUT_MILLIS
             && unaccountedWorkers.stream().allMatch(WorkerState::isDown));
   }

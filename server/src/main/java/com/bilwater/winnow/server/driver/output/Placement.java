@@ -5,11 +5,13 @@ import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.MachineLedger;
+import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ public final class Placement {
   private final WorkerTable workers;
   private RecordCap cap = RecordCap.UNLIMITED;
   private boolean prefetchExtensible = true;
+  private boolean avoidingUnaccountedMachines;
 
   Placement(DriverContext context, WorkerTable workers) {
     this.context = context;
@@ -154,25 +157,48 @@ public final class Placement {
   public @Nullable WorkerState chooseFirstWorker(WorkerState writer, long cappedRecords) {
     return canWriteLocally(writer, cappedRecords)
         ? writer
-        : chooseOverflowWorker(writer, List.of(), cappedRecords);
+        : chooseOverflowWorker(writer, List.of(), cappedRecords, _ -> true);
   }
 
   /** Returns a worker on a machine without a replica of {@code block}, if one has capacity. */
   @Nullable WorkerState chooseReplicaWorker(Block block) {
     WorkerState origin = block.getHolders().getFirst();
+    Predicate<WorkerState> filter = candidate -> isEligible(candidate, block);
     WorkerState worker =
-        chooseWorker(origin, block.replicas, block.getCappedRecords(), SCATTER_WIDTH);
+        chooseWorker(origin, block.replicas, block.getCappedRecords(), SCATTER_WIDTH, filter);
     if (worker != null && getFreeRecords(worker) < cap.storedRecords() / 2) {
-      return chooseOverflowWorker(origin, block.replicas, block.getCappedRecords());
+      return chooseOverflowWorker(origin, block.replicas, block.getCappedRecords(), filter);
     }
     return worker;
+  }
+
+  /**
+   * Keeps capped replicas off the machine of a worker that this driver has never listed, which may
+   * still hold the job's input, unless their block has a single holder.
+   */
+  public void avoidUnaccountedMachines() {
+    avoidingUnaccountedMachines = true;
+  }
+
+  private boolean isEligible(WorkerState worker, Block block) {
+    return !avoidingUnaccountedMachines
+        || context.assignment.maxInputFraction() >= 1
+        || block.getCappedRecords() == 0
+        || worker.getMachine().isFullyAccounted()
+        || block.getHolders().stream()
+                .filter(holder -> !holder.isLost() && !holder.getDiskFault().failing())
+                .map(WorkerState::getMachine)
+                .distinct()
+                .count()
+            < ReplicaCounts.MIN_DURABLE_REPLICAS;
   }
 
   /** Returns a degraded worker for the third replica of {@code block}, if one has capacity. */
   @Nullable WorkerState chooseFallbackWorker(Block block) {
     return workers.getRing().stream()
         .filter(worker -> worker.isFallbackTarget() && worker.isReady())
-        .filter(worker -> hasCapacity(worker, block.getCappedRecords()))
+        .filter(
+            worker -> hasCapacity(worker, block.getCappedRecords()) && isEligible(worker, block))
         .filter(worker -> !sharesMachine(worker, block.replicas))
         .findFirst()
         .orElse(null);
@@ -184,13 +210,17 @@ public final class Placement {
    * capacity on enough distinct machines.
    */
   private @Nullable WorkerState chooseOverflowWorker(
-      WorkerState origin, List<Replica> replicas, long cappedRecords) {
+      WorkerState origin,
+      List<Replica> replicas,
+      long cappedRecords,
+      Predicate<WorkerState> filter) {
     List<WorkerState> ring = workers.getRing();
     if (cappedRecords > 0 && hasSpareMachines()) {
       for (int step = 1; step < ring.size(); step++) {
         WorkerState worker = ring.get((origin.getRingIndex() + step) % ring.size());
         if (getFreeRecords(worker) >= Math.max(cappedRecords, cap.blockRecords())
             && canStore(worker, cappedRecords)
+            && filter.test(worker)
             && hasDiskSpace(worker)
             && !worker.isStoringSlowly(context.getTimeMillis())
             && workers.isReachable(origin, worker)
@@ -200,7 +230,7 @@ public final class Placement {
         }
       }
     }
-    return chooseWorker(origin, replicas, cappedRecords, Integer.MAX_VALUE);
+    return chooseWorker(origin, replicas, cappedRecords, Integer.MAX_VALUE, filter);
   }
 
   /**
@@ -213,14 +243,20 @@ public final class Placement {
   }
 
   private @Nullable WorkerState chooseWorker(
-      WorkerState origin, List<Replica> replicas, long cappedRecords, int maxCandidateCount) {
+      WorkerState origin,
+      List<Replica> replicas,
+      long cappedRecords,
+      int maxCandidateCount,
+      Predicate<WorkerState> filter) {
     List<WorkerState> ring = workers.getRing();
     WorkerState best = null;
     int bestPenalty = Integer.MAX_VALUE;
     int candidateCount = 0;
     for (int step = 1; step <= ring.size() && candidateCount < maxCandidateCount; step++) {
       WorkerState worker = ring.get((origin.getRingIndex() + step) % ring.size());
-      if (!canStore(worker, cappedRecords) || sharesMachine(worker, replicas)) {
+      if (!canStore(worker, cappedRecords)
+          || sharesMachine(worker, replicas)
+          || !filter.test(worker)) {
         continue;
       }
       int penalty = getPenalty(origin, worker, replicas);

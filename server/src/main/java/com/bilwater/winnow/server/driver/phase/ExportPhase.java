@@ -25,6 +25,7 @@ public final class ExportPhase implements Phase {
     export =
         new ResultExport(
             job.context, job.scheduler, job.storage.blocks, manifest.tables(), extraTableNames);
+    job.storage.placement.avoidUnaccountedMachines();
     long storedRecords = result.manifest().maxStoredRecords();
     // Downloads keep the other half of the buffers.
     job.storage.placement.setCap(

@@ -171,6 +171,7 @@ public final class RecoveryPhase implements Phase {
     }
     loadStage.restoreOutputs(input.tasks(), job.storage.blocks);
     job.reloader.enableReloads(input.sources());
+    findChangedLimits().ifPresent(_ -> job.storage.placement.avoidUnaccountedMachines());
     List<byte[]> rounds =
         manifests.subList(findChangedLimits().isPresent() ? 2 : 1, manifests.size());
 
