@@ -120,7 +120,8 @@ public final class WorkerTable {
             : upMachineCount;
   }
 
-  private boolean isFaulty(WorkerState worker) {
+  /** Returns whether the leader finds {@code worker} degraded, or its disk failing. */
+  public boolean isFaulty(WorkerState worker) {
     String id = worker.getInfo().id();
     return degradedWorkerIds.contains(id) || disks.getFault(id).failing();
   }
@@ -332,6 +333,12 @@ public final class WorkerTable {
   /** Returns the limits that a plan may choose from; see {@link MemoryTiers}. */
   public List<ClusterLimits> listMemoryTiers() {
     return listMemoryTiers(this::isMember);
+  }
+
+  /** Returns the tiers of the matching workers, or none if they cannot store a job's input. */
+  public List<ClusterLimits> listDurableMemoryTiers(Predicate<WorkerState> filter) {
+    List<ClusterLimits> tiers = listMemoryTiers(filter);
+    return tiers.getFirst().machineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS ? List.of() : tiers;
   }
 
   /** Returns the tiers of the workers that match {@code filter}. */

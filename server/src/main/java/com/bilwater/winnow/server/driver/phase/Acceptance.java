@@ -82,16 +82,20 @@ final class Acceptance implements CommitQueue.Commit {
 
   /**
    * Returns whether the job has a plan for the workers that are up. A job that needs others waits
-   * for them, so that a passing failure does not refuse it.
+   * for them, so that a passing failure does not refuse it. The plan counts degraded workers only
+   * if no other fits.
    *
    * @throws WinnowException if the job would be refused with every worker up
    */
   boolean ensurePlanned() {
     List<ClusterLimits> upTiers = job.workers.listMemoryTiers(worker -> !worker.isDown());
     List<ClusterLimits> memberTiers = job.workers.listMemoryTiers();
-    if (!checkedTiers.equals(List.of(upTiers, memberTiers))) {
-      checkedTiers = List.of(upTiers, memberTiers);
-      choice = planner.findPlan(upTiers).orElse(null);
+    List<ClusterLimits> healthyTiers =
+        job.workers.listDurableMemoryTiers(
+            worker -> !worker.isDown() && !job.workers.isFaulty(worker));
+    if (!checkedTiers.equals(List.of(healthyTiers, upTiers, memberTiers))) {
+      checkedTiers = List.of(healthyTiers, upTiers, memberTiers);
+      choice = planner.findPlan(healthyTiers).or(() -> planner.findPlan(upTiers)).orElse(null);
       if (choice == null) {
         planner.requirePlan(memberTiers);
       }

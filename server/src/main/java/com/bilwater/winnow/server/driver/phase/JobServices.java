@@ -26,7 +26,7 @@ public final class JobServices {
     scheduler = new TaskScheduler(context, workers, storage);
     reloader = new InputReloader(context, workers, storage, scheduler);
     lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
-    replanner = new Replanner(context, workers);
+    replanner = new Replanner(context, workers, scheduler);
     commits =
         new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
   }

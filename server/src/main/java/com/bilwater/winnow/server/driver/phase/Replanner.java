@@ -6,17 +6,22 @@ import com.bilwater.winnow.core.job.InputStatistics;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
+import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import com.bilwater.winnow.server.driver.cluster.ReplicaCounts;
+import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.schedule.Task;
+import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans an accepted job again if its plan needs workers that are gone or have become smaller.
+ * Plans an accepted job again if its plan needs workers that are gone, degraded or have become
+ * smaller.
  *
  * <p>The result does not depend on the plan, but the rounds do. So the job repeats them from its
  * input, under a successor driver.
@@ -27,13 +32,20 @@ final class Replanner {
 
   private final DriverContext context;
   private final WorkerTable workers;
+  private final TaskScheduler scheduler;
   private @Nullable Planner planner;
   private @Nullable ClusterLimits limits;
   private List<ClusterLimits> checkedTiers = List.of();
 
-  Replanner(DriverContext context, WorkerTable workers) {
+  /** The resources of a task that no healthy worker has had since {@link #missingSinceMillis}. */
+  private Task.@Nullable Resources missingResources;
+
+  private long missingSinceMillis;
+
+  Replanner(DriverContext context, WorkerTable workers, TaskScheduler scheduler) {
     this.context = context;
     this.workers = workers;
+    this.scheduler = scheduler;
   }
 
   /** Records the arguments of the plan that the log has accepted. */
@@ -53,14 +65,19 @@ final class Replanner {
    * it did.
    */
   boolean replanIfStalled() {
+    boolean waiting = context.hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, REPLAN_DELAY_MILLIS);
     if (planner == null
-        || !context.hasWaitedFor(ErrorCode.INSUFFICIENT_WORKERS, REPLAN_DELAY_MILLIS)
+        || !(dependsOnDegradedWorkers() || waiting)
         || workers.isMajorityUnreachable()) {
       return false;
     }
-    List<ClusterLimits> tiers = workers.listMemoryTiers(worker -> !worker.isLost());
-    if (tiers.equals(checkedTiers)
-        || tiers.getFirst().machineCount() < ReplicaCounts.MIN_DURABLE_REPLICAS) {
+    List<ClusterLimits> tiers = new ArrayList<>(workers.listDurableMemoryTiers(this::isHealthy));
+    if (waiting) {
+      tiers.addAll(
+          workers.listDurableMemoryTiers(
+              worker -> !worker.isLost() && !worker.getDiskFault().failing()));
+    }
+    if (tiers.equals(checkedTiers)) {
       return false;
     }
     checkedTiers = tiers;
@@ -69,6 +86,40 @@ final class Replanner {
       changeLimits(choice);
     }
     return context.isEnding();
+  }
+
+  /**
+   * Returns whether tasks have fitted no healthy worker for the delay. Such a job reports no wait
+   * while a degraded worker runs them, however slowly.
+   */
+  private boolean dependsOnDegradedWorkers() {
+    if (context.environment.getClusterView().degradedWorkerIds().isEmpty()) {
+      missingResources = null;
+      return false;
+    }
+    if (!workers.isFullPass()) {
+      return false;
+    }
+    Optional<Task.Resources> resources =
+        scheduler.listRequiredResources().filter(this::fitsNoHealthyWorker).findFirst();
+    if (missingResources == null || !fitsNoHealthyWorker(missingResources)) {
+      missingResources = resources.orElse(null);
+      missingSinceMillis = context.getTimeMillis();
+    }
+    return resources.isPresent()
+        && context.getTimeMillis() - missingSinceMillis
+            > Math.min(REPLAN_DELAY_MILLIS, context.settings.waitTimeoutMillis() / 2);
+  }
+
+  private boolean fitsNoHealthyWorker(Task.Resources resources) {
+    return workers.getRing().stream()
+        .filter(this::isHealthy)
+        .map(WorkerState::getInfo)
+        .noneMatch(info -> info.state() == WorkerInfo.State.UP && resources.fitsWorker(info));
+  }
+
+  private boolean isHealthy(WorkerState worker) {
+    return !worker.isLost() && !workers.isFaulty(worker);
   }
 
   /** Returns a plan for the registered workers, which may still be restarting after an upgrade. */

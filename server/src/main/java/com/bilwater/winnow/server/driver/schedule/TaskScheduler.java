@@ -170,6 +170,11 @@ public final class TaskScheduler {
     return queuedLong;
   }
 
+  /** Returns the distinct resources of the started tasks. */
+  public Stream<Task.Resources> listRequiredResources() {
+    return startedTasks.stream().map(task -> task.getResources(placement.getCap())).distinct();
+  }
+
   public Set<Task> getStartedTasks() {
     return startedTasks;
   }
@@ -235,6 +240,9 @@ public final class TaskScheduler {
     boolean unrestricted = task.getRequiredWorkers().isEmpty() && task.attempts.isEmpty();
     if (current != null) {
       speculation.moveOrDuplicateAttempt(current, now);
+      if (current.worker.getDiskFault().failing()) {
+        reportMissingWorkers(task);
+      }
     } else if (task.background) {
       // The tasks that the job waits for choose their workers first.
       task.launched |=
@@ -267,7 +275,7 @@ public final class TaskScheduler {
       context.reportWait(
           ErrorCode.INSUFFICIENT_WORKERS,
           ids.isEmpty()
-              ? "a worker that is up"
+              ? "a worker that is up with a working disk"
                   + (memoryBytes == 0 ? "" : " and has " + memoryBytes + " bytes of task memory")
                   + (resources.maxThreadCount() > 1
                       ? " and the cores for " + resources.maxThreadCount() + " splits"

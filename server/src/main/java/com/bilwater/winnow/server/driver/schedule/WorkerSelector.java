@@ -231,9 +231,14 @@ final class WorkerSelector {
         && task.getResources(placement.getCap()).fitsWorker(worker.getInfo());
   }
 
-  /** Returns whether any worker could run {@code task}, now or after its other attempts. */
+  /**
+   * Returns whether any worker can be expected to run {@code task}, now or after its other
+   * attempts. One whose disk fails is tried as a last choice, but counts only for its own parts.
+   */
   boolean hasEligibleWorker(Task task) {
-    return getCandidates(task).stream().anyMatch(worker -> isEligible(task, worker));
+    return getCandidates(task).stream()
+        .filter(worker -> !worker.getDiskFault().failing() || !task.getRequiredWorkers().isEmpty())
+        .anyMatch(worker -> isEligible(task, worker));
   }
 
   private boolean hasFreeSlot(WorkerState worker) {
