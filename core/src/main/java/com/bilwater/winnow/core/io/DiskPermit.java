@@ -1,6 +1,8 @@
 package com.bilwater.winnow.core.io;
 
 import java.io.InterruptedIOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -21,7 +23,7 @@ public final class DiskPermit implements AutoCloseable {
                       Runtime.getRuntime().availableProcessors())
                   - FREE_CARRIER_COUNT),
           true);
-  private static final DiskPermit INSTANCE = new DiskPermit();
+  private static final Set<DiskPermit> HELD_PERMITS = ConcurrentHashMap.newKeySet();
 
   private DiskPermit() {}
 
@@ -33,15 +35,32 @@ public final class DiskPermit implements AutoCloseable {
         throw new InterruptedIOException(
             "Earlier disk accesses have been blocked for " + TIMEOUT_SECONDS + " s");
       }
-      return INSTANCE;
+      DiskPermit permit = new DiskPermit();
+      HELD_PERMITS.add(permit);
+      return permit;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted while waiting for earlier disk accesses");
     }
   }
 
+  /** Acquires a permit for a call in which a platform thread may also wait for a socket. */
+  public static DiskPermit acquireTransferPermit() throws InterruptedIOException {
+    DiskPermit permit = acquirePermit();
+    if (!Thread.currentThread().isVirtual()) {
+      HELD_PERMITS.remove(permit);
+    }
+    return permit;
+  }
+
+  /** Returns the permits of the calls in progress that wait for nothing but a disk. */
+  public static Set<DiskPermit> listHeldPermits() {
+    return Set.copyOf(HELD_PERMITS);
+  }
+
   @Override
   public void close() {
+    HELD_PERMITS.remove(this);
     if (Thread.currentThread().isVirtual()) {
       PERMITS.release();
     }

@@ -117,7 +117,7 @@ final class SocketStream implements ByteStream {
     long endOffset = position + byteCount;
     while (offset < endOffset) {
       long sentBytes;
-      try (DiskPermit _ = DiskPermit.acquirePermit()) {
+      try (DiskPermit _ = DiskPermit.acquireTransferPermit()) {
         sentBytes = file.transferTo(offset, endOffset - offset, channel);
       }
       if (sentBytes == 0) {

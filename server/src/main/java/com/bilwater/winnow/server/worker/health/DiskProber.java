@@ -1,9 +1,12 @@
 package com.bilwater.winnow.server.worker.health;
 
+import com.bilwater.winnow.core.io.DiskPermit;
 import com.bilwater.winnow.protocol.message.HealthReport;
 import com.bilwater.winnow.protocol.message.ProbePlan;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -20,6 +23,7 @@ final class DiskProber implements AutoCloseable {
   private static final int REPEAT_DELAY_MILLIS = 50;
   private static final int CLOSE_TIMEOUT_MILLIS = 1_000;
   private static final int PAUSE_PER_PROBE_TIME = 3;
+  private static final long MAX_ACCESS_SECONDS = 10;
 
   private record Start(long timeMillis, Map<String, Long> diskBytes) {
     HealthReport.Disk measureUntil(long nowMillis, long maxCallMillis, @Nullable String error) {
@@ -44,6 +48,7 @@ final class DiskProber implements AutoCloseable {
   private final LongSupplier clock;
   private final Runnable heartbeatRequest;
   private final Thread thread;
+  private final Map<DiskPermit, Long> firstSeenMillisByPermit = new HashMap<>();
   private volatile ProbePlan plan = ProbePlan.WITHOUT_PEERS;
   private volatile HealthReport.Disk lastProbe = HealthReport.EMPTY.disk();
   private volatile @Nullable Start currentProbe;
@@ -69,8 +74,7 @@ final class DiskProber implements AutoCloseable {
     plan = newPlan;
   }
 
-  /** Returns the latest measurement without accessing the disk. */
-  HealthReport.Disk getReport() {
+  private HealthReport.Disk getProbeReport() {
     Start start = currentProbe;
     HealthReport.Disk last = lastProbe;
     long nowMillis = clock.getAsLong();
@@ -92,6 +96,30 @@ final class DiskProber implements AutoCloseable {
     long nowMillis = clock.getAsLong();
     maxReturnedCallMillis = getMaxCallMillis(nowMillis);
     callStartMillis = nowMillis;
+  }
+
+  /** Returns the latest measurement without accessing the disk. */
+  HealthReport.Disk getReport() {
+    HealthReport.Disk probe = getProbeReport();
+    // The leader judges a slow probe, which load may explain.
+    return hasBlockedAccess(clock.getAsLong())
+            && probe.error() == null
+            && probe.probeMillis() < ProbePlan.SLOW_PROBE_MILLIS
+        ? new HealthReport.Disk(
+            probe.probeMillis(),
+            probe.bytesPerSecond(),
+            probe.maxCallMillis(),
+            "an access to a block file has been blocked for over " + MAX_ACCESS_SECONDS + " s")
+        : probe;
+  }
+
+  /** One file can hang while the probe file does not. */
+  private synchronized boolean hasBlockedAccess(long nowMillis) {
+    Set<DiskPermit> permits = DiskPermit.listHeldPermits();
+    firstSeenMillisByPermit.keySet().retainAll(permits);
+    permits.forEach(permit -> firstSeenMillisByPermit.putIfAbsent(permit, nowMillis));
+    return firstSeenMillisByPermit.values().stream()
+        .anyMatch(seenMillis -> nowMillis - seenMillis > 1000 * MAX_ACCESS_SECONDS);
   }
 
   /** Waits briefly for a probe in progress, which could otherwise create the file again. */

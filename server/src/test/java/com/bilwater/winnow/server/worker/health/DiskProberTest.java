@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.io.DiskPermit;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +50,21 @@ class DiskProberTest {
             () -> {})) {
       waitUntil(() -> prober.getReport().probeMillis() >= 8_000);
       assertThat(prober.getReport().maxCallMillis()).isBetween(500L, 1_500L);
+    }
+  }
+
+  @Test
+  void reportsABlockedFileAccessUntilItEnds() throws Exception {
+    AtomicLong clock = new AtomicLong();
+    try (DiskProber prober = new DiskProber(root, 256 << 20, clock::get, () -> {})) {
+      try (DiskPermit _ = DiskPermit.acquirePermit()) {
+        assertThat(prober.getReport().error()).isNull();
+        clock.set(9_000);
+        assertThat(prober.getReport().error()).isNull();
+        clock.set(30_000);
+        assertThat(prober.getReport().error()).contains("block file");
+      }
+      assertThat(prober.getReport().error()).isNull();
     }
   }
 
