@@ -65,9 +65,5 @@ final class JobMetrics {
             job.name());
       }
     }
-    page.addGauge(
-        "winnow_results_lost",
-        "Retained results that have lost every replica of a block.",
-        (double) jobs.stream().filter(JobStatus::isResultLost).count());
   }
 }

@@ -112,6 +112,11 @@ final class MonitoringRoutes {
         "Rerun tasks of the retained jobs.",
         (double) jobs.stream().mapToLong(JobStatus::rerunTaskCount).sum());
     JobMetrics.addMetrics(page, jobs);
+    page.addGauge(
+        "winnow_results_lost",
+        "Retained results that have lost every replica of a block.",
+        (double)
+            leader.getCatalog().getJobs().stream().filter(job -> job.getLoss() != null).count());
     List<ClusterStatus.Node> workers = leader.getFleet().listWorkers();
     for (String state : List.of("UP", "DEGRADED", "DRAINING", "DRAINED", "DOWN")) {
       page.addGauge(

@@ -122,9 +122,14 @@ public sealed interface CatalogRecord {
    *
    * @param blocks the new holders of the result's blocks, or null if they are unchanged
    * @param loss set if some block is available on no worker
+   * @param recordsLossOfFailedJob false in the records of earlier releases, which ignored {@code
+   *     loss} for a FAILED job
    */
   record FinishRepair(
-      JobLease lease, @Nullable List<ResultManifest.Replicas> blocks, @Nullable Reason loss)
+      JobLease lease,
+      @Nullable List<ResultManifest.Replicas> blocks,
+      @Nullable Reason loss,
+      boolean recordsLossOfFailedJob)
       implements CatalogRecord {}
 
   /** Adds an event to every unfinished job. */

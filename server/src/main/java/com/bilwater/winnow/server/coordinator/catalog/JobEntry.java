@@ -116,9 +116,15 @@ public record JobEntry(
   /**
    * How the job finished. A SUCCEEDED job has a reason while its result is lost, and a FAILED job
    * has a result if only its export failed.
+   *
+   * @param failedJobLoss set while the result of a FAILED job is lost
    */
   public record Outcome(
-      JobState state, @Nullable Reason reason, @Nullable StoredResult result, LogTime time) {}
+      JobState state,
+      @Nullable Reason reason,
+      @Nullable StoredResult result,
+      LogTime time,
+      @Nullable Reason failedJobLoss) {}
 
   public JobState getState() {
     if (outcome != null) {
@@ -160,9 +166,12 @@ public record JobEntry(
         export != null);
   }
 
-  /** Returns why the result of a SUCCEEDED job is unavailable, or null. */
+  /** Returns why the result of a finished job is unavailable, or null. */
   public @Nullable Reason getLoss() {
-    return getState() == JobState.SUCCEEDED ? getReason() : null;
+    if (outcome == null) {
+      return null;
+    }
+    return outcome.state() == JobState.SUCCEEDED ? outcome.reason() : outcome.failedJobLoss();
   }
 
   /** Returns the result of a finished job, which the leader keeps replicated. */

@@ -328,13 +328,13 @@ final class JobTransitions {
     if (job.isFinished()) {
       return finishRepair(
           job,
-          new CatalogRecord.FinishRepair(publish.lease(), publish.manifest().blocks(), null),
+          new CatalogRecord.FinishRepair(publish.lease(), publish.manifest().blocks(), null, false),
           time);
     }
     StoredResult result = StoredResult.fromManifest(publish.manifest());
     JobEntry published = endLease(job, publish.counters());
     return (job.submission().spec().output() == null
-            ? published.withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time))
+            ? published.withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time, null))
             : published.withExport(new JobEntry.Export(result, Map.of())))
         .withStateEvent(time, result.summary().recordCount() + " records published");
   }
@@ -355,7 +355,7 @@ final class JobTransitions {
   private static JobEntry finishExport(
       JobEntry job, CatalogMessage.FinishExport finish, LogTime time) {
     return endLease(job, finish.counters())
-        .withOutcome(new Outcome(JobState.SUCCEEDED, null, requireExport(job).result(), time))
+        .withOutcome(new Outcome(JobState.SUCCEEDED, null, requireExport(job).result(), time, null))
         .withStateEvent(time, "The result is written to " + job.submission().spec().output());
   }
 
@@ -372,7 +372,8 @@ final class JobTransitions {
               time, "INPUT_NOT_READY", "The listing did not find " + fail.reason().message());
     }
     return job.isFinished()
-        ? finishRepair(job, new CatalogRecord.FinishRepair(fail.lease(), null, fail.reason()), time)
+        ? finishRepair(
+            job, new CatalogRecord.FinishRepair(fail.lease(), null, fail.reason(), false), time)
         : endJob(endLease(job, fail.counters()), fail.reason(), time);
   }
 
@@ -402,7 +403,10 @@ final class JobTransitions {
                     outcome.state(),
                     outcome.state() == JobState.SUCCEEDED ? loss : outcome.reason(),
                     result,
-                    outcome.time()));
+                    outcome.time(),
+                    outcome.state() != JobState.SUCCEEDED && finish.recordsLossOfFailedJob()
+                        ? loss
+                        : null));
     if (Objects.equals(loss, job.getLoss()) && (loss != null || finish.blocks() == null)) {
       return repaired;
     }
@@ -429,7 +433,7 @@ final class JobTransitions {
     JobState failedState = job.getState() == JobState.LOADING ? JobState.REFUSED : JobState.FAILED;
     JobState state = reason.code() == ErrorCode.CANCELLED ? JobState.CANCELLED : failedState;
     return endLease(job, job.execution().counters())
-        .withOutcome(new Outcome(state, reason, job.getPublishedResult(), time))
+        .withOutcome(new Outcome(state, reason, job.getPublishedResult(), time, null))
         .withStateEvent(time, reason.code() + ": " + reason.message());
   }
 

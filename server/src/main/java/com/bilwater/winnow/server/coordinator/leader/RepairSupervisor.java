@@ -313,7 +313,8 @@ final class RepairSupervisor {
         new CatalogRecord.FinishRepair(
             lease,
             outcome.blocks().equals(manifest.blocks()) ? null : outcome.blocks(),
-            unavailableBlock == null ? null : describeLoss(unavailableBlock)),
+            unavailableBlock == null ? null : describeLoss(unavailableBlock),
+            true),
         rejection -> {
           if (rejection == null && unavailableBlock == null) {
             state.otherHolderIds.clear();

@@ -103,6 +103,25 @@ class ExportLifeCycleTest {
   }
 
   @Test
+  void reportsTheLostResultOfAFailedExportUntilAReplicaReturns() throws IOException {
+    Reason reason = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");
+    cluster.sendAcknowledged(
+        new CatalogMessage.FailJob(cluster.getLease(jobId), reason, JobCounters.ZERO));
+    var blocks = Map.copyOf(cluster.workers.get("a").store.blocksByJobId);
+    cluster.workers.values().forEach(worker -> worker.store.blocksByJobId.clear());
+    cluster.advanceTime(60_000);
+    cluster.failOver();
+
+    assertThat(cluster.catalog.getJob(jobId).getLoss())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.RESULT_LOST);
+    assertEquals(reason, cluster.getStatus(jobId).reason());
+
+    cluster.workers.get("a").store.blocksByJobId.putAll(blocks);
+    cluster.advanceTime(60_000);
+    assertNull(cluster.catalog.getJob(jobId).getLoss());
+  }
+
+  @Test
   void checksTheResultOfAFailedExport() {
     cluster.workers.get("a").store.blocksByJobId.clear();
     Reason reason = new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected");

@@ -251,7 +251,7 @@ class ResultRepairTest {
     ResultManifest manifest =
         CoordinatorFixtures.createPublication(lease, "b", "c", "d").manifest();
     getStore("a").blocksByJobId.clear();
-    cluster.commitRecord(new CatalogRecord.FinishRepair(lease, manifest.blocks(), null));
+    cluster.commitRecord(new CatalogRecord.FinishRepair(lease, manifest.blocks(), null, true));
     assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
     assertEquals(List.of("b", "c"), listIntactHolders());
 
