@@ -113,6 +113,18 @@ final class SimulatedAttempt {
     job.maxPrefetchRecords = Math.max(job.maxPrefetchRecords, attempt.prefetchRecords());
     worker.cluster.checker.addHeldRecords(
         job, worker.disk.machineId, attempt.bufferedRecords() + attempt.prefetchRecords());
+    boolean loading = attempt.work() instanceof TaskWork.LoadInput;
+    if ((loading || attempt.work() instanceof TaskWork.WriteObject)
+        && worker.health.storeTimeoutMillis > 0) {
+      Runnable failure =
+          () -> {
+            throw new WinnowException(
+                loading ? ErrorCode.INPUT_UNREADABLE : ErrorCode.OUTPUT_UNWRITABLE,
+                "Connect timed out");
+          };
+      worker.scheduleAction(worker.health.storeTimeoutMillis, () -> runStep(failure));
+      return;
+    }
     long bytesPerMilli =
         switch (attempt.work()) {
           case TaskWork.DigestTable _ -> DIGEST_BYTES_PER_MILLI;

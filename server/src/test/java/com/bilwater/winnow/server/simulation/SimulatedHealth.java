@@ -29,6 +29,10 @@ final class SimulatedHealth implements PeerProber.Environment {
   long diskDelayMillis = HEALTHY_PROBE_MILLIS;
 
   int probeCallCount = 1;
+
+  /** If positive, loads and object operations fail after this time. */
+  long storeTimeoutMillis;
+
   long diskBytesPerSecond;
   boolean diskFailing;
   double inboundLossShare;

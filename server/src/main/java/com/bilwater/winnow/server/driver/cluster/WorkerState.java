@@ -89,6 +89,10 @@ public final class WorkerState {
     return machine;
   }
 
+  public boolean sharesRack(WorkerState other) {
+    return info.rack().equals(other.info.rack());
+  }
+
   public int getRingIndex() {
     return ringIndex;
   }

@@ -21,6 +21,11 @@ public final class ObjectTask extends Task {
 
   private static final long MAX_BUFFERED_RECORDS = 1 << 18;
 
+  /** A part that takes longer than this, plus its size at a low rate, is duplicated. */
+  private static final long MIN_PART_TIMEOUT_MILLIS = 5000;
+
+  private static final long MIN_PART_BYTES_PER_MILLI = 4000;
+
   /** Creates the operation of an attempt, given the task's rows and their present holders. */
   interface OperationFactory {
     ObjectOperation createOperation(List<BlockSlice> rows);
@@ -67,6 +72,13 @@ public final class ObjectTask extends Task {
   @Override
   protected long getWorkBytes() {
     return rows.stream().mapToLong(BlockRange::estimateBytes).sum();
+  }
+
+  @Override
+  protected long getStoreTimeoutMillis() {
+    return rows.isEmpty()
+        ? super.getStoreTimeoutMillis()
+        : MIN_PART_TIMEOUT_MILLIS + getWorkBytes() / MIN_PART_BYTES_PER_MILLI;
   }
 
   @Override

@@ -9,6 +9,7 @@ import com.bilwater.winnow.server.driver.schedule.Task;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the workers that cannot read one input, such as those with a missing mount or a stale key,
@@ -70,6 +71,15 @@ final class SourceAccess {
       }
     }
     return true;
+  }
+
+  /** Returns a usable worker in a rack where {@code task} has not failed, if it may run there. */
+  @Nullable WorkerState findWorkerInOtherRack(Task task, Task.Resources resources) {
+    return workers.getRing().stream()
+        .filter(worker -> task.getRequiredWorkers().isEmpty() && worker.isUsable())
+        .filter(worker -> resources.fitsWorker(worker.getInfo()) && !task.hasFailedInRack(worker))
+        .findFirst()
+        .orElse(null);
   }
 
   /**

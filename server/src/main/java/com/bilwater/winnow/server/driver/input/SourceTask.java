@@ -61,6 +61,9 @@ public final class SourceTask extends Task {
   /** Whether the last failure may be the fault of its worker, and other workers remain. */
   private boolean triesOtherWorkers;
 
+  /** While this worker is usable, the task avoids the racks in which it has failed. */
+  private @Nullable WorkerState workerInOtherRack;
+
   /**
    * Creates a task.
    *
@@ -162,6 +165,9 @@ public final class SourceTask extends Task {
     SourceAccess access = source.access();
     return access != null
         && ((triesOtherWorkers && getFailedWorkers().contains(worker))
+            || (workerInOtherRack != null
+                && workerInOtherRack.isUsable()
+                && hasFailedInRack(worker))
             || access.isExcluded(worker));
   }
 
@@ -170,6 +176,10 @@ public final class SourceTask extends Task {
     SourceAccess access = source.access();
     triesOtherWorkers =
         access != null && SourceAccess.isAccessFailure(code) && access.recordFailure(this, worker);
+    workerInOtherRack =
+        access != null && triesOtherWorkers
+            ? access.findWorkerInOtherRack(this, getResources(RecordCap.UNLIMITED))
+            : null;
     return triesOtherWorkers;
   }
 

@@ -19,9 +19,6 @@ final class StageTimes {
   private static final double TAIL_STRAGGLER_FACTOR = 1.6;
   private static final int MIN_WIDE_TASK_COUNT = 32;
 
-  /** A listing or an inspection has no peers, and a mount may hang on one worker only. */
-  private static final long MAX_METADATA_TASK_MILLIS = 2000;
-
   private record Sample(WorkerState worker, long runMillis, long workBytes) {}
 
   private final WorkerMap<WorkerLoad> loads;
@@ -78,9 +75,14 @@ final class StageTimes {
 
   /** Returns whether {@code attempt} takes much longer than the finished half or more. */
   boolean isStraggler(TaskAttempt attempt, long nowMillis) {
-    if (!attempt.task.stage.writesBlocks && attempt.task.getWorkBytes() == 0) {
-      return attempt.state == AttemptStatus.State.RUNNING
-          && attempt.estimateRunMillis(nowMillis) > MAX_METADATA_TASK_MILLIS;
+    long timeoutMillis = attempt.task.getStoreTimeoutMillis();
+    if (timeoutMillis > 0) {
+      boolean overdue =
+          attempt.state == AttemptStatus.State.RUNNING
+              && attempt.estimateRunMillis(nowMillis) > timeoutMillis;
+      if (overdue || attempt.task.getWorkBytes() == 0) {
+        return overdue;
+      }
     }
     if (timedCount == 0 || 2 * finishedCount < taskCount) {
       return false;

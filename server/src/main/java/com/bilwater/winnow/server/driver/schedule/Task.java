@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A unit of work, its attempts, and the output of the one attempt that counts. */
 public abstract class Task {
+  /** A listing or an inspection has no peers, and a mount may hang on one worker only. */
+  private static final long MAX_METADATA_TASK_MILLIS = 2000;
+
   /** What an attempt needs on its worker. */
   public record Resources(long memoryBytes, long bufferedRecords, int maxThreadCount) {
     private static final long MAX_STREAMING_RECORDS = 1 << 17;
@@ -146,6 +149,19 @@ public abstract class Task {
   /** Returns whether a failure on {@code worker} may be that worker's alone, and so is free. */
   protected boolean tryOtherWorker(WorkerState worker, ErrorCode code) {
     return false;
+  }
+
+  /**
+   * Returns the run time after which an attempt's worker may be cut off from an external store, or
+   * 0 if attempts are compared only with their peers.
+   */
+  protected long getStoreTimeoutMillis() {
+    return !stage.writesBlocks && getWorkBytes() == 0 ? MAX_METADATA_TASK_MILLIS : 0;
+  }
+
+  /** Returns whether an attempt has failed in the rack of {@code worker}. */
+  public final boolean hasFailedInRack(WorkerState worker) {
+    return getFailedWorkers().stream().anyMatch(worker::sharesRack);
   }
 
   /** Returns the reason with which the task ends after {@code reason} on its last worker. */

@@ -424,6 +424,7 @@ final class WorkerSelector {
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST
                   * (Collections.frequency(task.getFailedWorkers(), worker)
+                      + (mayNotReachStore(task, worker) ? 1 : 0)
                       + (reachesInput(task, worker) ? 0 : 1));
       if (localBytes.containsKey(worker)) {
         cost -= localityBonus * localBytes.getOrDefault(worker, 0L) / workBytes;
@@ -438,6 +439,14 @@ final class WorkerSelector {
       connectedWorkers.put(new TaskPosition(task), best);
     }
     return best;
+  }
+
+  /** Returns whether an attempt that uses an external store is slow or failed in the same rack. */
+  private static boolean mayNotReachStore(Task task, WorkerState worker) {
+    return task.launched
+        && task.getStoreTimeoutMillis() > 0
+        && (task.hasFailedInRack(worker)
+            || task.attempts.stream().anyMatch(attempt -> attempt.worker.sharesRack(worker)));
   }
 
   /** A worker sends its deferred copies before it computes. */
