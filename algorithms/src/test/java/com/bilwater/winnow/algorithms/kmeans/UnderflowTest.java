@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.algorithms.testing.JobInput;
 import com.bilwater.winnow.algorithms.testing.JobOutcome;
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Inputs whose values span more orders of magnitude than their squares and products can. */
 class UnderflowTest {
@@ -93,25 +95,33 @@ class UnderflowTest {
 
   @Test
   void acceptsSaturatedProbabilities() {
-    JobOutcome outcome = KMeansJobs.runJob(createSaturatedInput(), KMeansJobs.createSpec(2, 1));
+    JobOutcome outcome = KMeansJobs.runJob(createSaturatedInput(1), KMeansJobs.createSpec(2, 1));
 
     assertThat(outcome.getResult().getLongs(3)).containsExactly(150L, 150L);
   }
 
   @Test
   void separatesSaturatedProbabilitiesByTheirTinyValues() {
-    JobOutcome outcome = KMeansJobs.runJob(createSaturatedInput(), SPEC);
+    JobOutcome outcome = KMeansJobs.runJob(createSaturatedInput(1), SPEC);
 
     assertThat(Arrays.stream(outcome.getResult().getLongs(3)))
         .hasSize(4)
         .allMatch(count -> count > 50 && count < 100);
   }
 
-  private static JobInput createSaturatedInput() {
+  @Test
+  @ExpectedToFail(withExceptions = WinnowException.class)
+  void separatesSaturatedProbabilitiesIfEveryColumnHasAZero() {
+    assertThat(KMeansJobs.runJob(createSaturatedInput(2), SPEC).getResult().getLongs(3))
+        .hasSize(4)
+        .doesNotContain(0);
+  }
+
+  private static JobInput createSaturatedInput(int zeroRowCount) {
     double[][] points = new double[2][ROW_COUNT];
     for (int row = 0; row < ROW_COUNT; row++) {
       points[row % 2][row] = 1;
-      points[1 - row % 2][row] = row * 1e-200;
+      points[1 - row % 2][row] = row < zeroRowCount ? 0 : row * 1e-200;
     }
     return JobInput.createPoints(points, null, false);
   }

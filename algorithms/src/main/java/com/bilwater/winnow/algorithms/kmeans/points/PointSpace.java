@@ -77,7 +77,9 @@ public record PointSpace(
         schema.geographic() ? Sphere.DIMENSION_COUNT : columnCount,
         schema.geographic(),
         schema.weighted(),
-        Math.clamp(exponent, hasTinyValues ? RAISED_EXPONENT : -64, MAX_EXPONENT) - exponent,
+        Math.min(
+            Math.clamp(exponent, hasTinyValues ? RAISED_EXPONENT : -64, MAX_EXPONENT) - exponent,
+            Double.MAX_EXPONENT),
         -Math.getExponent(maxWeight),
         idColumn == null ? null : idColumn.type(),
         underflowCheck);
