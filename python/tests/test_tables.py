@@ -2,6 +2,7 @@
 
 import json
 import tempfile
+import threading
 import unittest
 from pathlib import Path
 from unittest.mock import patch
@@ -86,6 +87,22 @@ class TablesTest(unittest.TestCase):
             for method_name in ("download_result", "download_tables"):
                 with self.subTest(name), self.assertRaisesRegex(WinnowError, "is an input of"):
                     getattr(self.client, method_name)(self.create_job(["result"], name), self.directory / "out/new.csv")
+
+    def test_writes_only_a_new_file_while_the_input_hangs(self) -> None:
+        release = threading.Event()
+        self.addCleanup(release.set)
+
+        def block_listing(*arguments: object) -> list[Path]:
+            release.wait(30)
+            return []
+
+        with patch("winnow.selection.list_links", block_listing), patch("winnow.selection.STALL_TIMEOUT_SECONDS", 0.01):
+            with self.assertRaisesRegex(WinnowError, "does not respond"):
+                self.download_tables("new", ["result"])
+            for name in self.read_files():
+                (self.directory / name).unlink()
+            self.download_tables("new", ["result"])
+        self.assertEqual(self.read_files(), {"forest.csv": "new"})
 
     def test_accepts_an_output_beside_the_input(self) -> None:
         for input_name in ("part-*.csv", "*/*.csv", "forest", "{1..2000}"):

@@ -113,9 +113,9 @@ def _find_parts(location: str, list_directory: Callable[[Path, GlobState], list[
     return list_directory(base, GlobState.parse_glob(glob))
 
 
-def list_links(location: str) -> list[Path]:
+def list_links(location: str, report_progress: Callable[[], None]) -> list[Path]:
     """Returns the symbolic links that a listing of location encounters before it ends or fails."""
-    listing = _Listing(location)
+    listing = _Listing(location, report_progress)
     with suppress(OSError, WinnowError):
         _find_parts(location, listing.scan_parts)
     return listing.links
@@ -124,8 +124,9 @@ def list_links(location: str) -> list[Path]:
 class _Listing:
     """Lists a file that symbolic links give several paths once, under a path without links if there is one."""
 
-    def __init__(self, location: str) -> None:
+    def __init__(self, location: str, report_progress: Callable[[], None] = lambda: None) -> None:
         self._location = location
+        self._report_progress = report_progress
         self._parts_by_real_path: dict[Path, Path] = {}
         # The non-empty files whose extension the glob does not state.
         self._implicit_parts: list[Path] = []
@@ -232,6 +233,7 @@ class _Listing:
                 self._visit_entry(entry, real_directory / entry.name, state, is_link=False)
 
     def _visit_entry(self, entry: Path, real_path: Path, state: GlobState, is_link: bool) -> None:
+        self._report_progress()
         if _is_directory(entry):
             next_state = state.enter_directory(entry.name)
             if next_state.segments and not (is_link and (real_path, next_state) in self._visited_targets):

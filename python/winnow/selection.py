@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import os
 import re
+import threading
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from pathlib import Path
 
 from .globs import GLOB_CHARACTER, GlobState
 from .listing import list_links
 from .model import WinnowError
+
+STALL_TIMEOUT_SECONDS = 15.0
 
 
 def list_aliases(location: str | Path) -> set[str]:
@@ -25,12 +29,43 @@ def _is_url(location: str) -> bool:
     return not location.startswith("/") and "://" in location
 
 
+def _resolve_input(location: str) -> tuple[set[str], dict[Path, list[Path]]] | None:
+    """Returns the aliases of a local input and its links by target, or None if its file system does not respond."""
+    result: Future[tuple[set[str], dict[Path, list[Path]]]] = Future()
+    progress = threading.Event()
+
+    def resolve_links() -> None:
+        try:
+            links_by_target: dict[Path, list[Path]] = {}
+            for link in list_links(location, progress.set):
+                progress.set()
+                links_by_target.setdefault(Path(os.path.realpath(link)), []).append(link)
+            result.set_result((list_aliases(location), links_by_target))
+        except Exception as error:
+            result.set_exception(error)
+
+    # The thread of an executor would block the interpreter's exit.
+    threading.Thread(target=resolve_links, daemon=True).start()
+    while not wait([result], STALL_TIMEOUT_SECONDS).done:
+        if not progress.is_set():
+            return None
+        progress.clear()
+    return result.result()
+
+
 class InputMatcher:
     """The client may run on a worker's machine, so a worker:// path counts as local."""
 
     def __init__(self, location: str | None) -> None:
         location = (location or "").removeprefix("worker://")
-        self._input_aliases = list_aliases(location) if location else set()
+        self._input_aliases = {location} if location else set()
+        self._links_by_target: dict[Path, list[Path]] = {}
+        self._unresponsive_location: str | None = None
+        if location.startswith("/"):
+            if resolution := _resolve_input(location):
+                self._input_aliases, self._links_by_target = resolution
+            else:
+                self._unresponsive_location = location
         self._states: list[tuple[str, GlobState]] = []
         for alias in self._input_aliases:
             # A segment with glob characters is literal if it exists, so both readings count.
@@ -40,13 +75,18 @@ class InputMatcher:
                 with suppress(WinnowError):
                     if GLOB_CHARACTER.search(segment[0]):
                         self._states.append((alias[: segment.start()], GlobState.parse_glob(alias[segment.start() :])))
-        self._links_by_target: dict[Path, list[Path]] = {}
-        for link in list_links(location) if location.startswith("/") else []:
-            self._links_by_target.setdefault(Path(os.path.realpath(link)), []).append(link)
 
     def can_select(self, aliases: set[str]) -> bool:
-        """aliases are those of one location, from list_aliases."""
-        return any(self._matches_name(alias) or self._matches_link(alias) for alias in aliases)
+        """aliases are those of one location. Raises for an existing file to which an unknown link of the input may lead."""
+        if any(self._matches_name(alias) or self._matches_link(alias) for alias in aliases):
+            return True
+        if self._unresponsive_location and any(map(os.path.isfile, aliases)):
+            raise WinnowError(
+                "INPUT_UNRESPONSIVE",
+                f"The file system of input {self._unresponsive_location} does not respond, and its links may lead to "
+                f"{min(aliases)}; check its mount, or choose an output that does not exist",
+            )
+        return False
 
     def _matches_link(self, location: str) -> bool:
         return bool(self._links_by_target) and any(

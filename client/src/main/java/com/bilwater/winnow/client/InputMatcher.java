@@ -1,35 +1,89 @@
 package com.bilwater.winnow.client;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.LocalInputFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells whether an input reads a file or object, or would read it once it exists. */
 public final class InputMatcher {
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+
+  private final String input;
   private final List<InputSelection> selections;
+
+  /** False if the input's file system did not respond, so that its links are unknown. */
+  private final boolean resolved;
 
   /** The symbolic links that a listing of the input encounters. */
   private final Map<Path, List<Path>> linksByTarget = new HashMap<>();
 
   /** The client may run on a worker's machine, so a {@code worker://} path counts as local. */
   public InputMatcher(String input) {
+    this(input, true);
+  }
+
+  private InputMatcher(String input, boolean resolved) {
+    this.input = input;
+    this.resolved = resolved;
     String location = input.replaceFirst("^worker:///", "/");
-    selections = listAliases(location).stream().map(InputSelection::new).toList();
-    if (!isUrl(location)) {
+    Set<String> aliases = resolved ? listAliases(location) : Set.of(location);
+    selections = aliases.stream().map(InputSelection::new).toList();
+    if (resolved && !isUrl(location)) {
       try {
         LocalInputFiles.listFiles(location, Long.MAX_VALUE, this::recordLink);
       } catch (WinnowException _) {
         // The job reports an absent or invalid input. Its names are compared all the same.
+      }
+    }
+  }
+
+  /** Returns a matcher for a download, which must not depend on the input's file system. */
+  public static InputMatcher createWithTimeout(String input) {
+    return createWithTimeout(input, STALL_TIMEOUT, () -> new InputMatcher(input));
+  }
+
+  /** Abandons {@code resolver} once it has begun no lookup for {@code stallTimeout}. */
+  static InputMatcher createWithTimeout(
+      String input, Duration stallTimeout, Supplier<InputMatcher> resolver) {
+    AtomicLong lookupCount = new AtomicLong();
+    CompletableFuture<InputMatcher> result =
+        CompletableFuture.supplyAsync(
+            () -> ScopedValue.where(FileLookup.LOOKUP_COUNT, lookupCount).call(resolver::get),
+            Thread.ofPlatform().daemon().name("input-matcher")::start);
+    while (true) {
+      long previousCount = lookupCount.get();
+      try {
+        return result.get(stallTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        if (lookupCount.get() == previousCount) {
+          return new InputMatcher(input, false);
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new WinnowException(
+            ErrorCode.CANCELLED, "The listing of " + input + " was interrupted", e);
       }
     }
   }
@@ -44,9 +98,23 @@ public final class InputMatcher {
     }
   }
 
-  /** {@code aliases} are those of one location, from {@link #listAliases}. */
+  /**
+   * {@code aliases} are those of one location, from {@link #listAliases}. Throws {@code
+   * INPUT_UNRESPONSIVE} for an existing file to which an unknown link of the input may lead.
+   */
   public boolean canSelect(Set<String> aliases) {
-    return aliases.stream().anyMatch(alias -> matchesName(alias) || matchesLink(alias));
+    if (aliases.stream().anyMatch(alias -> matchesName(alias) || matchesLink(alias))) {
+      return true;
+    }
+    for (String alias : aliases) {
+      if (!resolved && !isUrl(alias) && Files.isRegularFile(Path.of(alias))) {
+        throw new WinnowException(
+            ErrorCode.INPUT_UNRESPONSIVE,
+            "The file system of input %s does not respond, and its links may lead to %s; check its mount, or choose an output that does not exist"
+                .formatted(input, alias));
+      }
+    }
+    return false;
   }
 
   private boolean matchesLink(String location) {

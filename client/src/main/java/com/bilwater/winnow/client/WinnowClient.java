@@ -367,7 +367,8 @@ public final class WinnowClient {
       throws IOException, InterruptedException {
     String input = job.inputLocation();
     if (input != null
-        && new InputMatcher(input).canSelect(InputMatcher.listAliases(outputFile.toString()))) {
+        && InputMatcher.createWithTimeout(input)
+            .canSelect(InputMatcher.listAliases(outputFile.toString()))) {
       throw new WinnowException(
           ErrorCode.INVALID_PARAMETER,
           "%s is an input of job %s, which reads %s; choose another outputFile"

@@ -1,12 +1,20 @@
 package com.bilwater.winnow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class InputMatcherTest {
   @Test
@@ -22,5 +30,21 @@ class InputMatcherTest {
 
     assertThat(selectedCount).isEqualTo(500);
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isBetween(1L, 100L << 20);
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void allowsOnlyANewOutputOutsideAHungInput(@TempDir Path directory) throws IOException {
+    CompletableFuture<InputMatcher> hungListing = new CompletableFuture<>();
+    Path oldFile = Files.createFile(directory.resolve("old.csv"));
+
+    InputMatcher matcher =
+        InputMatcher.createWithTimeout("/mount", Duration.ofMillis(10), hungListing::join);
+    hungListing.complete(matcher);
+
+    assertThat(matcher.canSelect(Set.of(directory + "/new.csv"))).isFalse();
+    assertThat(matcher.canSelect(Set.of("/mount/new.csv"))).isTrue();
+    assertThatThrownBy(() -> matcher.canSelect(Set.of(oldFile.toString())))
+        .hasMessageContaining("does not respond");
   }
 }

@@ -13,16 +13,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which output locations the jobs of one command read, or would read once they exist. */
 final class JobInputs {
   private final Map<String, InputMatcher> matchersByLocation = new HashMap<>();
+  private final Function<String, InputMatcher> matcherFactory;
   private final List<Reader> readers = new ArrayList<>();
 
   private record Reader(JobSpec job, boolean sideInput, InputMatcher matcher) {}
 
   JobInputs(List<JobSpec> jobs) {
+    this(jobs, InputMatcher::new);
+  }
+
+  private JobInputs(List<JobSpec> jobs, Function<String, InputMatcher> matcherFactory) {
+    this.matcherFactory = matcherFactory;
     for (JobSpec job : jobs) {
       readers.add(new Reader(job, false, getMatcher(job.input())));
       if (job.sideInput() != null) {
@@ -41,11 +48,12 @@ final class JobInputs {
                 JobSpec.builder(job.type(), location)
                     .name(job.name())
                     .sideInput(job.sideInputLocation())
-                    .build()));
+                    .build()),
+        InputMatcher::createWithTimeout);
   }
 
   private InputMatcher getMatcher(String location) {
-    return matchersByLocation.computeIfAbsent(location, InputMatcher::new);
+    return matchersByLocation.computeIfAbsent(location, matcherFactory);
   }
 
   private List<Reader> listReaders(String location) {
