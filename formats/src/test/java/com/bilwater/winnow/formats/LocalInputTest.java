@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.ChangeTimes;
+import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputShape;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +167,17 @@ class LocalInputTest {
     store.requireMarker(table + "/day={1,3}", 100);
     Files.delete(temporary);
     store.requireMarker(table.toString(), 100);
+  }
+
+  @Test
+  void countsEachChangeTimeAsProgress() {
+    List<InputFile> files = store.listFiles(root + "/*.csv");
+    AtomicLong lookupCount = new AtomicLong();
+
+    ScopedValue.where(FileLookup.LOOKUP_COUNT, lookupCount)
+        .run(() -> files.forEach(ChangeTimes::addToVersion));
+
+    assertThat(lookupCount).hasValue(2);
   }
 
   @Test

@@ -76,6 +76,7 @@ public final class ChangeTimes {
   }
 
   private static long readNanos(InputFile file) {
+    FileLookup.countLookup();
     try {
       FileTime time = (FileTime) Files.getAttribute(Path.of(file.location()), "unix:ctime");
       return time.to(TimeUnit.NANOSECONDS);

@@ -33,9 +33,7 @@ public final class FileLookup {
    * INPUT_UNREADABLE}.
    */
   static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options) {
-    if (LOOKUP_COUNT.isBound()) {
-      LOOKUP_COUNT.get().incrementAndGet();
-    }
+    countLookup();
     try {
       return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
     } catch (NoSuchFileException _) {
@@ -50,6 +48,13 @@ public final class FileLookup {
       }
       throw new WinnowException(
           ErrorCode.INPUT_UNREADABLE, "Cannot look up %s: %s".formatted(path, e), e);
+    }
+  }
+
+  /** Each pass over the files of an input must call this, or it appears to hang on a slow mount. */
+  static void countLookup() {
+    if (LOOKUP_COUNT.isBound()) {
+      LOOKUP_COUNT.get().incrementAndGet();
     }
   }
 

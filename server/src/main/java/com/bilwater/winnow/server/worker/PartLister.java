@@ -16,14 +16,14 @@ record PartLister(InputStore inputs, InputCallExecutor calls) {
   private static final int MAX_FILE_COUNT = 64;
 
   TaskMessage.PartList listParts(TaskMessage.ListParts request) {
+    return calls.runCall(request.path(), () -> describeParts(request));
+  }
 
+  private TaskMessage.PartList describeParts(TaskMessage.ListParts request) {
     try {
       List<InputFile> files =
-          calls.runCall(
-              request.path(),
-              () ->
-                  inputs.listFiles(
-                      request.path(), InputPattern.SMALL_LISTING_BYTES, request.markerRequired()));
+          inputs.listFiles(
+              request.path(), InputPattern.SMALL_LISTING_BYTES, request.markerRequired());
       if (files.size() > MAX_FILE_COUNT) {
         throw new WinnowException(
             ErrorCode.INPUT_LIMIT_EXCEEDED,
