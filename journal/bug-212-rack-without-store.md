@@ -8,6 +8,9 @@
 
 **Fix.** A task that cannot read its source avoids the racks where it failed while another has a usable worker. A part is duplicated after 5 s plus 1 s for each 4 MB, and repeated object operations prefer another rack.
 
+The first version exceeded the cap in `ExportReplicaTest.usesTheMachineOfAStoppedWorkerOnlyForASecondReplica`. A machine that is avoided for its uncounted records
+now gets no duplicate of a slow attempt, and other attempts prefer another machine.
+
 **Cost.** A slow store can receive a part twice. A large group of cut-off workers that shares no rack label can still use up a task's attempts.
 
 **Test.** All four cases of `UnreachableStoreTest` failed without the fix.

@@ -180,11 +180,16 @@ public final class Placement {
     avoidingUnaccountedMachines = true;
   }
 
+  /** Returns whether the machine of {@code worker} is avoided for its uncounted records. */
+  public boolean isMachineAvoided(WorkerState worker) {
+    return avoidingUnaccountedMachines
+        && context.assignment.maxInputFraction() < 1
+        && !worker.getMachine().isFullyAccounted();
+  }
+
   private boolean isEligible(WorkerState worker, Block block) {
-    return !avoidingUnaccountedMachines
-        || context.assignment.maxInputFraction() >= 1
+    return !isMachineAvoided(worker)
         || block.getCappedRecords() == 0
-        || worker.getMachine().isFullyAccounted()
         || block.getHolders().stream()
                 .filter(holder -> !holder.isLost() && !holder.getDiskFault().failing())
                 .map(WorkerState::getMachine)

@@ -369,6 +369,7 @@ final class WorkerSelector {
       if (isIdle(worker)
           && now >= loads.getValue(worker).reservedUntilMillis
           && worker.isHealthy()
+          && !placement.isMachineAvoided(worker)
           && loads.getValue(worker).usedSlotCount < worker.getInfo().slotCount()
           && reachesInput(task, worker)
           && canLaunch(task, worker)) {
@@ -424,6 +425,7 @@ final class WorkerSelector {
               - (worker.equals(connected) ? CONNECTED_BONUS : 0)
               + FAILED_COST
                   * (Collections.frequency(task.getFailedWorkers(), worker)
+                      + (placement.isMachineAvoided(worker) ? 1 : 0)
                       + (mayNotReachStore(task, worker) ? 1 : 0)
                       + (reachesInput(task, worker) ? 0 : 1));
       if (localBytes.containsKey(worker)) {
