@@ -8,8 +8,7 @@
 
 **Fix.** `cluster up` saves them as soon as the coordinators are ready. A later `cluster up` also saves them if the running cluster has another fraction.
 
-**Limits.** If the command is killed before the coordinators answer, and they are stopped before any other `cluster up`, the fraction is not saved. By reading,
-`--coordinator-option max-input-fraction=F` then starts the cluster and saves it.
+**Limits.** A coordinator that failed still left the fraction unsaved, which was [bug 209](bug-209-local-restore-coordinator.md).
 
 **Test.** `BackupIT.savesTheSettingsOfTheBackupAlthoughAWorkerFailsToStart` failed before the fix.
 

@@ -79,6 +79,31 @@ class BackupIT {
     }
   }
 
+  @Test
+  void savesTheSettingsOfTheBackupAlthoughACoordinatorFailsToStart() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0,
+        "cluster up cluster --workers 2 --coordinators 1 --max-input-fraction 0.875 --worker-option"
+            + " warm-up=false");
+    try {
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
+      runner.runWinnow(0, "cluster configure --max-input-fraction 1 --cluster cluster");
+      runner.runWinnow(0, "cluster down cluster");
+      Path dataDirectory = directory.resolve("cluster/data/coordinator-0");
+      Files.move(dataDirectory, directory.resolve("old-data"));
+      Files.createSymbolicLink(dataDirectory, directory.resolve("disk"));
+
+      runner.runWinnow(
+          1,
+          "cluster up cluster --coordinator-option restore=" + directory.resolve("catalog.backup"));
+
+      assertThat(directory.resolve("cluster/cluster.json")).content().contains("0.875");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
   /** Runs a job whose result is one edge of {@code weight}, and checks its download. */
   private JobStatus runForest(CommandRunner runner, int weight) throws Exception {
     Files.writeString(

@@ -91,7 +91,8 @@ final class ClusterUpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterSettings settings = resolveSettings();
     validateSettings(settings);
-    LocalCluster cluster = LocalCluster.configure(directory, settings);
+    LocalCluster.configure(directory, settings).saveBackupSettings();
+    LocalCluster cluster = LocalCluster.open(directory);
     int stoppedCount = cluster.listNodes().size() - cluster.listRunningNodes().size();
     System.err.println("Starting " + stoppedCount + " of " + cluster.listNodes().size() + " nodes");
     cluster.startNodes(false);

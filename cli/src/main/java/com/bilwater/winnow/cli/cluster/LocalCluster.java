@@ -12,7 +12,10 @@ import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
+import com.bilwater.winnow.server.coordinator.raft.BackupFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -101,6 +104,27 @@ public final class LocalCluster {
   boolean isRestoring() {
     return getSettings().coordinatorOptions().stream()
         .anyMatch(option -> NodeSettings.getKey(option).equals(NodeOption.RESTORE.getKey()));
+  }
+
+  /**
+   * Saves the settings of the backup before a restore, which may be interrupted. If a coordinator
+   * has data, the restore may be refused, so the saved settings stay.
+   */
+  void saveBackupSettings() throws IOException {
+    List<LocalNode> coordinators = listNodes().subList(0, getSettings().coordinatorCount());
+    Optional<Path> backupFile =
+        createNodeSettings(coordinators.getFirst()).findValue(NodeOption.RESTORE, Path::of);
+    if (backupFile.filter(Files::isRegularFile).isPresent()
+        && coordinators.stream()
+            .map(node -> node.getDataDirectory().toFile().list())
+            .allMatch(names -> names == null || names.length == 0)) {
+      try (InputStream snapshot = BackupFile.openSnapshot(backupFile.orElseThrow())) {
+        Optional<ReplicatedSettings> settings = CatalogFormat.readSettings(snapshot);
+        if (settings.isPresent()) {
+          saveReplicatedSettings(settings.get());
+        }
+      }
+    }
   }
 
   /** Saves the cluster's current values, so that its coordinators agree when they start again. */

@@ -66,7 +66,7 @@ public final class NodeSettings {
   }
 
   /** Returns the parsed value or default of {@code option}, if it has one. */
-  <T> Optional<T> findValue(NodeOption option, Function<String, T> parser) {
+  public <T> Optional<T> findValue(NodeOption option, Function<String, T> parser) {
     String value = values.containsKey(option) ? values.get(option) : option.defaultValue;
     try {
       return Optional.ofNullable(value).map(parser);

@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.coordinator.catalog;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -111,6 +112,12 @@ public final class CatalogFormat {
   /** Reads only the last job id of a snapshot. */
   public static long readLastJobId(InputStream input) throws IOException {
     return readValue(new DataInputStream(input), Catalog.Header.class).lastJobId();
+  }
+
+  /** Reads only the settings of a snapshot. */
+  public static Optional<ReplicatedSettings> readSettings(InputStream input) throws IOException {
+    return Optional.ofNullable(
+        readValue(new DataInputStream(input), Catalog.Header.class).settings());
   }
 
   /** Reads only the history from a snapshot. */
