@@ -48,6 +48,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs whose workers write to S3 while the server and the nodes fail. */
 @EnabledOnOs(OS.LINUX)
@@ -283,6 +284,25 @@ class S3OutputIT {
     assertThat(server.getOpenUploadIds()).isEmpty();
     client.downloadResult(job, directory.resolve("downloaded.csv"));
     assertThat(directory.resolve("downloaded.csv")).hasContent(SMALL_FOREST);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void delayedCompletionKeepsANewerObjectWithoutConditionalWrites() throws Exception {
+    setHook(
+        exchange -> {
+          if (exchange.getRequestHeaders().containsKey("If-None-Match")) {
+            return Fault.NOT_IMPLEMENTED;
+          }
+          if (isCompletion(exchange)) {
+            server.putObject("results/unconditional.csv", OTHER_CONTENT);
+          }
+          return Fault.NONE;
+        });
+
+    runJob("unconditional", createJob("small", "unconditional.csv"));
+
+    assertThat(saveObject("s3://bucket/results/unconditional.csv")).hasBinaryContent(OTHER_CONTENT);
   }
 
   @Test
