@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A result that was published in one rack gets a replica in another once that is usable. */
@@ -26,6 +27,23 @@ class RackSpreadTest extends ScriptedScenario {
 
     assertThat(job.essentialBlocks).allMatch(block -> listRacks(block).size() == 2);
     assertJobSucceeds();
+  }
+
+  @Test
+  void movesAReplicaToASecondRackWhileTheThirdIsCutOff() {
+    publishDuringPartition();
+    String rack = listRacks(job.essentialBlocks.iterator().next()).getFirst();
+    List<String> otherRacks =
+        Stream.of("rack-0", "rack-1", "rack-2").filter(other -> !other.equals(rack)).toList();
+    faults.separateRacks(otherRacks.getLast(), rack, 10 * PARTITION_MILLIS);
+    faults.separateRacks(otherRacks.getLast(), otherRacks.getFirst(), 10 * PARTITION_MILLIS);
+    loop.advanceTime(PARTITION_MILLIS);
+
+    assertThat(job.essentialBlocks)
+        .allSatisfy(
+            block ->
+                assertThat(listRacks(block))
+                    .containsExactlyInAnyOrder(rack, otherRacks.getFirst()));
   }
 
   @Test

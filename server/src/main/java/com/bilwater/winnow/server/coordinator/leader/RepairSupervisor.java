@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * keeps the lease of an unfinished one, so a new leader repeats it. The leader also repeats
  * repairs, at growing intervals, while a result lacks replicas or a second rack, or a heartbeat
  * contradicts its manifest.
+ *
+ * <p>Copies to degraded workers are slow, so a separate fallback repair makes them, for one result
+ * at a time. It takes no slot of the others, and stops when its result is due for one of them.
  */
 final class RepairSupervisor {
   /** How long the holders of a block may be silent, as during a restart, before it is lost. */
@@ -38,6 +42,7 @@ final class RepairSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(RepairSupervisor.class);
   private static final long MIN_RETRY_DELAY_MILLIS = 1_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
+  private static final long MAX_FALLBACK_REPAIR_MILLIS = 120_000;
   private static final long SCAN_INTERVAL_MILLIS = 1_000;
 
   /** What this leader remembers of a result that has needed a repair recently. */
@@ -55,7 +60,12 @@ final class RepairSupervisor {
     long nextRetryMillis = Long.MIN_VALUE;
     long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
     long lossDeadlineMillis = Long.MAX_VALUE;
+    long nextFallbackMillis = Long.MIN_VALUE;
+    long fallbackDelayMillis = MIN_RETRY_DELAY_MILLIS;
   }
+
+  /** The running fallback repair. {@code repair} is null until its lease is committed. */
+  private record Fallback(long jobId, long deadlineMillis, @Nullable ResultRepair repair) {}
 
   private final Catalog catalog;
   private final LeaderEnvironment environment;
@@ -69,7 +79,12 @@ final class RepairSupervisor {
   /** The failed exports that this leader has checked. Their manifests may have missed a loss. */
   private final Set<Long> failedExportIds = new HashSet<>();
 
+  /** The results that lacked a replica at the last scan, which a degraded worker may take. */
+  private final Set<Long> fallbackJobIds = new TreeSet<>();
+
+  private @Nullable Fallback fallback;
   private int runningCount;
+  private int fallbackReplicaCount;
   private boolean racksAvailable;
   private Set<WorkerProcess> drainingProcesses = Set.of();
   private long nextScanMillis = Long.MIN_VALUE;
@@ -135,7 +150,9 @@ final class RepairSupervisor {
       int surplusCount = heldJob.blockCount() - census.countReplicas(job, workerId);
       if (surplusCount < 0
           || census.hasSurplusReplicas(job)
-          || (racksAvailable && census.hasSingleRackBlock(job))
+          || (racksAvailable
+              && census.hasSingleRackBlock(job, workerId)
+              && targets.canReachAnotherRack(workerId))
           || (surplusCount > 0 && (targets.isRetaining(workerId) || job.getLoss() != null))) {
         RepairState state = getState(job.id());
         state.retryRequired = true;
@@ -173,6 +190,51 @@ final class RepairSupervisor {
                     .thenComparingLong(this::getLastRepairMillis))
             .toList();
     throttle.selectRepairs(waitingJobs, runningCount, jobsActive).forEach(this::acquireLease);
+    updateFallbackRepair(nowMillis);
+  }
+
+  private void updateFallbackRepair(long nowMillis) {
+    if (fallback != null) {
+      JobEntry job = catalog.findJob(fallback.jobId());
+      ResultRepair repair = fallback.repair();
+      if (repair != null && job != null && needsNewRepair(job, getState(job.id()), nowMillis)) {
+        getState(job.id()).fallbackDelayMillis = MIN_RETRY_DELAY_MILLIS;
+        repair.stopRepair();
+      } else if (repair != null && (job == null || nowMillis >= fallback.deadlineMillis())) {
+        repair.stopRepair();
+      }
+      return;
+    }
+    fallbackJobIds.stream()
+        .map(catalog::findJob)
+        .filter(job -> job != null && isFallbackDue(job, nowMillis))
+        .min(Comparator.comparingLong(job -> getState(job.id()).nextFallbackMillis))
+        .ifPresent(
+            job -> {
+              fallback = new Fallback(job.id(), Long.MAX_VALUE, null);
+              acquireLease(job);
+            });
+  }
+
+  private boolean isFallbackDue(JobEntry job, long nowMillis) {
+    RepairState state = getState(job.id());
+    return !state.running
+        && nowMillis >= state.nextFallbackMillis
+        && !isRepairDue(job, nowMillis)
+        && needsFallbackRepair(job);
+  }
+
+  private boolean needsFallbackRepair(JobEntry job) {
+    StoredResult result = job.getResult();
+    return result != null
+        && job.driver().host() == null
+        && job.getLoss() == null
+        && (result.minReplicaCount() < fallbackReplicaCount
+            || !result.holderIds().stream().allMatch(targets::canStore));
+  }
+
+  private boolean isFallback(long jobId) {
+    return fallback != null && fallback.jobId() == jobId;
   }
 
   private long getLastRepairMillis(JobEntry job) {
@@ -189,14 +251,20 @@ final class RepairSupervisor {
             state ->
                 !state.running
                     && !state.retryRequired
-                    && nowMillis - MAX_RETRY_DELAY_MILLIS > state.nextRetryMillis);
+                    && nowMillis - MAX_RETRY_DELAY_MILLIS
+                        > Math.max(state.nextRetryMillis, state.nextFallbackMillis));
     int replicaCount = targets.getReachableReplicaCount();
     racksAvailable = targets.canSpanRacks();
+    fallbackReplicaCount = targets.hasFallbackTarget() ? targets.getFallbackReplicaCount() : 0;
+    fallbackJobIds.clear();
     failedExportIds.removeIf(jobId -> catalog.findJob(jobId) == null);
     Set<WorkerProcess> previousProcesses = drainingProcesses;
     drainingProcesses = targets.listDrainingProcesses();
     for (JobEntry job : catalog.getJobs()) {
       StoredResult result = job.getResult();
+      if (fallbackReplicaCount > 0 && needsFallbackRepair(job)) {
+        fallbackJobIds.add(job.id());
+      }
       if (result != null && !drainingProcesses.isEmpty() && census.isBelowMinimum(job)) {
         RepairState state = getState(job.id());
         state.retryRequired |= !state.listedProcesses.containsAll(drainingProcesses);
@@ -233,7 +301,12 @@ final class RepairSupervisor {
       return state == null
           || nowMillis >= Math.min(state.nextRetryMillis, state.lossDeadlineMillis);
     }
-    return audit.isPending(job.id())
+    return needsNewRepair(job, state, nowMillis);
+  }
+
+  private boolean needsNewRepair(JobEntry job, @Nullable RepairState state, long nowMillis) {
+    return job.driver().repairRequested()
+        || audit.isPending(job.id())
         || (state != null && state.retryRequired && nowMillis >= state.nextRetryMillis);
   }
 
@@ -246,7 +319,7 @@ final class RepairSupervisor {
       state.listedProcesses = Set.of();
       state.retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
     }
-    runningCount++;
+    runningCount += isFallback(job.id()) ? 0 : 1;
     appender.appendRecord(
         new CatalogRecord.StartRepair(lease),
         rejection -> {
@@ -255,7 +328,7 @@ final class RepairSupervisor {
           if (rejection == null && result != null) {
             startRepair(lease, result, state);
           } else {
-            endRepair(state);
+            endRepair(lease.jobId(), state);
           }
         });
   }
@@ -274,20 +347,33 @@ final class RepairSupervisor {
           .sorted()
           .forEach(workerIds::add);
     }
-    state.retryRequired = false;
-    boolean audited = audit.isPending(lease.jobId());
+    state.retryRequired &= isFallback(lease.jobId());
+    ResultRepair.Mode mode = selectMode(lease.jobId());
     Consumer<ResultRepair.Outcome> onCommitted =
-        audited ? audit.createOutcomeConsumer(lease.jobId()) : _ -> {};
+        mode == ResultRepair.Mode.AUDIT ? audit.createOutcomeConsumer(lease.jobId()) : _ -> {};
     ResultManifest manifest = result.decodeManifest();
-    new ResultRepair(
+    ResultRepair repair =
+        new ResultRepair(
             lease,
             manifest,
-            audited,
+            mode,
             environment.getTimeMillis() - state.requestMillis >= LOSS_TIMEOUT_MILLIS,
             environment,
             targets,
-            outcome -> commitOutcome(lease, manifest, outcome, state, onCommitted))
-        .startRepair(workerIds);
+            outcome -> commitOutcome(lease, manifest, outcome, state, onCommitted));
+    if (mode == ResultRepair.Mode.FALLBACK) {
+      fallback =
+          new Fallback(
+              lease.jobId(), environment.getTimeMillis() + MAX_FALLBACK_REPAIR_MILLIS, repair);
+    }
+    repair.startRepair(workerIds);
+  }
+
+  private ResultRepair.Mode selectMode(long jobId) {
+    if (isFallback(jobId)) {
+      return ResultRepair.Mode.FALLBACK;
+    }
+    return audit.isPending(jobId) ? ResultRepair.Mode.AUDIT : ResultRepair.Mode.ORDINARY;
   }
 
   private void commitOutcome(
@@ -306,7 +392,7 @@ final class RepairSupervisor {
         && !unavailableBlock.workerIds().isEmpty()
         && nowMillis < state.lossDeadlineMillis) {
       outcome.blocks().forEach(block -> state.otherHolderIds.addAll(block.workerIds()));
-      endRepair(state);
+      endRepair(lease.jobId(), state);
       return;
     }
     appender.appendRecord(
@@ -323,7 +409,11 @@ final class RepairSupervisor {
             state.listedProcesses = outcome.drainingProcesses();
             onCommitted.accept(outcome);
           }
-          endRepair(state);
+          if (!outcome.blocks().equals(manifest.blocks())) {
+            state.nextFallbackMillis = Long.MIN_VALUE;
+            state.fallbackDelayMillis = MIN_RETRY_DELAY_MILLIS;
+          }
+          endRepair(lease.jobId(), state);
         });
   }
 
@@ -337,12 +427,22 @@ final class RepairSupervisor {
                 .formatted(block.block().blockId(), block.workerIds()));
   }
 
-  private void endRepair(RepairState state) {
+  private void endRepair(long jobId, RepairState state) {
     state.running = false;
-    runningCount--;
     state.endMillis = environment.getTimeMillis();
-    state.nextRetryMillis = state.endMillis + state.retryDelayMillis;
-    state.retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, state.retryDelayMillis * 3 / 2);
+    if (isFallback(jobId)) {
+      fallback = null;
+      state.nextFallbackMillis = state.endMillis + state.fallbackDelayMillis;
+      state.fallbackDelayMillis = increaseDelay(state.fallbackDelayMillis);
+    } else {
+      runningCount--;
+      state.nextRetryMillis = state.endMillis + state.retryDelayMillis;
+      state.retryDelayMillis = increaseDelay(state.retryDelayMillis);
+    }
+  }
+
+  private static long increaseDelay(long delayMillis) {
+    return Math.min(MAX_RETRY_DELAY_MILLIS, delayMillis * 3 / 2);
   }
 
   private RepairState getState(long jobId) {

@@ -5,6 +5,7 @@ import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,9 @@ final class ReplicaCensus {
     final StoredResult result;
     final int blockCount;
     final boolean surplus;
-    final boolean singleRackBlock;
+
+    /** The indexes in {@link StoredResult#holderIds} of the holders of single-rack blocks. */
+    final BitSet singleRackHolders = new BitSet();
 
     /** Parallel to {@link StoredResult#holderIds}. */
     final int[] replicaCounts;
@@ -38,14 +41,16 @@ final class ReplicaCensus {
       surplus =
           blocks.stream()
               .anyMatch(block -> block.workerIds().size() > StoredResult.TARGET_REPLICA_COUNT);
-      singleRackBlock = blocks.stream().anyMatch(block -> targets.isInOneRack(block.workerIds()));
       replicaCounts = new int[result.holderIds().size()];
       for (ResultManifest.Replicas block : blocks) {
-        block
-            .workerIds()
-            .forEach(
-                workerId ->
-                    replicaCounts[Collections.binarySearch(result.holderIds(), workerId)]++);
+        boolean singleRack = targets.isInOneRack(block.workerIds());
+        for (String workerId : block.workerIds()) {
+          int index = Collections.binarySearch(result.holderIds(), workerId);
+          replicaCounts[index]++;
+          if (singleRack) {
+            singleRackHolders.set(index);
+          }
+        }
       }
     }
   }
@@ -68,16 +73,20 @@ final class ReplicaCensus {
     return getCounts(job).surplus;
   }
 
-  /** Returns whether the job's manifest lists all replicas of some block in one rack. */
-  boolean hasSingleRackBlock(JobEntry job) {
-    return getCounts(job).singleRackBlock;
+  /** Returns whether {@code workerId} holds a block whose replicas are all in one rack. */
+  boolean hasSingleRackBlock(JobEntry job, String workerId) {
+    int index = findHolderIndex(job, workerId);
+    return index >= 0 && getCounts(job).singleRackHolders.get(index);
   }
 
   /** Returns the number of replicas that the job's manifest lists on {@code workerId}. */
   int countReplicas(JobEntry job, String workerId) {
-    int index =
-        Collections.binarySearch(Objects.requireNonNull(job.getResult()).holderIds(), workerId);
+    int index = findHolderIndex(job, workerId);
     return index < 0 ? 0 : getCounts(job).replicaCounts[index];
+  }
+
+  private static int findHolderIndex(JobEntry job, String workerId) {
+    return Collections.binarySearch(Objects.requireNonNull(job.getResult()).holderIds(), workerId);
   }
 
   /** Returns the number of blocks with too few replicas on workers that retain them. */

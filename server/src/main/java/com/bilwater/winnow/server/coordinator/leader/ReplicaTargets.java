@@ -68,12 +68,30 @@ final class ReplicaTargets {
         .collect(Collectors.toSet());
   }
 
+  /** Returns whether the worker is up and its disk works, although it may be degraded. */
+  boolean canStore(String workerId) {
+    WorkerEntry worker = workers.findWorker(workerId);
+    return worker != null
+        && worker.getState() == WorkerInfo.State.UP
+        && !detector.getHealth().hasFailingDisk(worker.getInfo());
+  }
+
+  /** Returns whether a degraded worker can store replicas. */
+  boolean hasFallbackTarget() {
+    return detector.getHealth().getDegradedWorkers().stream()
+        .anyMatch(worker -> canStore(worker.id()));
+  }
+
+  /** Returns the replicas per block that the workers allow now, including degraded ones. */
+  int getFallbackReplicaCount() {
+    return countMachines(worker -> canStore(worker.id()));
+  }
+
   /** Returns whether the worker's replicas count toward a block's replication. */
   boolean isRetaining(String workerId) {
     WorkerEntry worker = workers.findWorker(workerId);
     return worker != null
-        && worker.getState() == WorkerInfo.State.UP
-        && !detector.getHealth().hasFailingDisk(worker.getInfo())
+        && canStore(workerId)
         && !detector
             .getHealth()
             .isDegradedSince(
@@ -90,16 +108,29 @@ final class ReplicaTargets {
     return countMachines(_ -> true);
   }
 
-  /** Returns whether workers of several racks retain replicas, and no path is broken. */
+  /** Returns whether workers of several racks retain replicas. */
   boolean canSpanRacks() {
-    return detector.getHealth().getUnusablePaths().isEmpty()
+    return getRing().stream()
+            .filter(worker -> !worker.rack().isEmpty() && isRetaining(worker.id()))
+            .map(WorkerInfo::rack)
+            .distinct()
+            .limit(2)
+            .count()
+        == 2;
+  }
+
+  /** Returns whether a worker of another rack retains replicas and can copy from this one. */
+  boolean canReachAnotherRack(String workerId) {
+    WorkerInfo source = findAnsweringWorker(workerId);
+    return source != null
         && getRing().stream()
-                .filter(worker -> !worker.rack().isEmpty() && isRetaining(worker.id()))
-                .map(WorkerInfo::rack)
-                .distinct()
-                .limit(2)
-                .count()
-            == 2;
+            .filter(worker -> !worker.rack().equals(source.rack()))
+            .anyMatch(worker -> isReachable(source, worker) && isRetaining(worker.id()));
+  }
+
+  /** Returns whether the workers reach each other, directly or through a relay. */
+  boolean isReachable(WorkerInfo worker, WorkerInfo other) {
+    return BrokenPath.isReachable(detector.getHealth().getUnusablePaths(), worker, other);
   }
 
   /** Returns whether all of {@code workerIds} are in one named rack. */
@@ -131,9 +162,15 @@ final class ReplicaTargets {
   /**
    * Returns the first successor of {@code origin} on the drivers' ring that passes {@code filter}
    * and has space. One that leaves all replicas in one rack, or is suspect, is the last choice.
+   *
+   * @param degraded whether to select among the degraded workers instead of the healthy ones
    */
   @Nullable WorkerInfo selectTarget(
-      WorkerInfo origin, List<WorkerInfo> holders, long byteCount, Predicate<WorkerInfo> filter) {
+      WorkerInfo origin,
+      List<WorkerInfo> holders,
+      long byteCount,
+      boolean degraded,
+      Predicate<WorkerInfo> filter) {
     List<WorkerInfo> members = getRing();
     int position = Collections.binarySearch(members, origin, WorkerInfo.RING_ORDER);
     int startIndex = Math.abs(position + 1);
@@ -141,15 +178,15 @@ final class ReplicaTargets {
     for (int step = 0; step < members.size(); step++) {
       WorkerInfo info = members.get((startIndex + step) % members.size());
       WorkerEntry worker = Objects.requireNonNull(workers.findWorker(info.id()));
-      if (!isRetaining(info.id())
+      if (!canStore(info.id())
           || detector.isUnresponsive(worker)
-          || detector.getHealth().isDegraded(info)) {
+          || detector.getHealth().isDegraded(info) != degraded) {
         continue;
       }
       MembershipMessage.Heartbeat heartbeat = detector.findHeartbeat(worker);
       boolean preferred =
           !detector.isSuspect(worker)
-              && BrokenPath.isReachable(detector.getHealth().getUnusablePaths(), origin, info)
+              && isReachable(origin, info)
               && (info.rack().isEmpty()
                   || holders.stream().anyMatch(holder -> !holder.rack().equals(info.rack())));
       if ((preferred || fallback == null)

@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.RecordCap;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
@@ -40,6 +41,19 @@ final class ResultRepair {
   static final int MIN_REPLICA_COUNT = 2;
   private static final long LIST_TIMEOUT_MILLIS = 5_000;
   private static final long BLOCK_TIMEOUT_MILLIS = 30_000;
+  private static final long FALLBACK_BLOCK_TIMEOUT_MILLIS = 60_000;
+
+  /** The extent of a repair. */
+  enum Mode {
+    ORDINARY,
+    /** Reads the replicas of unchanged blocks too. */
+    AUDIT,
+    /**
+     * Copies to a degraded worker what no healthy one takes. It deletes nothing, so it can be
+     * stopped at any time.
+     */
+    FALLBACK
+  }
 
   /**
    * What a repair has found.
@@ -83,7 +97,7 @@ final class ResultRepair {
 
   private final JobLease lease;
   private final ResultManifest manifest;
-  private final boolean verifyingAll;
+  private final Mode mode;
   private final boolean assumingCollected;
   private final boolean racksAvailable;
   private final LeaderEnvironment environment;
@@ -94,7 +108,13 @@ final class ResultRepair {
   private @Nullable Replicas unavailableBlock;
   private int nextBlockIndex;
   private int activeBlockCount;
+  private long activeByteCount;
   private boolean startingBlocks;
+  private boolean finished;
+
+  /** False if a listed replica is missing, because slow copies must not delay its replacement. */
+  private boolean copyingToDegraded;
+
   private long lastSequence;
   private long verifiedReplicaCount;
   private long damagedReplicaCount;
@@ -102,26 +122,25 @@ final class ResultRepair {
   /**
    * Prepares a repair.
    *
-   * @param verifyingAll whether the replicas of unchanged blocks are read too
    * @param assumingCollected whether a silent worker is taken to hold only blocks of the result. It
    *     may also have uncollected blocks that count against its machine's cap
    */
   ResultRepair(
       JobLease lease,
       ResultManifest manifest,
-      boolean verifyingAll,
+      Mode mode,
       boolean assumingCollected,
       LeaderEnvironment environment,
       ReplicaTargets targets,
       Consumer<Outcome> onOutcome) {
     this.lease = lease;
     this.manifest = manifest;
-    this.verifyingAll = verifyingAll;
+    this.mode = mode;
     this.assumingCollected = assumingCollected;
     this.environment = environment;
     this.targets = targets;
     this.onOutcome = onOutcome;
-    racksAvailable = targets.canSpanRacks();
+    racksAvailable = mode != Mode.FALLBACK && targets.canSpanRacks();
     repairedBlocks = new ArrayList<>(manifest.blocks());
     lastSequence = (long) lease.epoch() << Integer.SIZE;
   }
@@ -130,7 +149,49 @@ final class ResultRepair {
   void startRepair(Collection<String> workerIds) {
     listReplicas(
         workerIds.stream().map(targets::findAnsweringWorker).filter(Objects::nonNull).toList(),
-        this::startBlocks);
+        () -> {
+          copyingToDegraded =
+              mode == Mode.FALLBACK && manifest.blocks().stream().allMatch(this::isConfirmed);
+          startBlocks();
+        });
+  }
+
+  private boolean isConfirmed(Replicas replicas) {
+    return replicas.workerIds().stream()
+        .map(holdersById::get)
+        .allMatch(
+            holder -> holder != null && holder.blocksById.containsKey(replicas.block().blockId()));
+  }
+
+  /** Ends a fallback repair with the blocks that it has finished, and ignores later replies. */
+  void stopRepair() {
+    finishRepair(Set.of());
+  }
+
+  private void finishRepair(Set<WorkerProcess> drainingProcesses) {
+    if (!finished) {
+      finished = true;
+      onOutcome.accept(
+          new Outcome(
+              repairedBlocks,
+              unavailableBlock,
+              verifiedReplicaCount,
+              damagedReplicaCount,
+              drainingProcesses));
+    }
+  }
+
+  private void callWorker(
+      WorkerInfo worker, Message request, long timeoutMillis, Consumer<Message> onReply) {
+    environment.callWorker(
+        worker,
+        request,
+        timeoutMillis,
+        reply -> {
+          if (!finished) {
+            onReply.accept(reply);
+          }
+        });
   }
 
   private void listReplicas(List<WorkerInfo> workers, Runnable onListed) {
@@ -146,7 +207,7 @@ final class ResultRepair {
       if (holder.listed) {
         countDown.run();
       } else if (holder.listingCallbacks.add(countDown) && holder.listingCallbacks.size() == 1) {
-        environment.callWorker(
+        callWorker(
             worker,
             new BlockMessage.ListBlocks(lease),
             LIST_TIMEOUT_MILLIS,
@@ -170,24 +231,27 @@ final class ResultRepair {
 
   private void startBlocks() {
     startingBlocks = true;
-    while (nextBlockIndex < repairedBlocks.size() && activeBlockCount < MAX_CONCURRENT_BLOCKS) {
+    while (nextBlockIndex < repairedBlocks.size() && canStartBlock()) {
       activeBlockCount++;
+      activeByteCount += repairedBlocks.get(nextBlockIndex).block().byteCount();
       new BlockRepair(nextBlockIndex++).startRepair();
     }
     startingBlocks = false;
     if (activeBlockCount == 0) {
-      onOutcome.accept(
-          new Outcome(
-              repairedBlocks,
-              unavailableBlock,
-              verifiedReplicaCount,
-              damagedReplicaCount,
-              holdersById.values().stream()
-                  .filter(holder -> isAnswering(holder) && targets.isDraining(holder.info.id()))
-                  .filter(holder -> !holder.lastReplicaUnreadable)
-                  .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
-                  .collect(Collectors.toSet())));
+      finishRepair(
+          holdersById.values().stream()
+              .filter(holder -> isAnswering(holder) && targets.isDraining(holder.info.id()))
+              .filter(holder -> !holder.lastReplicaUnreadable)
+              .map(holder -> new WorkerProcess(holder.info.id(), holder.info.incarnation()))
+              .collect(Collectors.toSet()));
     }
+  }
+
+  /** Concurrent large copies over the slow link of a degraded worker would all time out. */
+  private boolean canStartBlock() {
+    long byteCount = activeByteCount + repairedBlocks.get(nextBlockIndex).block().byteCount();
+    return activeBlockCount < MAX_CONCURRENT_BLOCKS
+        && (mode != Mode.FALLBACK || activeBlockCount == 0 || byteCount <= BlockQuota.BLOCK_BYTES);
   }
 
   private boolean isListed(WorkerInfo worker) {
@@ -201,7 +265,10 @@ final class ResultRepair {
   }
 
   private boolean isRetaining(Holder holder) {
-    return isAnswering(holder) && targets.isRetaining(holder.info.id());
+    return isAnswering(holder)
+        && (mode == Mode.FALLBACK
+            ? targets.canStore(holder.info.id())
+            : targets.isRetaining(holder.info.id()));
   }
 
   /** Returns whether the machine of {@code worker} can take {@code block} within the job's cap. */
@@ -270,7 +337,7 @@ final class ResultRepair {
     void startRepair() {
       List<Holder> sources = listSources();
       sources.stream().filter(this::wasDurable).forEach(this::keepReplica);
-      if (!verifyingAll
+      if (mode != Mode.AUDIT
           && keptHolders.size() == sources.size()
           && sources.size() == previousIds.size()
           && hasEnoughReplicas()) {
@@ -287,6 +354,7 @@ final class ResultRepair {
           .filter(holder -> holder.blocksById.containsKey(block.blockId()) && isAnswering(holder))
           .sorted(
               Comparator.comparing((Holder holder) -> !isRetaining(holder))
+                  .thenComparing(holder -> !targets.isRetaining(holder.info.id()))
                   .thenComparing(holder -> !wasDurable(holder)))
           .toList();
     }
@@ -316,7 +384,11 @@ final class ResultRepair {
     }
 
     private boolean hasEnoughReplicas() {
-      return keptHolders.size() >= Math.max(MIN_REPLICA_COUNT, targets.getReachableReplicaCount());
+      int replicaCount =
+          mode == Mode.FALLBACK
+              ? targets.getFallbackReplicaCount()
+              : targets.getReachableReplicaCount();
+      return keptHolders.size() >= Math.max(MIN_REPLICA_COUNT, replicaCount);
     }
 
     private void advanceRepair() {
@@ -328,7 +400,7 @@ final class ResultRepair {
       }
       for (Holder holder : sources) {
         if (!verifiedHolders.contains(holder)
-            && (verifyingAll || isRetaining(holder) || suspectHolders.contains(holder))) {
+            && (mode == Mode.AUDIT || isRetaining(holder) || suspectHolders.contains(holder))) {
           verifyReplica(holder);
           return;
         }
@@ -357,7 +429,10 @@ final class ResultRepair {
         return;
       }
       for (Holder holder : sources) {
-        if (hasEnoughReplicas() && isRetaining(holder) && !keptHolders.contains(holder)) {
+        if (mode != Mode.FALLBACK
+            && hasEnoughReplicas()
+            && isRetaining(holder)
+            && !keptHolders.contains(holder)) {
           deleteReplica(holder);
           return;
         }
@@ -404,13 +479,22 @@ final class ResultRepair {
     }
 
     private @Nullable WorkerInfo selectTarget(List<Holder> sources) {
+      WorkerInfo target = selectTarget(sources, false);
+      return target == null && copyingToDegraded ? selectTarget(sources, true) : target;
+    }
+
+    private @Nullable WorkerInfo selectTarget(List<Holder> sources, boolean degraded) {
       return targets.selectTarget(
           sources.getFirst().info,
           keptHolders.stream().map(holder -> holder.info).toList(),
           block.byteCount(),
+          degraded,
           worker -> {
             Holder holder = holdersById.get(worker.id());
             return canKeep(worker)
+                && (!secondRackRequired
+                    || sources.stream()
+                        .anyMatch(source -> targets.isReachable(source.info, worker)))
                 && !triedTargetIds.contains(worker.id())
                 && (holder == null
                     || !holder.listed
@@ -490,8 +574,11 @@ final class ResultRepair {
     }
 
     private void callHolder(Holder holder, Message request, Consumer<Message> onReply) {
-      environment.callWorker(
-          holder.info, request, BLOCK_TIMEOUT_MILLIS, onReply.andThen(_ -> advanceRepair()));
+      callWorker(
+          holder.info,
+          request,
+          mode == Mode.FALLBACK ? FALLBACK_BLOCK_TIMEOUT_MILLIS : BLOCK_TIMEOUT_MILLIS,
+          onReply.andThen(_ -> advanceRepair()));
     }
 
     /** A draining worker stays in the manifest, and so is not drained, until others suffice. */
@@ -539,6 +626,7 @@ final class ResultRepair {
         repairedBlocks.set(blockIndex, new Replicas(block, workerIds));
       }
       activeBlockCount--;
+      activeByteCount -= block.byteCount();
       if (!startingBlocks) {
         startBlocks();
       }
