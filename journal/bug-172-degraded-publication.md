@@ -34,9 +34,7 @@ a driver gave up the third replica after 10 s without room, which a short fault 
 
 While the third disk stays full, each publication waits 150 s by default instead of 10 s. Release 2.0.0 failed such a job after 300 s.
 
-**What remains.** The leader's repair does not copy to a degraded worker, so a published result that loses a holder can stay on two machines until a third is healthy.
-`DegradedRepairTest` shows this and is marked as expected to fail. No fix was tried: slow copies would occupy the repair slots that results with one replica need, and delay drains.
-The check has no exception for lack of room. So it still fails degraded seed 1273, the only one of those 3,500, where a disk hangs for 82 s at input fraction 0.48.
+**What remains.** The check has no exception for lack of room. So it still fails degraded seed 1273, the only one of those 3,500, where a disk hangs for 82 s at input fraction 0.48.
 
 **Tests.** `DegradedPublicationTest.publishesThreeReplicas`, `keepsTheResultWhenBothHealthyMachinesLoseTheirDisks` and
 `StorageShortageTest.publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute` failed without the fix.
@@ -49,3 +47,19 @@ On three real workers, one run each of a small job beside a degraded worker gave
 | Link of 512 kbit/s | 5.0 s | Yes |
 | Hung disk | 1.1 s | No |
 | Unreachable from the other workers | 5.5 s | No |
+
+## Repair
+
+The leader's repair had the same fault: it never copied to a degraded worker. On four real workers, one behind a link of 1 Mbit/s,
+three results were not back on three machines 120 s after a holder was killed. Killing the other two holders gave `RESULT_LOST`.
+
+**Fix.** A separate fallback repair copies to a degraded worker what no healthy one takes. One runs at a time, outside the slots of other repairs, with 8 MiB in flight.
+It deletes nothing, so the leader can stop it and commit its finished blocks: after 2 minutes, or as soon as the result is due for another repair or a check.
+If it finds a listed replica missing, it replaces that on healthy workers first.
+
+**Failed attempt.** The first version yielded only to requested repairs and checks, and consumed pending retries. A drain beside a link of 10 kB/s then missed its test's timeout of 100 s.
+
+**Cost and limits.** The copies load a link or disk that is already slow. A drain does not wait for them, so it can end with two replicas, as before.
+
+**Tests.** Six of the ten cases of `DegradedRepairTest` failed without the fix. On real processes, the results had three replicas within 9 s,
+and the job that was checked showed no loss 40 s after the other two holders were killed. Of 1,500 degraded and 1,500 random seeds, only 1273 fails, as before.
