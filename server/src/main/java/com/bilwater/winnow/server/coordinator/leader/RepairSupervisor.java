@@ -337,8 +337,8 @@ final class RepairSupervisor {
     LOG.info("job={} epoch={} The leader repairs its result", lease.jobId(), lease.epoch());
     Set<String> workerIds = new LinkedHashSet<>(result.holderIds());
     workerIds.addAll(state.otherHolderIds);
-    // An export's driver stops listing a holder after a read error, although the file is kept.
-    if (result.minReplicaCount() == 0 && catalog.getJob(lease.jobId()).getLoss() == null) {
+    // Repairs and export drivers stop listing a holder after a read error, but it keeps the file.
+    if (result.minReplicaCount() == 0) {
       targets.listUpWorkers().forEach(worker -> workerIds.add(worker.id()));
     }
     if (census.isBelowMinimum(catalog.getJob(lease.jobId()))) {

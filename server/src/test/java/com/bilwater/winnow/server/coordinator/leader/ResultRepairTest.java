@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -108,6 +109,19 @@ class ResultRepairTest {
     cluster.advanceTime(RepairSupervisor.LOSS_TIMEOUT_MILLIS);
     assertNull(cluster.getStatus(jobId).reason());
     assertEquals(List.of("b", "c", "d"), cluster.catalog.getResult(jobId).holderIds());
+  }
+
+  @Test
+  void newLeaderNamesTheHoldersThatCannotReadALostBlock() throws IOException {
+    List.of("a", "b", "c").forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
+    cluster.leader.getAudit().startCheck();
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    String expectedMessage = cluster.getStatus(jobId).reason().message();
+    assertTrue(expectedMessage.contains("[a, b, c]"), expectedMessage);
+
+    cluster.failOver();
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertEquals(expectedMessage, cluster.getStatus(jobId).reason().message());
   }
 
   @Test
