@@ -9,11 +9,15 @@
 **Fix.** These two drivers copy a capped block to such a machine only if the block has a single holder left. A first attempt covered the export alone, and the script
 still failed, because its job is also planned again.
 
-**Limits.** That machine can still exceed the cap through a second replica, or through new blocks under a new plan. Repairs of a finished result assume after 30 s that
+**Still open.** That machine can still exceed the cap through a second replica, or through new blocks under a new plan. Repairs of a finished result assume after 30 s that
 a silent worker holds nothing but the result.
 
-**Test.** `ExportReplicaTest.usesTheMachineOfAStoppedWorkerOnlyForASecondReplica` failed before the fix. Only the script covers a new plan.
+**Failed attempt.** Keeping all capped records off that machine held the cap in the simulator. But an accepted job at fraction 0.77 then failed with `INSUFFICIENT_WORKERS`
+after the loss of one worker, and a block of an export got no second replica. Not tried: storing each stopped worker's record count in the log for the next driver.
 
-**Script.** A copy with a longer wait for the export exits with 0, at the fractions 0.77 and 0.87.
+**Test.** `ExportReplicaTest.usesTheMachineOfAStoppedWorkerOnlyForASecondReplica` failed before the fix.
+The two cases of `PlannedDriverCapTest` are expected to fail: a machine reaches 234,758 records against a cap of 231,000 under a new plan, and 281,702 against 270,000 in an export.
+
+**Script.** A copy with a longer wait for the export exits with 0, at the fractions 0.77 and 0.87. A later run of the original also exited with 0, at 202,112 records.
 
 **Cost.** If no other machine has room, a block keeps 2 replicas until the export ends or the worker returns.
