@@ -1,6 +1,6 @@
 # Bug 214: a hung input mount blocks the download of a result
 
-**Found by** a model tester of the latest input and output fixes.
+**Found by** a model tester of recent fixes.
 
 **Symptom.** `winnow result` hung, although its output was on another disk. 2.0.0 downloaded the result.
 

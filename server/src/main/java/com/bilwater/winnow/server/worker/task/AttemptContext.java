@@ -44,11 +44,15 @@ public final class AttemptContext {
 
   /** Counts progress, and throws if the attempt was cancelled. */
   void checkCancellation() {
-    // Not an atomic increment: this is on hot paths, and only growth matters.
-    progress.setOpaque(progress.getOpaque() + 1);
+    countProgress();
     if (cancelled) {
       throw new WinnowException(CANCELLATION);
     }
+  }
+
+  void countProgress() {
+    // Not an atomic increment: this is on hot paths, and only growth matters.
+    progress.setOpaque(progress.getOpaque() + 1);
   }
 
   void cancelAttempt() {

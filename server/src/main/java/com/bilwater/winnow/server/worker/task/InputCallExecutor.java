@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * therefore not use task memory. S3 calls have timeouts, and run on their caller's thread.
  */
 public final class InputCallExecutor implements AutoCloseable {
+  /** Where a caller binds it, it runs on that thread while a slow call keeps making lookups. */
+  static final ScopedValue<Runnable> PROGRESS_LISTENER = ScopedValue.newInstance();
+
   /** The calls of requests that may run beside those of the tasks. */
   private static final int REQUEST_CALL_COUNT = 8;
 
@@ -150,6 +153,7 @@ public final class InputCallExecutor implements AutoCloseable {
     boolean interrupted = false;
     long lastTicks = -1;
     long lastLookupCount = 0;
+    boolean polled = false;
     int stalledPollCount = 0;
     try {
       while (true) {
@@ -170,6 +174,11 @@ public final class InputCallExecutor implements AutoCloseable {
                   && ticks == lastTicks
                   && (ticks < 0 || !thread.isRunnable());
           stalledPollCount = stalled ? stalledPollCount + 1 : 0;
+          // The lookups before the first poll may only have led to a hung mount.
+          if (polled && currentLookupCount != lastLookupCount) {
+            PROGRESS_LISTENER.orElse(() -> {}).run();
+          }
+          polled = true;
           lastTicks = ticks;
           lastLookupCount = currentLookupCount;
           if (stalledPollCount >= POLLS_PER_SHORT_TIMEOUT * LONG_TIMEOUT_FACTOR

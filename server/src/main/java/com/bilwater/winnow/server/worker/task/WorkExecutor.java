@@ -137,7 +137,9 @@ public final class WorkExecutor implements AttemptExecutor {
                   memory,
                   context.getAttempt().bufferedRecords())
               .executeOperation(work.operation());
-      case TaskWork.ListInput work -> lister.listInput(work, context::isOtherJobQueued);
+      case TaskWork.ListInput work ->
+          ScopedValue.where(InputCallExecutor.PROGRESS_LISTENER, context::countProgress)
+              .call(() -> lister.listInput(work, context::isOtherJobQueued));
       case TaskWork.ChecksumSplits work ->
           new ChecksumTask(context, opener, memory).checksumSplits(work);
       case TaskWork.InspectInput work ->

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ChangeTimes;
+import com.bilwater.winnow.core.job.FileLookup;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputPattern;
 import com.bilwater.winnow.core.job.LocalInputFiles;
@@ -22,10 +23,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -142,6 +147,25 @@ class InputListerTest {
               assertThatThrownBy(() -> lister.listInput(work, () -> false))
                   .hasFieldOrPropertyWithValue("code", code);
             });
+  }
+
+  @Test
+  void reportsTheLookupsOfASlowListingAsProgress(@TempDir Path directory) {
+    CompletableFuture<Boolean> progress =
+        new CompletableFuture<Boolean>().completeOnTimeout(false, 15, TimeUnit.SECONDS);
+    Supplier<Boolean> slowListing =
+        () -> {
+          while (!progress.isDone() && FileLookup.isPresent(directory)) {
+            LockSupport.parkNanos(10_000_000);
+          }
+          return progress.join();
+        };
+
+    boolean reported =
+        ScopedValue.where(InputCallExecutor.PROGRESS_LISTENER, () -> progress.complete(true))
+            .call(() -> calls.runCall(directory.toString(), slowListing));
+
+    assertThat(reported).isTrue();
   }
 
   private String listLocation(String location, long maxListingBytes) {
