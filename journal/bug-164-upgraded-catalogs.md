@@ -14,22 +14,29 @@ change after the upgrade. After one `cluster configure`, the workers were reject
 
 ## Fix
 
-The first start of a catalog assigns a version, which workers store after their first heartbeat.
+The first start of a catalog assigns a version, which workers store. That left the loss at a worker's very first start on 3.0.0,
+when its directory looks like that of a worker that was down during a deletion. Two more changes cover it:
+
+- A file of an earlier release, which its number identifies, is deleted only if the catalog has listed all files of its job as a
+  result and then drops it. Every other deletion moves it to a quarantine, from which it returns whenever the catalog may be another.
+- An upgraded worker with blocks stores no version until the catalog has confirmed a job in that way, or has changed. It can
+  therefore return to its own catalog without a recovery.
+
+Rejecting workers with unknown jobs would stop ordinary upgrades. Comparing modification times fails for copied directories.
 
 ## Tests
 
-`CatalogRollbackTest.distinguishesTwoUpgradedCatalogsBeforeTheirFirstChange` failed before the fix. On real processes the result
-now survives.
+`CatalogRollbackTest.distinguishesTwoUpgradedCatalogsBeforeTheirFirstChange` failed before the first fix. `BlockQuarantineTest` and
+`CatalogPositionFileTest` failed with the later ones disabled. On real processes, a mix-up at the first start deleted all three
+replicas before. The result now survives, whether the workers restart or keep running when the right coordinator returns.
 
 ## Cost
 
-A copy of the coordinators from before the upgrade needs `cluster recover`, even if no job has run since.
+A copy of the coordinators from before the upgrade needs `cluster recover`, even if no job has run since. The old files of a job
+that ran across the upgrade, or was deleted while their worker was down, stay on disk until their space is needed.
 
 ## Open
 
-The loss still showed when the mix-up was the workers' very first start on 3.0.0 (`ContinuityGuardTest`, expected to fail). An
-earlier release's directory does not name its catalog, and looks like that of a worker that was down when the job was deleted.
-Three remedies were considered, and none was built. Rejecting such workers would stop ordinary upgrades. Keeping their files would
-leave those of deleted jobs. Comparing modification times with the catalog's origin fails for copied directories.
-
-By reading, a recovery or restore accepts every earlier version, and so also those of another upgraded catalog.
+By reading, the wrong catalog still deletes a result if it stays in use until the disk is full, or deletes a result of its own with
+the same job id and block ids. A recovered catalog also accepts the versions of another upgraded one (`ContinuityGuardTest`,
+expected to fail), and then deletes that one's files from 3.0.0.

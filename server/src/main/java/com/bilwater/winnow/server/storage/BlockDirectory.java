@@ -48,14 +48,18 @@ public final class BlockDirectory {
   private static final Pattern FILE_NAME =
       Pattern.compile("job(-?\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})\\.block");
 
+  /** Releases before 3.0.0 numbered their files from 1, and so stayed below this. */
+  private static final long MAX_LEGACY_FILE_NUMBER = 1_000_000_000_000L;
+
   private final Path path;
+  private final BlockQuarantine quarantine;
   private final DirectoryGuard guard;
   private final FileStore fileStore;
   private final long maxBytes;
   private final long headroomBytes;
   private final long sharedDeviceId;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicLong lastFileNumber = new AtomicLong();
+  private final AtomicLong lastFileNumber = new AtomicLong(MAX_LEGACY_FILE_NUMBER);
   private final Map<Path, UndeletedFile> undeletedFiles = new ConcurrentHashMap<>();
 
   /** A file whose unlink has failed. {@code block} is null if the file is incomplete. */
@@ -70,6 +74,7 @@ public final class BlockDirectory {
     guard = DirectoryGuard.createForParent(path);
     Files.createDirectories(path);
     DurableFiles.syncPath(requireNonNull(this.path.getParent()));
+    quarantine = new BlockQuarantine(this.path, guard);
     fileStore = Files.getFileStore(path);
     headroomBytes = Math.min(MAX_HEADROOM_BYTES, fileStore.getTotalSpace() / HEADROOM_DIVISOR);
     sharedDeviceId = maxBytes == Long.MAX_VALUE ? (long) Files.getAttribute(path, "unix:dev") : 0;
@@ -134,6 +139,20 @@ public final class BlockDirectory {
     return Files.isDirectory(path);
   }
 
+  /** Returns whether a release before 3.0.0, whose catalogs have no id, wrote the block's file. */
+  static boolean isLegacy(StoredBlock block) {
+    return block.getFileNumber() <= MAX_LEGACY_FILE_NUMBER;
+  }
+
+  BlockQuarantine getQuarantine() {
+    return quarantine;
+  }
+
+  void quarantineFile(StoredBlock block) {
+    quarantine.addFile(block, getFilePath(block));
+    usedBytes.addAndGet(-block.getInfo().byteCount());
+  }
+
   long allocateFileNumber() {
     return lastFileNumber.incrementAndGet();
   }
@@ -154,6 +173,10 @@ public final class BlockDirectory {
 
   /** Accounts for {@code byteCount} bytes before they are written. */
   void reserveBytes(long byteCount) throws IOException {
+    while (quarantine.getByteCount() > 0
+        && readFreeBytes() - quarantine.getByteCount() < byteCount) {
+      quarantine.evictFile();
+    }
     if (fileStore.getUsableSpace() - byteCount < headroomBytes) {
       throw new IOException("No space left on device");
     }
@@ -253,12 +276,16 @@ public final class BlockDirectory {
 
   long getFreeBytes() {
     try {
-      return Math.clamp(
-          maxBytes - usedBytes.get(), 0, Math.max(0, fileStore.getUsableSpace() - headroomBytes));
+      return readFreeBytes();
     } catch (IOException e) {
       LOG.debug("Cannot read the free space of {}", path, e);
       return 0;
     }
+  }
+
+  private long readFreeBytes() throws IOException {
+    long usableBytes = fileStore.getUsableSpace() + quarantine.getByteCount() - headroomBytes;
+    return Math.clamp(maxBytes - usedBytes.get(), 0, Math.max(0, usableBytes));
   }
 
   /** Returns the failure of a write or an fsync. */

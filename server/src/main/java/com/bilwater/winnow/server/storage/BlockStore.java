@@ -55,6 +55,9 @@ final class BlockStore {
 
     /** The epoch of the last driver that listed the blocks. */
     int listedEpoch;
+
+    /** Whether the catalog has listed all files of the job as its result, and so is their own. */
+    boolean confirmed;
   }
 
   /** Reads an open block file. */
@@ -369,11 +372,12 @@ final class BlockStore {
       }
       order.recordDeletions(blockIds, request.sequence());
     }
-    deleteMatching(
-        lease,
-        blockId -> blockIds.contains(blockId) && order.isDeleted(blockId),
-        Set.copyOf(request.irreplaceableIds()),
-        false);
+    removeMatching(
+            lease,
+            blockId -> blockIds.contains(blockId) && order.isDeleted(blockId),
+            Set.copyOf(request.irreplaceableIds()),
+            false)
+        .forEach(this::deleteOrQuarantineFile);
     return describeBlocks(
         keptBlocks,
         Set.of(),
@@ -382,11 +386,54 @@ final class BlockStore {
 
   /** Deletes everything of a job except the replicas of {@code retainedBlockIds}. */
   void retireJob(long jobId, Set<Long> retainedBlockIds) {
-    deleteMatching(
-        new JobLease(jobId, Integer.MAX_VALUE),
-        id -> !retainedBlockIds.contains(id),
-        Set.of(),
-        true);
+    boolean confirmed = isConfirmed(jobId);
+    removeMatching(
+            new JobLease(jobId, Integer.MAX_VALUE),
+            id -> !retainedBlockIds.contains(id),
+            Set.of(),
+            true)
+        .forEach(confirmed ? directory::deleteFile : this::deleteOrQuarantineFile);
+    if (directory.getQuarantine().streamJobIds().noneMatch(id -> id == jobId)) {
+      confirmJob(jobId);
+    }
+  }
+
+  private synchronized boolean isConfirmed(long jobId) {
+    JobBlocks job = jobs.get(jobId);
+    return job != null && job.confirmed;
+  }
+
+  private synchronized void confirmJob(long jobId) {
+    JobBlocks job = jobs.get(jobId);
+    if (job != null) {
+      job.confirmed = true;
+    }
+  }
+
+  private void deleteOrQuarantineFile(StoredBlock block) {
+    if (BlockDirectory.isLegacy(block)) {
+      directory.quarantineFile(block);
+    } else {
+      directory.deleteFile(block);
+    }
+  }
+
+  synchronized boolean hasConfirmedJob() {
+    return jobs.values().stream().anyMatch(job -> job.confirmed);
+  }
+
+  /**
+   * Forgets the confirmations, and leaves the quarantined files to the next {@link FileScanner}
+   * pass.
+   */
+  void releaseQuarantine() {
+    synchronized (this) {
+      jobs.values().forEach(job -> job.confirmed = false);
+    }
+    for (StoredBlock block : directory.getQuarantine().releaseFiles()) {
+      directory.addUsedBytes(block.getInfo().byteCount());
+      addUnreadableBlock(block);
+    }
   }
 
   synchronized Set<Long> getJobIds() {
@@ -437,14 +484,15 @@ final class BlockStore {
     }
   }
 
-  private void deleteMatching(
+  /** Aborts the matching writers, and returns the matching blocks, whose files remain. */
+  private List<StoredBlock> removeMatching(
       JobLease lease, LongPredicate blockIds, Set<Long> irreplaceableIds, boolean retiring) {
     List<BlockWriter> writers;
     List<StoredBlock> blocks;
     synchronized (this) {
       JobBlocks job = jobs.get(lease.jobId());
       if (job == null) {
-        return;
+        return List.of();
       }
       if (lease.epoch() < job.listedEpoch) {
         throw new WinnowException(
@@ -466,7 +514,7 @@ final class BlockStore {
       }
     }
     writers.forEach(BlockWriter::close);
-    blocks.forEach(directory::deleteFile);
+    return blocks;
   }
 
   private JobBlocks getJob(long jobId) {

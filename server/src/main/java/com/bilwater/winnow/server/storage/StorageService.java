@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,6 +154,29 @@ public final class StorageService implements AutoCloseable {
   /** Deletes a fenced job's blocks, complete or not, except {@code retainedBlockIds}. */
   public void retireJob(long jobId, Collection<Long> retainedBlockIds) {
     store.retireJob(jobId, new HashSet<>(retainedBlockIds));
+  }
+
+  /** Returns the highest id of a job with state here, including quarantined files, or 0. */
+  public long getHighestJobId() {
+    return LongStream.concat(
+            getJobIds().stream().mapToLong(Long::longValue),
+            store.getDirectory().getQuarantine().streamJobIds())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether the catalog has listed all files of some job as its result. */
+  public boolean hasConfirmedJob() {
+    return store.hasConfirmedJob();
+  }
+
+  /** Offers the quarantined files to a catalog that may be another one than before. */
+  public void releaseQuarantine() {
+    store.releaseQuarantine();
+  }
+
+  public void deleteQuarantinedFiles() throws IOException {
+    store.getDirectory().getQuarantine().evictAllFiles();
   }
 
   /** Throws unless every block file is durably deleted. */

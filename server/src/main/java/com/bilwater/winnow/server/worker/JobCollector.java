@@ -60,6 +60,8 @@ final class JobCollector implements AutoCloseable {
     if (newGenerationId != generationId) {
       generationId = newGenerationId;
       executor.execute(fences::forgetDeletedJobs);
+      executor.execute(storage::releaseQuarantine);
+      executor.execute(selector::forgetCollections);
     }
   }
 
@@ -87,6 +89,7 @@ final class JobCollector implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new IOException("Cannot discard the jobs of the previous catalog", e);
     }
+    storage.deleteQuarantinedFiles();
     storage.requireNoBlockFiles();
     fences.clearFences();
   }

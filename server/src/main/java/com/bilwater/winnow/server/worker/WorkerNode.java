@@ -317,7 +317,7 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.memoryBytes(),
                 ProcessHandle.current().pid(),
                 configuration.dataDirectory().toAbsolutePath().toString(),
-                storage.getJobIds().stream().max(Long::compare).orElse(0L),
+                storage.getHighestJobId(),
                 catalogPosition.getCatalogId(),
                 catalogPosition.getVersion()),
         reporter);

@@ -30,6 +30,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
   private final HealthAgent health;
   private final ClusterCredentials credentials;
   private final CatalogPositionFile catalogPosition;
+  private final boolean startedWithBlocks;
   private long credentialsRefreshNanos = System.nanoTime();
 
   WorkerReporter(
@@ -49,6 +50,7 @@ final class WorkerReporter implements MembershipAgent.Participant {
     this.tasks = tasks;
     this.drivers = drivers;
     this.collector = collector;
+    startedWithBlocks = storage.getHighestJobId() > 0;
   }
 
   @Override
@@ -78,7 +80,8 @@ final class WorkerReporter implements MembershipAgent.Participant {
   @Override
   public void applyReply(
       MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply) {
-    catalogPosition.advanceVersion(reply.catalogVersion());
+    catalogPosition.advanceVersion(
+        reply.catalogVersion(), () -> !startedWithBlocks || storage.hasConfirmedJob());
     health.applyReply(reply);
     storage.clearDamagedJobIds(heartbeat.damagedJobIds());
     for (JobLease lease : reply.revokedLeases()) {

@@ -203,7 +203,8 @@ class FileErrorTest extends StorageFixture {
     byte[] content = Files.readAllBytes(file);
     byte[] newerContent = content.clone();
     newerContent[content.length / 2] ^= (byte) (corrupt ? 1 : 0);
-    Path newerFile = Path.of(file.toString().replaceFirst("-\\d+\\.block$", "-99.block"));
+    Path newerFile =
+        Path.of(file.toString().replaceFirst("-\\d+\\.block$", "-9999999999999.block"));
     Files.write(newerFile, newerContent);
     holder.restartStorage(Long.MAX_VALUE);
     assertThat(holder.listFiles()).contains(file);

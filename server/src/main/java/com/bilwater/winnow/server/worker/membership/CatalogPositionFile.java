@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class CatalogPositionFile implements AutoCloseable {
   private volatile long catalogId;
   private volatile long version;
   private volatile boolean closed;
+  private long firstSeenVersion;
 
   /** Reads the file. Without one the id is 0, that of the catalogs from before release 3.0.0. */
   public CatalogPositionFile(Path directory) throws IOException {
@@ -53,9 +55,17 @@ public final class CatalogPositionFile implements AutoCloseable {
     return version;
   }
 
-  /** Raises the version, and stores it in the background, so that a slow disk delays no caller. */
-  public void advanceVersion(long newVersion) {
-    if (newVersion > version) {
+  /**
+   * Raises the version, and stores it in the background, so that a slow disk delays no caller. The
+   * first version binds an upgraded directory to its catalog, so it is stored only once the catalog
+   * has changed, or {@code blocksConfirmed}.
+   */
+  public void advanceVersion(long newVersion, BooleanSupplier blocksConfirmed) {
+    if (firstSeenVersion == 0) {
+      firstSeenVersion = newVersion;
+    }
+    boolean unbound = catalogId == 0 && version == 0 && newVersion == firstSeenVersion;
+    if (newVersion > version && (!unbound || blocksConfirmed.getAsBoolean())) {
       version = newVersion;
       writeRequests.release();
     }

@@ -68,6 +68,11 @@ public final class HeldJobSelector {
     collectedEpochsByJobId.put(job.jobId(), job.lastEpoch());
   }
 
+  /** Makes the leader answer for every stored job again. */
+  public synchronized void forgetCollections() {
+    collectedEpochsByJobId.clear();
+  }
+
   private static void moveJobIds(Queue<Long> source, int maxCount, Set<Long> destination) {
     for (int count = 0; count < maxCount && !source.isEmpty(); count++) {
       destination.add(source.remove());

@@ -25,14 +25,14 @@ class ContinuityGuardTest {
   }
 
   @Test
-  @ExpectedToFail("The data directory of an earlier release does not name its catalog")
-  void rejectsAWorkerOfAnotherEarlierCatalogAtItsFirstUpgradedStart() {
+  @ExpectedToFail("Upgraded catalogs all have id 0, and a recovery accepts every earlier version")
+  void rejectsAWorkerOfAnotherUpgradedCatalogAfterARecovery() {
     var time = new LogTime(1_000, 1_000);
     var known = CoordinatorFixtures.createRegistration("a", 1, "a:1");
     catalog.applyRecord(new CatalogRecord.AddWorkers(List.of(known)), time);
     catalog.applyRecord(
         new ResumeCatalog(List.of(1L), ResumeCatalog.Cause.MAJORITY_RESTART, 9, null), time);
-    resumeCatalog(2, 0);
+    resumeCatalog(2, 7);
     // This catalog has issued no job, so job 5 is of another one.
     var foreign =
         new MembershipMessage.RegisterWorker(
@@ -43,9 +43,9 @@ class ContinuityGuardTest {
             known.dataDirectory(),
             5,
             0,
-            0);
+            3);
 
-    assertThat(createGuard(2, 0).checkRequest(foreign)).isPresent();
+    assertThat(createGuard(2, 7).checkRequest(foreign)).isPresent();
   }
 
   private ResumeCatalog.Cause resumeCatalog(long processId, long recoveryId) {
