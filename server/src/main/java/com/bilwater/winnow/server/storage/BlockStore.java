@@ -314,8 +314,10 @@ final class BlockStore {
       job.listedEpoch = Math.max(job.listedEpoch, lease.epoch());
       staleWriters = removeValues(job.writers, writer -> writer.getEpoch() < lease.epoch());
       replicas = job.blocks.values().stream().filter(block -> !block.isCacheOnly()).toList();
+      // A file whose absence is confirmed has no bytes.
       unreadableIds =
           job.unreadableBlocksByFileNumber.values().stream()
+              .filter(block -> block.getInfo().byteCount() > 0)
               .map(block -> block.getKey().blockId())
               .collect(Collectors.toSet());
       unusableRecords = countUnusableRecords(lease.jobId(), _ -> true);

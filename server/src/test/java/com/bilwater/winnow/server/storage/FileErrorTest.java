@@ -183,6 +183,20 @@ class FileErrorTest extends StorageFixture {
     assertThat(holder.getStorage().getStoredBytes()).isZero();
   }
 
+  @ParameterizedTest(name = "directoryAbsent={0}")
+  @ValueSource(booleans = {false, true})
+  void listsAnAbsentFileAsUnreadableUntilItsAbsenceIsConfirmed(boolean directoryAbsent)
+      throws IOException {
+    Files.move(directoryAbsent ? holder.directory : file, directory.resolve("detached"));
+    holder.getStorage().scanFiles();
+    holder.getStorage().scanFiles();
+
+    assertThat(holder.listBlocks()).isEmpty();
+    assertThat(holder.sendRequest(new BlockMessage.ListBlocks(LEASE)))
+        .hasFieldOrPropertyWithValue(
+            "unreadableIds", directoryAbsent ? Set.of(block.blockId()) : Set.of());
+  }
+
   @Test
   void chargesNoSpaceForAnAbsentFileUntilItReturns() throws IOException {
     Path movedFile = Files.move(file, otherDirectory.resolve("block"));
