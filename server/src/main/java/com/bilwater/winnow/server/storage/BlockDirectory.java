@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * writing it again. Files are written under their final name: the trailer marks them complete.
  */
 public final class BlockDirectory {
+  /** The name of the directory within a worker's data directory. */
+  public static final String NAME = "blocks";
+
   private static final Logger LOG = LoggerFactory.getLogger(BlockDirectory.class);
   private static final long MIN_EVICTED_BYTES = 1 << 20;
 

@@ -31,6 +31,7 @@ import com.bilwater.winnow.server.node.DataDirectory;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import com.bilwater.winnow.server.node.ProcessInfo;
 import com.bilwater.winnow.server.node.ResourceStack;
+import com.bilwater.winnow.server.storage.BlockDirectory;
 import com.bilwater.winnow.server.storage.StorageEnvironment;
 import com.bilwater.winnow.server.storage.StorageService;
 import com.bilwater.winnow.server.worker.dispatch.DispatchService;
@@ -63,7 +64,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
-  private static final String BLOCK_DIRECTORY_NAME = "blocks";
   private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final ResourceStack resources;
@@ -128,7 +128,7 @@ public final class WorkerNode implements AutoCloseable {
     storage =
         resources.add(
             new StorageService(
-                directory.resolve(BLOCK_DIRECTORY_NAME),
+                directory.resolve(BlockDirectory.NAME),
                 configuration.maxDiskBytes(),
                 coreCount,
                 new WorkerStorageEnvironment(
@@ -237,7 +237,7 @@ public final class WorkerNode implements AutoCloseable {
    * not show that, because a power loss drops those that were not fsynced.
    */
   public static boolean isRestart(Path dataDirectory) {
-    return Files.isDirectory(dataDirectory.resolve(BLOCK_DIRECTORY_NAME));
+    return Files.isDirectory(dataDirectory.resolve(BlockDirectory.NAME));
   }
 
   /** Returns what the worker registers, including the ports that it selected. */

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.worker.health;
 
 import com.bilwater.winnow.core.io.DirectIo;
+import com.bilwater.winnow.server.storage.BlockDirectory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -54,6 +55,8 @@ final class ProbeFile {
 
   private final Path directory;
   private final Path file;
+  private final Path blockDirectory;
+  private final boolean blockDirectoryExpected;
   private final long memoryBytes;
   private final FileSystemInfo fileSystem;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
@@ -73,6 +76,8 @@ final class ProbeFile {
     this.memoryBytes = memoryBytes;
     this.fileSystem = fileSystem;
     file = directory.resolve(FILE_NAME);
+    blockDirectory = directory.resolve(BlockDirectory.NAME);
+    blockDirectoryExpected = Files.isDirectory(blockDirectory);
   }
 
   /**
@@ -83,6 +88,10 @@ final class ProbeFile {
    * @return the error, or null if the disk works or is merely full
    */
   @Nullable String probeDisk(long fileBytes, boolean fullRead, Runnable onCallReturned) {
+    // The mount point of an unmounted disk accepts the probe file, but no block.
+    if (blockDirectoryExpected && Files.notExists(blockDirectory)) {
+      return blockDirectory + " does not exist";
+    }
     try {
       if (!alignmentKnown) {
         alignBuffer();

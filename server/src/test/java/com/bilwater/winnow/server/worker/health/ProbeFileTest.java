@@ -77,6 +77,20 @@ class ProbeFileTest {
     assertThat(probeDisk(0)).isNull();
   }
 
+  @Test
+  void reportsAnEmptyMountPointUntilTheBlocksReturn() throws IOException {
+    Path blockDirectory = Files.createDirectory(directory.resolve("blocks"));
+    var file = new ProbeFile(directory, MEMORY_BYTES);
+
+    Files.delete(blockDirectory);
+    assertThat(file.probeDisk(FILE_BYTES, false, () -> {}))
+        .isEqualTo(blockDirectory + " does not exist");
+    assertThat(directory).isEmptyDirectory();
+
+    Files.createDirectory(blockDirectory);
+    assertThat(file.probeDisk(FILE_BYTES, false, () -> {})).isNull();
+  }
+
   private String probeDisk(long usableBytes) {
     return new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, usableBytes))
         .probeDisk(FILE_BYTES, false, () -> {});
