@@ -5,7 +5,6 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.core.round.AlgorithmRegistry;
-import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.DriverProgress;
@@ -104,8 +103,8 @@ public final class JobDriver {
             stage.name,
             stage.countFinishedTasks(),
             stage.tasks.size(),
-            job.context.getWaitSubject() == null && job.scheduler.isWaitingForCore()
-                ? JobStatus.Progress.FREE_CORE
+            job.context.getWaitSubject() == null
+                ? job.scheduler.findWaitSubject()
                 : job.context.getWaitSubject(),
             uploadReported,
             job.storage.replicator.countUnderReplicatedBlocks(),

@@ -3,11 +3,14 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
+import com.bilwater.winnow.server.driver.cluster.DriverSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,59 @@ class SourceScenarioTest {
     submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_FOUND);
 
     assertThat(waitForJob().getReason().message()).contains(addresses);
+  }
+
+  @Test
+  void reportsAnAbsentInputAfterItsLastUntriedWorkerDies() {
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, ROW_COUNT, 8);
+    input.blindAddresses.addAll(addresses);
+    List<String> liveAddresses = new ArrayList<>(addresses);
+    List<String> untriedAddresses = new ArrayList<>(addresses);
+    cluster.network.interceptor =
+        (source, target, message) -> {
+          if (message instanceof TaskMessage.UpdateAttempts
+              && untriedAddresses.remove(target)
+              && untriedAddresses.isEmpty()) {
+            cluster.getWorker(target).killProcess();
+            liveAddresses.remove(target);
+            if (target.equals(source)) {
+              // The next driver tries every worker again.
+              untriedAddresses.addAll(liveAddresses);
+            }
+          }
+          return message;
+        };
+    submitJob(input).allowedRefusals.add(ErrorCode.INPUT_NOT_FOUND);
+
+    loop.advanceTime(HostedDriver.SETTINGS.waitTimeoutMillis() - 10_000);
+
+    assertThat(untriedAddresses).isEmpty();
+    assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
+    assertThat(waitForJob().getReason().code()).isEqualTo(ErrorCode.INPUT_NOT_FOUND);
+    assertThat(getJob().getReason().message()).contains("sees no input file");
+  }
+
+  @Test
+  void endsALoadWhoseWritesFailForTheWaitTimeout() {
+    cluster.driverSettings =
+        new DriverSettings(20_000, 1500, DriverSettings.DEFAULTS.requestLimits());
+    SimulatedInput input =
+        new SimulatedInput(cluster, SimulatedInput.Location.SHARED, ROW_COUNT, 1);
+    // The disks report free space, as they do after each attempt's blocks are deleted.
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.LoadInput) {
+            input.versionByAddress =
+                _ -> {
+                  throw new WinnowException(ErrorCode.INSUFFICIENT_DISK, "injected failure");
+                };
+          }
+        };
+    submitJob(input).allowedRefusals.add(ErrorCode.INSUFFICIENT_DISK);
+
+    assertThat(waitForJob().getReason().code()).isEqualTo(ErrorCode.INSUFFICIENT_DISK);
+    assertThat(getJob().getReason().message()).contains("injected failure");
   }
 
   /** The schedule is the same until the deletion, so one case deletes the copy that is chosen. */

@@ -6,6 +6,9 @@ import com.bilwater.winnow.server.driver.cluster.WorkerState;
 
 /** Decides how often a task is retried. Each failure uses up a share of a fixed budget. */
 final class RetryPolicy {
+  /** A task waits for disk space after this many consecutive failures on full disks. */
+  static final int MIN_DISK_FAILURES = 5;
+
   private static final int FAILURE_BUDGET = 120;
 
   private static final long MAX_BACKOFF_MILLIS = 2000;
@@ -14,7 +17,12 @@ final class RetryPolicy {
 
   /** Delays the next attempt of {@code task}, or sets its failure once the budget is used up. */
   static void recordFailure(
-      Task task, WorkerState worker, Reason reason, long now, long waitTimeoutMillis) {
+      Task task,
+      WorkerState worker,
+      Reason reason,
+      long now,
+      long waitTimeoutMillis,
+      long diskStallMillis) {
     int weight = getFailureWeight(reason.code());
     task.inputTimeout = reason.code() == ErrorCode.INPUT_UNRESPONSIVE ? reason : null;
     if (weight == 0) {
@@ -23,7 +31,13 @@ final class RetryPolicy {
           now - task.firstThrottledMillis >= waitTimeoutMillis ? FAILURE_BUDGET : 0;
     }
     task.addFailedWorker(worker);
-    if (task.tryOtherWorker(worker, reason.code())) {
+    task.diskFailureCount =
+        reason.code() == ErrorCode.INSUFFICIENT_DISK ? task.diskFailureCount + 1 : 0;
+    if (task.diskFailureCount >= MIN_DISK_FAILURES && diskStallMillis > waitTimeoutMillis) {
+      task.failureWeight += FAILURE_BUDGET;
+    }
+    task.accessFailure = task.tryOtherWorker(worker, reason.code()) ? reason : null;
+    if (task.accessFailure != null) {
       return;
     }
     task.failureWeight += weight;

@@ -66,6 +66,12 @@ public abstract class Task {
   /** The last failure, if the input did not respond and no attempt has made progress since. */
   @Nullable Reason inputTimeout;
 
+  /** The last failure, if it ends the task unless an untried worker succeeds. */
+  @Nullable Reason accessFailure;
+
+  /** The consecutive failures on full disks. */
+  int diskFailureCount;
+
   long firstThrottledMillis = Long.MAX_VALUE;
   int localityGroup;
 

@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.round.OutputKind;
+import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.DriverMessage;
 import com.bilwater.winnow.protocol.message.Message;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs tasks until each has one successful attempt, and retries those that fail. */
 public final class TaskScheduler {
@@ -156,8 +158,18 @@ public final class TaskScheduler {
     return activeTasks;
   }
 
+  /** Returns what the started tasks wait for, or null. */
+  public @Nullable String findWaitSubject() {
+    if (context.getDiskStallMillis() > 0
+        && startedTasks.stream()
+            .anyMatch(task -> task.diskFailureCount >= RetryPolicy.MIN_DISK_FAILURES)) {
+      return "workers with free disk space";
+    }
+    return isWaitingForCore() ? JobStatus.Progress.FREE_CORE : null;
+  }
+
   /** Returns whether no attempt runs, and one has been queued behind other jobs for a second. */
-  public boolean isWaitingForCore() {
+  private boolean isWaitingForCore() {
     boolean queuedLong = false;
     for (Task task : startedTasks) {
       for (TaskAttempt attempt : task.attempts) {
@@ -267,7 +279,14 @@ public final class TaskScheduler {
   }
 
   private void reportMissingWorkers(Task task) {
-    if (!selector.hasEligibleWorker(task)) {
+    if (selector.hasEligibleWorker(task)) {
+      return;
+    }
+    if (task.accessFailure != null && task.getRequiredWorkers().isEmpty()) {
+      context.reportWait(
+          task.accessFailure.code(),
+          "an untried worker, after: " + task.describeFailure(task.accessFailure).message());
+    } else {
       Task.Resources resources = task.getResources(placement.getCap());
       long memoryBytes = resources.memoryBytes();
       List<String> ids =
@@ -388,6 +407,8 @@ public final class TaskScheduler {
         runMillis,
         context.getTimeMillis() - attempt.launchMillis - runMillis);
     task.inputTimeout = null;
+    task.accessFailure = null;
+    task.diskFailureCount = 0;
     task.output = task.acceptOutput(output);
     task.outputWorker = attempt.worker;
     for (List<Block> stream : task.getStreams().values()) {
@@ -411,7 +432,12 @@ public final class TaskScheduler {
             .formatted(task.getLabel(), attempt.worker.getInfo().id(), reason.code()));
     attempts.recordWriteFailures(attempt, reason.code(), replicaFailures);
     RetryPolicy.recordFailure(
-        task, attempt.worker, reason, now, context.settings.waitTimeoutMillis());
+        task,
+        attempt.worker,
+        reason,
+        now,
+        context.settings.waitTimeoutMillis(),
+        context.getDiskStallMillis());
     if (task.failure == null && reason.code() != ErrorCode.BLOCK_UNAVAILABLE) {
       context.recordRerunCause(attempt.worker);
     }
