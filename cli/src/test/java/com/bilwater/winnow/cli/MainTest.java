@@ -333,6 +333,19 @@ class MainTest {
         .contains(expectedText);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2, --config DIR/absent.conf, absent.conf",
+    "2, --log-level verbose, --log-level",
+    "2, --machine-id=, --machine-id",
+    "0, --log-level DEBUG, log-level=DEBUG"
+  })
+  void validatesANodeConfiguration(int expectedStatus, String option, String expectedText) {
+    String command =
+        option.startsWith("--machine-id") ? WORKER.replace(" --machine-id w", "") : WORKER;
+    assertThat(runCommand(expectedStatus, command + " " + option)).contains(expectedText);
+  }
+
   @Test
   void flagsOverrideConfigurationFile() throws IOException {
     ClusterCredentials.generate(directory);

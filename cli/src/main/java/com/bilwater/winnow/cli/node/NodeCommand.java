@@ -78,6 +78,9 @@ public abstract class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeSettings settings = new NodeSettings(role);
     if (configurationFile != null) {
+      if (Files.notExists(configurationFile)) {
+        throw new UsageException("--config " + configurationFile + " does not exist");
+      }
       settings.applyFile(configurationFile);
     }
     flags.forEach(

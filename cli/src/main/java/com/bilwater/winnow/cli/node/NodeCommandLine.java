@@ -28,6 +28,7 @@ public final class NodeCommandLine {
 
   /** Validates {@code settings} and returns the program and its arguments. */
   public static List<String> createCommand(NodeSettings settings) throws IOException {
+    var _ = NodeConfigurations.getLogLevel(settings);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getProcessMarker(settings.getValue(NodeOption.DATA_DIRECTORY, Path::of)));

@@ -62,19 +62,21 @@ final class NodeConfigurations {
     boolean wildcard = InetAddress.getByName(bindHost).isAnyLocalAddress();
     long memoryBytes = settings.getValue(NodeOption.MEMORY, Units::parseSize);
     return new WorkerConfiguration(
-        settings.findValue(NodeOption.ID, String::strip).orElseGet(NodeConfigurations::getHostName),
+        settings
+            .findValue(NodeOption.ID, NodeConfigurations::parseName)
+            .orElseGet(NodeConfigurations::getHostName),
         settings.getValue(NodeOption.DATA_DIRECTORY, Path::of).toAbsolutePath(),
         settings.getValue(NodeOption.CREDENTIALS, Path::of),
         getCoordinators(settings).stream().map(CoordinatorAddress::getNodeAddress).toList(),
         bindHost,
         settings
-            .findValue(NodeOption.ADVERTISE, String::strip)
+            .findValue(NodeOption.ADVERTISE, NodeConfigurations::parseName)
             .orElseGet(() -> wildcard ? getHostName() : bindHost),
         settings.getValue(NodeOption.PORT, NodeConfigurations::parsePort),
         settings.getValue(NodeOption.HTTP_PORT, NodeConfigurations::parsePort),
         isTlsEnabled(settings),
         settings
-            .findValue(NodeOption.MACHINE_ID, String::strip)
+            .findValue(NodeOption.MACHINE_ID, NodeConfigurations::parseName)
             .orElseGet(NodeConfigurations::getHostName),
         settings.findValue(NodeOption.RACK, String::strip).orElse(""),
         memoryBytes,
@@ -91,6 +93,24 @@ final class NodeConfigurations {
         System.getenv(),
         settings.isEnabled(NodeOption.WARM_UP),
         settings.getValue(NodeOption.WAIT_TIMEOUT, Units::parseDuration));
+  }
+
+  static String getLogLevel(NodeSettings settings) {
+    return settings.getValue(NodeOption.LOG_LEVEL, NodeConfigurations::parseLogLevel);
+  }
+
+  private static String parseLogLevel(String value) {
+    if (!value.strip().matches("(?i)off|error|warn|info|debug|trace")) {
+      throw new IllegalArgumentException("expected error, warn, info or debug");
+    }
+    return value.strip();
+  }
+
+  private static String parseName(String value) {
+    if (value.isBlank()) {
+      throw new IllegalArgumentException("expected a name; omit the option to use its default");
+    }
+    return value.strip();
   }
 
   private static List<String> parseOutputRoots(String value) {

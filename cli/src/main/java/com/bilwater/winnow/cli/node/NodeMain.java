@@ -38,7 +38,7 @@ public final class NodeMain {
       NodeSettings settings =
           new NodeSettings(NodeRole.valueOf(arguments[0].toUpperCase(Locale.ROOT)));
       Arrays.stream(arguments).skip(1).forEach(settings::applyAssignment);
-      configureLogging(settings.getValue(NodeOption.LOG_LEVEL, String::strip));
+      configureLogging(NodeConfigurations.getLogLevel(settings));
       runNode(settings);
     } catch (IOException | InterruptedException | RuntimeException e) {
       int status = Failures.reportFailure(e, false);

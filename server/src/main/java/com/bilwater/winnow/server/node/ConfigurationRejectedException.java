@@ -6,6 +6,10 @@ import com.bilwater.winnow.core.error.WinnowException;
 /** A node's options contradict its cluster or its stored data, so a restart cannot help. */
 public final class ConfigurationRejectedException extends WinnowException {
   public ConfigurationRejectedException(String message) {
-    super(ErrorCode.INVALID_PARAMETER, message);
+    this(ErrorCode.INVALID_PARAMETER, message);
+  }
+
+  ConfigurationRejectedException(ErrorCode code, String message) {
+    super(code, message);
   }
 }

@@ -105,7 +105,7 @@ public final class DataDirectory implements AutoCloseable {
     if (lines.equals(previousLines)) {
       writeIdentity(directory, String.join("\n", expectedLines) + "\n");
     } else if (!lines.equals(expectedLines)) {
-      throw new WinnowException(
+      throw new ConfigurationRejectedException(
           lines.contains(FORMAT_LINE) || lines.contains(PREVIOUS_FORMAT_LINE)
               ? ErrorCode.INVALID_PARAMETER
               : ErrorCode.INCOMPATIBLE_VERSION,

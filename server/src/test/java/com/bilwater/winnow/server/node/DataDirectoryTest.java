@@ -19,6 +19,7 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> DataDirectory.open(directory, "c2", "worker-1"))
         .hasMessageContainingAll("cluster c1", "cluster c2");
     assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "worker-2"))
+        .isInstanceOf(ConfigurationRejectedException.class)
         .hasMessageContainingAll("node worker-1", "node worker-2");
     try (var _ = DataDirectory.open(directory, "c1", "worker-1")) {
       assertThatThrownBy(() -> DataDirectory.open(directory, "c1", "worker-1"))
