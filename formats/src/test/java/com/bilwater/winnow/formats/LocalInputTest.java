@@ -114,7 +114,9 @@ class LocalInputTest {
     Files.createSymbolicLink(root.resolve("disk2"), Path.of("disk2"));
 
     MemoryInput.assertRefused(
-        () -> LocalInputFiles.listFiles(root + "/" + suffix), ErrorCode.INPUT_UNREADABLE, "disk2");
+        () -> LocalInputFiles.listFiles(root + "/" + suffix),
+        ErrorCode.INPUT_UNREADABLE,
+        "Cannot look up " + root.resolve("disk2"));
     MemoryInput.assertRefused(
         () -> store.listFiles(root + "/a.csv/export"), ErrorCode.INPUT_NOT_FOUND, "a.csv/export");
   }

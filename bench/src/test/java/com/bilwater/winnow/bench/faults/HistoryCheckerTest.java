@@ -47,6 +47,19 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsAResultBeforeSuccessOnlyDuringAnExport() {
+    Operation exporting = createStatus(2, 3, SUCCEEDED.replace("SUCCEEDED", "EXPORTING"));
+    Operation succeeded = createStatus(8, 9, SUCCEEDED);
+
+    assertThat(checkExport(createDownload(1, "aa"), exporting, succeeded)).isEmpty();
+    assertThat(checkHistory(exporting, succeeded)).anyMatch(text -> text.contains("has a result"));
+    assertThat(checkExport(createDownload(1, "aa"), createStatus(5, 6, RUNNING), succeeded))
+        .anyMatch(text -> text.contains("went back"));
+    assertThat(checkExport(createStatus(0, 1, SUCCEEDED), exporting, succeeded))
+        .anyMatch(text -> text.contains("went back"));
+  }
+
+  @Test
   void reportsWhatContradictsAnEarlierSuccess() {
     Map.of(
             "went back", createStatus(5, 6, RUNNING),
@@ -108,6 +121,11 @@ class HistoryCheckerTest {
 
   private static List<String> checkHistory(Operation... operations) {
     return HistoryChecker.checkHistory(List.of(operations), List.of(SPEC), Map.of("job", "aa"));
+  }
+
+  private static List<String> checkExport(Operation... operations) {
+    JobSpec spec = SPEC.toBuilder().output("s3://bucket/result.csv").build();
+    return HistoryChecker.checkHistory(List.of(operations), List.of(spec), Map.of("job", "aa"));
   }
 
   private static Operation createStatus(long startMicros, long endMicros, String json) {

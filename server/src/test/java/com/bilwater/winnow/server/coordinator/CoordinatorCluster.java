@@ -38,7 +38,7 @@ import org.apache.ratis.util.FileUtils;
  * Coordinators in this process on loopback ports, with one worker port that acknowledges
  * everything.
  */
-final class CoordinatorCluster implements AutoCloseable {
+public final class CoordinatorCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   static final SettingsOverrides SETTINGS =
       new SettingsOverrides(1.0, 86_400_000L, 100, 3_600_000L);
@@ -47,7 +47,7 @@ final class CoordinatorCluster implements AutoCloseable {
   final List<String> raftAddresses = new ArrayList<>();
   final Map<Integer, CoordinatorNode> nodes = new TreeMap<>();
   final OpenApiChecker openApi = new OpenApiChecker();
-  final String workerAddress;
+  public final String workerAddress;
 
   private final ResourceStack resources = new ResourceStack();
   private final Path directory;
@@ -58,7 +58,8 @@ final class CoordinatorCluster implements AutoCloseable {
   /** Whether a coordinator has been started since the constructor returned. */
   private boolean restarted;
 
-  CoordinatorCluster(Path directory, int coordinatorCount, boolean tlsEnabled) throws Exception {
+  public CoordinatorCluster(Path directory, int coordinatorCount, boolean tlsEnabled)
+      throws Exception {
     this.directory = directory;
     this.tlsEnabled = tlsEnabled;
     Path credentialsDirectory = directory.resolve("credentials");
@@ -229,7 +230,7 @@ final class CoordinatorCluster implements AutoCloseable {
    * retries only after a restart: a leader that has seen a member restart abandons its term at its
    * next append, which can follow {@link #waitForLeader}.
    */
-  HttpResponse<String> callApi(String method, String path, String body, int expectedStatus)
+  public HttpResponse<String> callApi(String method, String path, String body, int expectedStatus)
       throws Exception {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     HttpResponse<String> response;
@@ -256,7 +257,7 @@ final class CoordinatorCluster implements AutoCloseable {
     return nodeClient.call(nodes.get(index).getNodeAddress(), request, TIMEOUT);
   }
 
-  void sendAcknowledged(Message request) throws Exception {
+  public void sendAcknowledged(Message request) throws Exception {
     Message reply = callNodePort(waitForLeader(), request);
     if (request instanceof MembershipMessage.RegisterWorker registration
         && reply instanceof MembershipMessage.JoinCatalog(long catalogId)) {

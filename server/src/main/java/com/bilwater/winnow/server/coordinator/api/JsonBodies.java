@@ -41,8 +41,7 @@ final class JsonBodies {
   private static final int LISTED_ITEM_BYTES = 384;
   private static final RequestHeap ACTION_HEAP =
       new RequestHeap(Runtime.getRuntime().maxMemory() / 16);
-  private static final RequestHeap LISTING_HEAP =
-      new RequestHeap(Runtime.getRuntime().maxMemory() / 8);
+  static final RequestHeap LISTING_HEAP = new RequestHeap(Runtime.getRuntime().maxMemory() / 8);
 
   private JsonBodies() {}
 

@@ -27,12 +27,22 @@ class ContinuityGuardTest {
   @Test
   @ExpectedToFail("Upgraded catalogs all have id 0, and a recovery accepts every earlier version")
   void rejectsAWorkerOfAnotherUpgradedCatalogAfterARecovery() {
+    assertForeignWorkerRejected(7, 3);
+  }
+
+  @Test
+  @ExpectedToFail("The data directory of an earlier release does not name its catalog")
+  void rejectsAWorkerOfAnotherEarlierCatalogAtItsFirstUpgradedStart() {
+    assertForeignWorkerRejected(0, 0);
+  }
+
+  private void assertForeignWorkerRejected(long recoveryId, long catalogVersion) {
     var time = new LogTime(1_000, 1_000);
     var known = CoordinatorFixtures.createRegistration("a", 1, "a:1");
     catalog.applyRecord(new CatalogRecord.AddWorkers(List.of(known)), time);
     catalog.applyRecord(
         new ResumeCatalog(List.of(1L), ResumeCatalog.Cause.MAJORITY_RESTART, 9, null), time);
-    resumeCatalog(2, 7);
+    resumeCatalog(2, recoveryId);
     // This catalog has issued no job, so job 5 is of another one.
     var foreign =
         new MembershipMessage.RegisterWorker(
@@ -43,9 +53,9 @@ class ContinuityGuardTest {
             known.dataDirectory(),
             5,
             0,
-            3);
+            catalogVersion);
 
-    assertThat(createGuard(2, 7).checkRequest(foreign)).isPresent();
+    assertThat(createGuard(2, recoveryId).checkRequest(foreign)).isPresent();
   }
 
   private ResumeCatalog.Cause resumeCatalog(long processId, long recoveryId) {

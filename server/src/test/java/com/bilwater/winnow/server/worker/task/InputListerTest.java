@@ -121,7 +121,9 @@ class InputListerTest {
     Long sum = ChangeTimes.computeSum(files);
     var work = new TaskWork.ListInput(path.toString(), MAX_LISTING_BYTES, false, sum, null);
     lister = new InputLister(InputStores.createUnrestricted(Map.of()), calls, HEAP_BYTES);
-    assertThat(lister.listInput(work, () -> false)).isNotEmpty();
+    byte[] summary = lister.listInput(work, () -> false);
+    assertThat(RecordCodec.decode(FileListing.class, summary).decompressFiles())
+        .containsExactly(ChangeTimes.addToVersion(files.getFirst()));
 
     // Change times may be as coarse as the kernel's tick.
     while (sum.equals(ChangeTimes.computeSum(files))) {
