@@ -16,8 +16,8 @@ The scan has its own thread.
 
 ## Tests
 
-`HealthAgentTest.aBlockedFileScanDelaysNeitherTheProbesNorTheNextScan` has the probe report a fault while a scan blocks. It uses a
-new parameter, so it was not run on the old threads. The script exits with 0.
+`HealthAgentTest.aBlockedFileScanDelaysNeitherTheProbesNorTheNextScan` has the probe report a fault while a scan blocks. It times
+out if the scan runs on the probe's thread. The script exits with 0.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** The replan of bug 58, which was not yet in the tested commit, covers every wait for workers. No other change was needed.
 
-**Tests.** `UnequalCoresTest` fails if `Replanner` is disabled. The tester's script exits with 0.
+**Tests.** `UnequalCoresTest.plansFewerSplitsAfterTheLossOfTheWorkerWithManyCores` fails if `Replanner` is disabled. The tester's script exits with 0.
 
 **Cost.** The job waits 30 s and repeats its rounds.

@@ -21,7 +21,7 @@ same bytes in both. The documented restart with four requires them to proceed in
 all five excludes this, and then one dead machine would stop the cluster after a power loss. The fifth keeps the entry in its archived log.
 
 **Tests.** `CatalogHistoryTest.deletesAJobThatARollbackLostOnlyAfterARecovery` and
-`DiskLossTest.preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries`.
+`DiskLossTest.preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries`. Both cases of the first fail if skipped ids are ignored, and all three of the second if omissions are not recorded.
 
 **Scripts.** `old_minority_disks_rollback` exits with 0: the job is unknown, and its files remain.
 

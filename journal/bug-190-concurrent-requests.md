@@ -9,7 +9,7 @@
 **Fix.** `RequestHeap` charges a request for the estimated heap of its parsed value. One that does not fit discards the value, waits for up to 20 s, and parses it again.
 Submissions and declarations of batches share 1/16 of the heap. The lists of jobs, batches and nodes, which wait for their client in the same way, share 1/8.
 
-**Tests.** `HeapLimitsIT.answersConcurrentSubmissionsWithLongColumnLists` failed without the fix. `RequestHeapTest` covers the class. No test covers the listing routes' use of it.
+**Tests.** `HeapLimitsIT.answersConcurrentSubmissionsWithLongColumnLists` failed without the fix. `RequestHeapTest` covers the class. `ListingRoutesTest` covers the listing routes' use of it.
 
 **Scripts.** The tester's script exits with 0, and every request gets 200.
 

@@ -16,7 +16,7 @@ All input code uses `FileLookup`, and Python `_find_metadata`, which report abse
 
 ## Tests
 
-`LocalInputTest.reportsALookupErrorInsteadOfAbsentParts` and its counterpart in `test_listing.py` use ELOOP, because EIO needs privileges. They were written with the fix; no run of them without it is recorded. The script, which injects EIO, exits with 0.
+`LocalInputTest.reportsALookupErrorInsteadOfAbsentParts` and its counterpart in `test_listing.py` use ELOOP, because EIO needs privileges. With the fix disabled, the Java test passed at first, because the check of [bug 141](bug-141-dangling-link.md) refuses the loop with the same code. It now requires the lookup's own error, and both tests fail without the fix. Neither reaches the loss of rows, which only the script shows. The script, which injects EIO, exits with 0.
 
 ## Cost
 

@@ -16,4 +16,4 @@ It inspects the parts in name order, and reads those of other holders over the n
 
 ## Tests
 
-`MergedListingTest.inspectsPartsInNameOrderWhateverTheirHolders`. It was written with the fix; no run of it without the fix is recorded. The script exits with 0, with one digest for all three cases.
+`MergedListingTest.inspectsPartsInNameOrderWhateverTheirHolders` fails with the old filter, under which only the second part is inspected. The script exits with 0, with one digest for all three cases.

@@ -8,6 +8,6 @@
 
 **Fix.** The lists use the `RequestHeap` of [bug 190](bug-190-concurrent-requests.md).
 
-**Tests.** `RequestHeapTest` covers the class, but no test covers the routes' use of it. In the same run after the fix, 24 clients got 200, the others 503, and no node exited.
+**Tests.** `RequestHeapTest` covers the class. `ListingRoutesTest` holds the whole budget, and fails for each of the three routes if lists are not charged. It does not show the crash: 192 stalled lists with the default send buffers did not end an uncharged leader. In the run of the symptom, repeated after the fix, 24 clients got 200, the others 503, and no node exited.
 
 **Cost.** A leader of 256 MiB sends about 8 lists of 4,000 jobs at once.

@@ -12,7 +12,7 @@ cancels or deletes. A wait for somebody else's job keeps the request id of its f
 Clock-derived first ids would protect plain HTTP callers too, but would change the documented numbering; those callers must compare
 `request_id` themselves.
 
-**Tests.** `WinnowClientTest.rejectsJobOfAnotherRequestWithItsId`, and `test_rejects_job_of_another_request_with_its_id` in Python.
+**Tests.** `WinnowClientTest.rejectsJobOfAnotherRequestWithItsId`, and `test_rejects_job_of_another_request_with_its_id` in Python. Without the comparison, both fail because no error is raised.
 
 **Scripts.** Every reproduction of this bug exits with 0, unchanged.
 

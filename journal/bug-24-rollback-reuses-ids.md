@@ -17,6 +17,7 @@ never logged one beyond the next, so replay is unchanged. Like job ids, epochs a
 
 **Tests.** `CatalogRollbackTest`, `CatalogHistoryTest.completesARestoreThatWasInterruptedBeforeTheFirstElection` and
 `DataDirectoryTest.convertsFormatVersion1SoThatEarlierReleasesRefuseIt`.
+Each row's fix was disabled in turn, and a test failed: job id 2 was reused, epoch 2 was reused, the interrupted restore elected no leader, and the directory kept version 1.
 
 **Scripts.** `rollback_reuses_ids` and `resumed_job_wrong_download --restore` exit with 0. `pre_upgrade_copy_id_reuse` and the snapshot form of
 `resumed_job_wrong_download` exit with 2: they wait for workers that are now rejected, because those have seen changes that the copy lacks.

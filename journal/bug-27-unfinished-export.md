@@ -29,7 +29,7 @@ The Python client applies the same rules.
 
 ## Tests
 
-`S3ListingFaultTest`, `InputListingTest` and `test_listing.py`. The Java tests of cases 4 to 6, and the Python tests of 5 and 6, failed with the fix disabled. No such run is recorded for those of cases 1 to 3, whose three scripts exit with 0. `S3FaultTest.listsDirectoryWithoutPagingThroughItsSiblings` now expects exactly three requests instead of two, for the lookup of `_temporary`.
+`S3ListingFaultTest`, `InputListingTest` and `test_listing.py`. The Java tests of cases 4 to 6, and the Python tests of 5 and 6, failed with the fix disabled. So did those of cases 1 to 3: the glob case of `neverReturnsTheListingFromBeforeACommit` with a single scan, `followsEmptyTruncatedPages` with one page per lookup, and the partition cases of `refusesInput` and `test_listing.py` without the parent directories. Their three scripts exit with 0. `S3FaultTest.listsDirectoryWithoutPagingThroughItsSiblings` now expects exactly three requests instead of two, for the lookup of `_temporary`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Only the marker's existence was checked. A driver reported only the workers that
 
 ## Tests
 
-`LocalInputTest.requiresAMarkerThatIsNotMuchOlderThanTheParts`, `S3ListingFaultTest.rejectsTheMarkerOfAnEarlierExport` and `test_listing.py` cover the marker; no run of them without the fix is recorded. `RepeatedSubmissionTest.namesAWorkerThatWasRemovedBeforeTheListing` failed with the fix disabled. The script exits with 0.
+`LocalInputTest.requiresAMarkerThatIsNotMuchOlderThanTheParts`, `S3ListingFaultTest.rejectsTheMarkerOfAnEarlierExport` and `test_listing.py` cover the marker, and each fails if its time is not compared. `RepeatedSubmissionTest.namesAWorkerThatWasRemovedBeforeTheListing` failed with the fix disabled. The script exits with 0.
 
 ## Cost
 

@@ -16,4 +16,4 @@ The driver runs them on the merged listing (`InputPattern.checkMergedFiles`), an
 
 ## Tests
 
-`MergedListingTest.refusesACopyUnderAnotherNameOnAnotherWorker` and `InputListingTest.refusesInput`. They were written with the fix; no run of them without it is recorded. The script exits with 0.
+`MergedListingTest.refusesACopyUnderAnotherNameOnAnotherWorker` and `InputListingTest.refusesInput`. Without the check of the merged listing, the first publishes a wrong result. With the old comparison of names, one case of the second is not refused. The script exits with 0.

@@ -16,4 +16,4 @@ The lookup also compares the options. If it finds no such job, the route submits
 
 ## Tests
 
-`RepeatedSubmissionTest.findsNoJobThatReusedTheRequestIdWithOtherOptions` covers the lookup. In the run with the fixes disabled it failed in its set-up, so that run proves nothing about this bug. The script exits with 0: 2,820 replies had the client's own job, 3,835 were conflicts, and there were no others.
+`RepeatedSubmissionTest.findsNoJobThatReusedTheRequestIdWithOtherOptions` covers the lookup. Without the comparison of options it fails, because the lookup returns the other job. Only the script covers the route's repeated submission. The script exits with 0: 2,820 replies had the client's own job, 3,835 were conflicts, and there were no others.

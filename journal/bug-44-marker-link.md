@@ -16,4 +16,4 @@ It is checked like any other path, and `_temporary` and table logs are looked up
 
 ## Tests
 
-`LocalInputTest.refusesAMarkerLinkThatLeavesTheRoots`. It was written with the fix; no run of it without the fix is recorded. The script exits with 0: both targets give `INPUT_NOT_ALLOWED`.
+`LocalInputTest.refusesAMarkerLinkThatLeavesTheRoots`. Without the check of the roots both cases fail: one target is accepted, and the other is refused as an unfinished export. The script exits with 0: both targets give `INPUT_NOT_ALLOWED`.

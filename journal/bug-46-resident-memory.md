@@ -29,7 +29,7 @@ Task memory and the heap are unchanged, so every plan of 2.0.0 still fits its wo
 
 ## Tests
 
-`MemoryBudgetTest.boundsTheJvmOfASmallWorkerWithoutTakingTaskMemory` only pins the options, because the excess takes minutes of load.
+`MemoryBudgetTest.boundsTheJvmOfASmallWorkerWithoutTakingTaskMemory` only pins the options, because the excess takes minutes of load. All four cases fail with the earlier options.
 The script's load then ran for an hour in each configuration, on a machine that other work overloaded. No node exited. The table has the highest `VmHWM` in KiB, of 262,144.
 
 | Cores | TLS | Jobs | Workers | Coordinator |

@@ -34,7 +34,7 @@ Counting every death was rejected: a rolling restart or three kills would fail a
 ## Tests
 
 All five cases of `InputHeapTest` failed before the fix. Without the fix of uploads, a run of two cases of `LargeUploadTest` ended the test's JVM
-with `OutOfMemoryError`. `CrashRecordTest` lets a JVM run out of heap, and has no run without the fix. The two cases of `CrashCounterTest`
+with `OutOfMemoryError`. `CrashRecordTest` lets a JVM run out of heap, and fails without the JVM's hook. The two cases of `CrashCounterTest`
 that end a job failed when the leader ignored the counts.
 
 ## Scripts

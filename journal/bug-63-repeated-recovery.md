@@ -9,7 +9,7 @@
 **Fix.** Every acceptance has an id, that of its `LogIdentity`. The catalog stores the id that it has applied, and the leader logs a
 recovery exactly if the two differ.
 
-**Test.** `ContinuityGuardTest.appliesEachRecoveryOnce`.
+**Test.** `ContinuityGuardTest.appliesEachRecoveryOnce` fails if an applied acceptance stays in force: a later majority restart is logged as a recovery.
 
 **Scripts.** Every reproduction of this bug exits with 0, unchanged.
 

@@ -12,7 +12,7 @@ asked only the holders that the manifest named.
 a block is missing, and the leader ignored heartbeats about a leased job. It now asks every worker that reports files of it. If all of the
 manifest's holders answer without the block, `RESULT_LOST` still shows until the next heartbeats.
 
-**Test.** `CatalogRollbackTest.repairsWithAnEpochAboveTheFencesOfLostRepairs`, and
+**Test.** `CatalogRollbackTest.repairsWithAnEpochAboveTheFencesOfLostRepairs`, which gets epoch 2 against a fence of 31 if epochs do not skip, and
 `ResultRepairTest.findsAReplicaOutsideTheManifestBeforeReportingALoss`, which failed before its fix.
 
 **Scripts.** `recovery_stale_fence`, `recovery_stale_epochs` and `restore_after_drain` each exited with 0 in one run after the first fix, but

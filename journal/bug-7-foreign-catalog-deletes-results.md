@@ -16,7 +16,7 @@ generation id, so that a worker that kept running registers again before it appl
 Catalogs and directories of earlier releases all have id 0. A random id at the upgrade was rejected: a backup from before the
 upgrade would then be foreign to the workers that hold its results.
 
-**Test.** `CatalogHistoryTest.rejectsAKnownWorkerWithBlocksOfAnotherCatalogUntilTheirLossIsAccepted`.
+**Test.** `CatalogHistoryTest.rejectsAKnownWorkerWithBlocksOfAnotherCatalogUntilTheirLossIsAccepted` fails if every catalog has id 0: the worker is accepted.
 
 **Scripts.** Every reproduction of this bug exits with 0, unchanged.
 

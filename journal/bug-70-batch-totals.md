@@ -12,4 +12,4 @@ A declared job count was rejected, because it is wrong for two manifests with on
 
 **Cost.** One more log entry per run, and three new records. An entry has at most 10,000 names of each kind and 32 runs, and is charged in `CatalogBudget`. At most 32 entries without jobs are kept for more than a minute. A batch that would add jobs to a full catalog now fails before its first submission. The Java client's submissions have a member that earlier coordinators do not know. A client that declares no run gets no count of unsubmitted jobs.
 
-**Tests.** Three tests of `WebPageIT` (unsubmitted and deleted jobs, a paused coordinator, no workers) fail with the earlier page on the new server. `BatchStatusTest` covers the catalog, the estimate and the budget; it uses the new requests, so it was not run on the earlier code. The exception for S3 has no test. The mock coordinator of `MainTest` now accepts the declaration. The reports have no scripts.
+**Tests.** Three tests of `WebPageIT` (unsubmitted and deleted jobs, a paused coordinator, no workers) fail with the earlier page on the new server. `BatchStatusTest` covers the catalog, the estimate and the budget. It fails if any one of the lost, unsubmitted and removed jobs is not counted, or if progress is elapsed time alone. The exception for S3 has no test. The mock coordinator of `MainTest` now accepts the declaration. The reports have no scripts.

@@ -12,4 +12,4 @@ Creating the remaining jobs as `CANCELLED` was rejected, because a rerun beside 
 
 **Cost.** That of [bug 70](bug-70-batch-totals.md). Only the latest 32 runs of a batch are known, and a client that declares no run is stopped only as before.
 
-**Tests.** `JobRemovalTest.cancelledBatchSubmitsNoFurtherJobs` was an expected failure; its mock cluster now has the two new requests. `BatchStatusTest` and `WebPageIT` cover the real catalog. Both scripts exit with 0.
+**Tests.** `JobRemovalTest.cancelledBatchSubmitsNoFurtherJobs` was an expected failure; its mock cluster now has the two new requests. `BatchStatusTest` and `WebPageIT` cover the real catalog; the former fails if the catalog admits a job of a cancelled run. Both scripts exit with 0.

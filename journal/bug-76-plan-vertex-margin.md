@@ -10,4 +10,4 @@
 
 **Cost.** `plan` refuses jobs within about 3% below the limit, which the cluster usually accepts.
 
-**Test.** `MainTest.planAddsTheMarginOfTheVertexSketch`. Release 2.0.0 accepts both of its larger jobs. The script exits with 0.
+**Test.** `MainTest.planAddsTheMarginOfTheVertexSketch` fails in both cases without the margin: `plan` accepts the larger job, as release 2.0.0 does. The script exits with 0.

@@ -12,7 +12,7 @@ an entry. Accepting a loss gives all covered processes a new one. Members with d
 and one that faces a majority with another identity exits with status 2 and keeps its log. A counter that only recoveries raise was
 rejected, because it is equal for two clusters that began separately ([bug 87](bug-87-rolling-remount.md)).
 
-**Test.** `CatalogHistoryTest.refusesACoordinatorWithAnUnrelatedLogAndChangesNeitherLog`.
+**Test.** `CatalogHistoryTest.refusesACoordinatorWithAnUnrelatedLogAndChangesNeitherLog`. If `VoteGate` compares no identities, its first case times out; the run ended before the second.
 
 **Scripts.** Every reproduction of this bug exits with 0, unchanged.
 

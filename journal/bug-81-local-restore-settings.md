@@ -8,7 +8,7 @@
 
 **Fix.** The fraction is optional with `--restore`. `cluster up` passes none during a restore, and then saves the backup's settings in `cluster.json`.
 
-**Test.** `BackupIT` now changes the fraction after its backup. It was not run without the fix; the script was, and failed.
+**Test.** `BackupIT` now changes the fraction after its backup. Without the fix, the restored coordinator exits because its fraction differs. The fix of [bug 209](bug-209-local-restore-coordinator.md) covers this case too, so the test now fails only if both are disabled. The script also failed without the fix.
 
 **Script.** It exits with 0.
 

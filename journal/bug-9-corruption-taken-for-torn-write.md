@@ -15,7 +15,7 @@ zeroed sector can be either a torn flush of several entries or damage. A member 
 coordinator refuses to start, and prints the command that accepts the loss. A zeroed sector in the very last entry cannot be told from
 a torn write.
 
-**Tests.** `LogDirectoryTest.refusesEveryFlippedBitInTheLengthOfAnEntry` and `dropsIntactEntriesOfASingleMemberOnlyOnRequest`.
+**Tests.** `LogDirectoryTest.refusesEveryFlippedBitInTheLengthOfAnEntry` and `dropsIntactEntriesOfASingleMemberOnlyOnRequest` fail with the fix disabled: the damaged log opens without an error.
 
 **Scripts.** Every reproduction of this bug exits with 0, unchanged.
 

@@ -35,6 +35,39 @@ a **run** of the test, a **mutation** of the product, or only **reading**. Nothi
 | `Fault`, `FaultSchedule`, `FaultInjector` | As strict. The seeded campaigns of `FaultCampaignIT` name their kinds, so the new kinds change none of their schedules | Reading |
 | `S3OutputTest`, `S3InputTest`, `LocalInputTest`, `RemotePartSourceTest`, `test_listing.py`, `test_client.py`, `alerts-test.yml` and all others | Only signatures, constructors, fixtures and added cases | Reading |
 
+## From d278e1b4 to 81cb95a9
+
+Another model that wrote none of the changes reviewed every removed or changed line of a test or harness in this range. The last commit reviewed is 81cb95a9.
+
+| Test | Verdict | Basis |
+|---|---|---|
+| `UnequalCoresTest` (38de40e6) | **Was weaker; restored.** The test of bug 147 had overwritten that of bug 51. Both now run | Run |
+| `LocalInputTest.detectsAChangeThatKeepsTheSizeAndModificationTime` | **Was narrower; tightened.** Formerly expected to fail, it now adds the change time itself. `InputListerTest` now requires that a worker's listing has it | Mutation |
+| `ContinuityGuardTest` (eb689e7f) | **Was narrower; restored.** The expected failure after a recovery had replaced that at the first upgraded start, which is still a known issue. Both now run | Run |
+| `ClusteringChecker` (2d5303ca) | **Accepts more, and not restored.** It rejects an underflowing distance only if the input was scaled down. The old rule rejected the correct results of bug 144 | Reading |
+| `ClusterCommandsIT.waitingJobWithoutAClientReadsCentersThatWereRewritten` | New in this range, but narrower than its form as an expected failure: the client now ends after `SIDE_INPUT_SHARED`. The manual states that condition. No test covers a client that ends earlier | Reading |
+| `HistoryChecker` | Unchanged for a job without an output, and so for every earlier campaign. With one, it allows a result during `EXPORTING`, and rejects a return to `RUNNING`. `HistoryCheckerTest` now has these cases | Run |
+| `S3OutputIT` | As strict. The count is exact; the fourth upload checks the access to the second table | Reading |
+| `DegradedPublicationTest`, `DegradedRepairTest` | Stricter. Each former expected failure now passes with its old fault, times and workload. The late third replica of a publication is now tested with the faults that still cause one | Reading |
+| `InvariantChecker`, `SimulatedWorker` | Stricter. A degraded machine excuses a third replica only if its modelled fault prevents copies, or if it is on a partition | Reading |
+| `PythonListingTest` | Stricter. Python must agree with the workers' check of the marker, not only with its existence | Reading |
+| `UnderflowTest` | Only added cases | Reading |
+| `OfferListerTest`, `test_client.py` | As strict. An offer without files replaces the absent offer | Reading |
+| `Fault`, `FaultSchedule`, `CampaignCommand` | As strict. The new kinds and phase are appended, the phase is excluded from the draw, and CI's campaigns name their kinds, so their seeds give the same schedules | Reading |
+| `SimulatedHealth`, `SimulatedInput`, `SyntheticAlgorithm`, `FakeBlockStore`, `MockS3Server` | As strict. Their new faults are off by default, and the mock also enforces `If-Match` on `PUT` | Reading |
+| `S3ReplacementIT`, `LocalOutputTest`, `RepairCapTest`, `CutRackTest`, `MissedPromotionTest` | Steps moved into shared helpers | Reading |
+| `FileErrorTest`, `MarkerCheckerTest`, `InputMonitorTest`, `test_tables.py`, `test_upload.py` and all others | Only signatures, fixtures and added cases | Reading |
+
+**Tests of bugs 1 to 85.** For 7, 8, 9, 15, 20, 21, 23, 24, 27, 28, 30, 37, 44, 46, 48, 63, 69, 70, 75, 76 and 81, and for 118, some test had no recorded failure.
+Each fix was disabled, and each bug's file has the outcome. Only the Java test of bug 20 still passed, and it was tightened. The recorded failures of the other bugs were not repeated.
+
+**Guarantees since 2.0.0.** Commit ffa6dcd0 added an exception to the cap, which 572d5eb4 turned into a known issue. The lines on degraded machines and on `INSUFFICIENT_DISK` are stronger.
+One clause is weaker: a result is published with 2 replicas if "no third has room for half of `--wait-timeout`". Release 2.0.0 failed that accepted job instead, which was
+[bug 62](bug-62-needless-room.md). With a full third disk the job cannot both succeed and have three replicas, so the clause remains.
+
+**Known issues.** Each of the README's nine items has a test that is expected to fail. In the README's order, they are in `DiskLossTest`, `ContinuityGuardTest`, `StaleExportTest`, `S3OutputIT`,
+`S3ReplacementIT`, `OfferListerTest`, `UndetectableInputTest`, `UnderflowTest` and `PlannedDriverCapTest`. Those of `DiskLossTest` and of the two ITs were not run in this review.
+
 ## The promise that did not hold
 
 This section describes d278e1b4. [Bug 172](bug-172-degraded-publication.md) has since restored the promise and its check.
