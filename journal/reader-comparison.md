@@ -17,6 +17,8 @@ with `--max-invalid-fraction 0.5`. Eleven further jobs had options such as `--co
 
 The one job is k-means on a table of pings, whose ids `source` and `destination` 2.0.0 took for coordinates. The refusal prints the `--columns` value for that reading.
 
+After the fixes of bugs 174, 204 and 205, a batch of 488 jobs on all 122 files and directories gave 290 equal results and no different one. Only that table was newly refused.
+
 ## Rewritten files
 
 String edges, positions and initial centers were each rewritten in 40 to 45 forms, as spreadsheets and other programs save them, and read through `InputReader`.

@@ -6,7 +6,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 
 | Source | Suspicion | Verdict | Evidence |
 |---|---|---|---|
-| journal of bug 7 | Catalogs from before 3.0.0 all have id 0 | shown; partly fixed as bug 164. Open: a mix-up at a worker's very first upgraded start | run: two real 2.0.0 catalogs with the same credentials and worker ids; the result was deleted until the first change after the upgrade |
+| journal of bug 7 | Catalogs from before 3.0.0 all have id 0 | shown and fixed as bug 164, also for a worker's first upgraded start. Open: the wrong catalog fills the disk, deletes a result with equal job and block ids, or was recovered | run: two real 2.0.0 catalogs with the same credentials and worker ids; the result survives and the workers return without a recovery. The open cases were only read |
 | journal of bug 59 | A job that loaded during a cut fails after a failover | shown and fixed as bug 165 | run: 8 real workers, nftables; CutRackTest |
 | cause 6 | `JobExpiry` restarts its timeout in every term | shown and fixed as bug 166 | run: real coordinator, LOADING after 291 s before, refused after 184 s now |
 | durability leads | Repeated elections stop `--timeout`, retention and `cluster check` | the elections are fixed as bug 64; the stopped clock is shown and fixed as bug 166 while a timeout runs. Terms under a minute can still postpone retention | run: script of bug 64 (0 elections); MembershipTest with 7 s terms. The check was not tried |
@@ -38,10 +38,10 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | leads "Not shown" | Reruns with 100,000 parts for other job types | not tried | |
 | cause 1 | Fences of deleted jobs outlive their history | refuted for a new catalog; shown by a tester for a recovery, and fixed as bug 178 | run: running workers accept job 1 of a new catalog; the script of bug 178 exits with 0 |
 | K14 | Disk snapshots resume finished jobs, which then serve other rows | fixed as bugs 24 and 112 | run: a copy of resumed_job_wrong_download that recovers; all workers are rejected first, and all 6 jobs end without a result |
-| review | On a rolled-back catalog a job advances during failovers while a stale worker is up | not tried; unchanged | only read: true. A new leader has no evidence until a rejected worker retries, within 2 s. Rejected workers keep their blocks; the effect is the limit in the journal of bug 112 |
-| operations leads | Configuration errors exit with 1, or are accepted | shown; not fixed | run: a missing config file, missing credentials and another node's directory exit with 1 and a clear message, so systemd retries. `log-level=verbose` and an empty `machine-id` are accepted |
-| stress leads | On disks of 3 MiB a load that does not fit retries without a reported wait | shown; not fixed, no bug number | run: a gzip input was still LOADING after 100 s at `wait-timeout` 20 s. By reading it is refused with INSUFFICIENT_DISK after 120 attempts |
-| history leads | An absent input ends with INSUFFICIENT_WORKERS if the last untried worker is lost | shown; not fixed, no bug number. The wait is right, because that worker may have the input; the reason misleads | run: 3 of 48 jobs, with one of 6 workers killed |
+| review | On a rolled-back catalog a job advances during failovers while a stale worker is up | not tried; no loss found beyond the limit in the journal of bug 112 | only read: a new leader has no evidence for up to 2 s, as at its first start. Every leader rejects the same workers, which serve no block request meanwhile. It can change only the blocks of workers that stored no later version |
+| operations leads | Configuration errors exit with 1, or are accepted | shown and fixed as bug 222, except that missing credentials still exit with 1, because they may appear later | shown on real processes; the fix was run in MainTest and DataDirectoryTest |
+| stress leads | On disks of 3 MiB a load that does not fit retries without a reported wait | shown and fixed as bug 220 | run: still LOADING after 100 s at `wait-timeout` 20 s before, refused after 23 s now |
+| history leads | An absent input ends with INSUFFICIENT_WORKERS if the last untried worker is lost | shown and fixed as bug 221 | run: 3 of 48 jobs, with one of 6 workers killed; the fix was run in the simulation |
 | K13 | Without conditional writes an export overwrites another writer | shown; open as bug 218 | run on real nodes with a mock S3 server: `S3OutputIT` |
 | durability leads | The 6-hour scrub does not work | refuted | run by a tester on real processes, with an accelerated clock |
 | K8, W1, W2 | The cap is exceeded during an export, a drain or a repair | shown as bugs 187, 196 and 197 | run: it held under kills and drains on 10 machines, but not with read errors, a read-only disk, or a stopped worker during an export |
@@ -58,6 +58,9 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | bug 197 | A repair of a finished result ignores a stopped worker's uncollected input after 30 s | not tried | Read (`assumingCollected`); one run was confounded by bug 197 |
 | bug 196 | An aborted writer's incomplete file is not charged if its unlink fails | not tried | Read |
 | bug 184 | `unreadableIds` includes files that are confirmed absent, so a deleted last replica may block its worker's drain | not tried | Read |
+| fix of 184 | A deleted last replica blocks a drain and is never RESULT_LOST | drain shown and fixed as bug 223; missing RESULT_LOST refuted | Run on real processes: DRAINING after 100 s if the worker holds another result; RESULT_LOST appeared after 30 s |
+| fix of 188 | "absent or corrupt" for intact files after a coordinator restart | shown and fixed as bug 219 | Run on real processes; it also occurred without the restart |
+| fix of 187 | A tight cap with transient read errors stalls a job | refuted for the case tried | Run on real processes, once each: 7 machines of 1 worker, fraction 0.86, 4 s of EIO on 3, 5 and 7 of them; SUCCEEDED in 11, 16 and 21 s (4 s without faults), equal digests |
 | journal of bug 15 | the omission is forgotten if all five restart together | shown and fixed as bug 114 | run: DiskLossTest, AFTER_A_RESTART_OF_ALL, failed before the fix |
 | bug 113 | a task of another catalog stores blocks on a remounted worker | fixed with bug 113 | run: a request of another catalog is refused (CatalogHistoryTest); the wrong answer itself was only read |
 | bug 115 | a coordinator that misses step 5 accepts the revoked token too | shown and fixed as bug 115 | run: MissedPromotionTest |
