@@ -67,6 +67,8 @@ public final class ParquetReader {
       ColumnSelection selection = resolver.resolveColumns();
       checkColumns(footer, fields, selection);
       ParquetFooter.RowGroupMetadata group = descriptions.getFirstGroup();
+      // A stalled read of a page must not block the inspections of other inputs.
+      permit.releasePermit();
       if (group != null) {
         ColumnSampler sampler = new ColumnSampler(file, footer.getColumns(), group, workspace);
         resolver.checkRoles(

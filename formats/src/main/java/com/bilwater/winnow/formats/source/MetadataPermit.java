@@ -9,8 +9,10 @@ import java.util.concurrent.Semaphore;
  * several MiB of heap, which cannot be reserved before the file is read. Not thread-safe.
  */
 public final class MetadataPermit implements AutoCloseable {
-  private static final Semaphore PERMITS =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024), true);
+  public static final int PERMIT_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024);
+
+  private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
 
   private boolean acquired;
 
@@ -30,6 +32,10 @@ public final class MetadataPermit implements AutoCloseable {
 
   @Override
   public void close() {
+    releasePermit();
+  }
+
+  public void releasePermit() {
     if (acquired) {
       acquired = false;
       PERMITS.release();

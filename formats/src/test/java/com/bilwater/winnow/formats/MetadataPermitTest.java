@@ -1,0 +1,74 @@
+package com.bilwater.winnow.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.core.job.InputFile;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
+import com.bilwater.winnow.formats.parquet.ParquetReader;
+import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.source.ByteSource;
+import com.bilwater.winnow.formats.source.FileSignature;
+import com.bilwater.winnow.formats.source.InputStore;
+import com.bilwater.winnow.formats.source.InputStores;
+import com.bilwater.winnow.formats.source.MetadataPermit;
+import com.bilwater.winnow.formats.source.OpenFile;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataPermitTest {
+  @Test
+  @Timeout(120)
+  void inspectionHoldsNoPermitWhileItReadsPages(@TempDir Path directory) throws Exception {
+    String columns =
+        IntStream.range(0, 600)
+            .mapToObj("i / 7 AS f%d"::formatted)
+            .collect(Collectors.joining(","));
+    byte[] content =
+        DuckDb.exportParquet(
+            directory,
+            "SELECT i * 7919 % 5003 AS height, " + columns + " FROM range(100) t(i)",
+            "");
+    InputStore store = InputStores.createUnrestricted(Map.of());
+    InputFile file =
+        store
+            .listFiles(Files.write(directory.resolve("wide.parquet"), content).toString())
+            .getFirst();
+    AtomicBoolean pageRead = new AtomicBoolean();
+
+    try (ByteSource source = store.openFile(file)) {
+      new ParquetReader(new OpenFile(file, source, FileSignature.PARQUET))
+          .inspectFile(
+              new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, null),
+              () -> {
+                acquireAllPermits();
+                pageRead.set(true);
+                return Arena.ofAuto().allocate(9 << 20, 64);
+              });
+    }
+
+    assertThat(pageRead).isTrue();
+  }
+
+  private static void acquireAllPermits() {
+    List<MetadataPermit> permits = new ArrayList<>();
+    try {
+      while (permits.size() < MetadataPermit.PERMIT_COUNT) {
+        permits.add(new MetadataPermit());
+        permits.getLast().ensureAcquired();
+      }
+    } finally {
+      permits.forEach(MetadataPermit::close);
+    }
+  }
+}
