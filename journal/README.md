@@ -12,6 +12,7 @@ The files `bug-NUMBER-TOPIC.md` each record one bug: who found it, how it showed
 |---|---|
 | [baseline](baseline.md) | The first timed night, which later changes are compared with |
 | [benchmark-method](benchmark-method.md) | How to compare with Spark and with earlier commits, and what distorts the timings |
+| [cost-of-fixes](cost-of-fixes.md) | The 10 GB night of release 3.0.0 against 2.0.0 |
 | [night-profile](night-profile.md) | Where the CPU time of the 10 GB night goes |
 | [first-night](first-night.md) | JVM options and the warm-up, for the first night of a cluster |
 | [production-night](production-night.md) | Measurements of the production night |
