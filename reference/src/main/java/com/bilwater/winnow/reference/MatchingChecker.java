@@ -2,6 +2,7 @@ package com.bilwater.winnow.reference;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,8 +115,13 @@ public final class MatchingChecker implements Checker {
     return Math.max(65_536, 8L * matching.getEdges().size);
   }
 
+  /**
+   * Returns an upper bound if the ids have no known order. No skipped edge precedes the least one,
+   * so only its duplicates count, and those share a bucket.
+   */
   private long countEdgesUpTo(BatchInput input, Edge limit) {
     LongAdder count = new LongAdder();
+    AtomicLongArray skippedCounts = new AtomicLongArray(MAX_BUCKET_COUNT);
     ParallelScan.scanRecords(
         input,
         () ->
@@ -126,12 +132,27 @@ public final class MatchingChecker implements Checker {
                   if (edges.weights[index] <= limit.weight()
                       && (!matching.hasOrderedIds()
                           || edges.getEdge(index).compareTo(limit) <= 0)) {
-                    count.increment();
+                    if (isSkipped(edges, index, sourceStates[index], targetStates[index])) {
+                      skippedCounts.incrementAndGet(
+                          Math.floorMod(
+                              sourceStates[index] + targetStates[index], MAX_BUCKET_COUNT));
+                    } else {
+                      count.increment();
+                    }
                   }
                 }
               }
             });
-    return count.sum();
+    return count.sum()
+        + IntStream.range(0, MAX_BUCKET_COUNT).mapToLong(skippedCounts::get).max().orElseThrow();
+  }
+
+  private boolean isSkipped(EdgeList edges, int index, int sourcePair, int targetPair) {
+    return precedesPair(edges, index, sourcePair) && precedesPair(edges, index, targetPair);
+  }
+
+  private boolean precedesPair(EdgeList edges, int index, int pairIndex) {
+    return pairIndex == UNMATCHED || matching.compareWithResult(edges, index, pairIndex) < 0;
   }
 
   private InvalidResultException createOrderFailure(Edge skippedEdge) {
@@ -200,17 +221,13 @@ public final class MatchingChecker implements Checker {
 
     private void checkLightEdge(int index) {
       counts[getCountIndex(edges.weights[index])]++;
-      if (precedesPair(index, sourceStates[index]) && precedesPair(index, targetStates[index])) {
+      if (isSkipped(edges, index, sourceStates[index], targetStates[index])) {
         Edge edge = edges.getEdge(index);
         if (skippedEdge == null || edge.compareTo(skippedEdge) < 0) {
           skippedEdge = edge;
           skippedWeight = edge.weight();
         }
       }
-    }
-
-    private boolean precedesPair(int index, int pairIndex) {
-      return pairIndex == UNMATCHED || matching.compareWithResult(edges, index, pairIndex) < 0;
     }
   }
 }

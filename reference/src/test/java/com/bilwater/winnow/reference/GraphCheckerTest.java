@@ -314,4 +314,40 @@ class GraphCheckerTest {
 
     assertThat(String.valueOf(failure)).contains(expectedFailure);
   }
+
+  @ParameterizedTest
+  @CsvSource({"9, not in weight order", "1, null"})
+  void checksTheWeightOrderOfTiedEdgesWithStringIds(double pairWeight, String expectedFailure) {
+    List<Edge> pairs = new ArrayList<>();
+    List<Edge> rows = new ArrayList<>();
+    for (int source = 0; source < 600; source++) {
+      for (int target = source + 1; target < 600; target++) {
+        boolean matched = source % 2 == 0 && target == source + 1;
+        (matched ? pairs : rows).add(new Edge(source, target, matched ? pairWeight : 1));
+      }
+    }
+    rows.addAll(pairs);
+    BatchInput input = createNamedEdges(rows);
+    MatchingChecker checker =
+        new MatchingChecker(new GraphResult(createNamedEdges(pairs)), WeightRange.ALL, true);
+    Evidence evidence = checker.scanInput(input);
+
+    assertThat(String.valueOf(catchThrowable(() -> checker.recheckInput(input, evidence))))
+        .contains(expectedFailure);
+  }
+
+  private static BatchInput createNamedEdges(List<Edge> edges) {
+    Column name = new Column("vertex", ColumnType.STRING);
+    return new ListInput<>(
+        new InputSchema(
+            List.of(name, name, new Column("weight", ColumnType.FLOAT64)), true, false, 0),
+        edges,
+        (batch, row, edge) -> {
+          for (int column = 0; column < 2; column++) {
+            byte[] id = ("v" + (column == 0 ? edge.lowerId() : edge.higherId())).getBytes(UTF_8);
+            batch.getStrings(column).setValue(row, id, 0, id.length);
+          }
+          batch.getDoubles(2)[row] = edge.weight();
+        });
+  }
 }
