@@ -16,3 +16,5 @@ That happened with and without a coordinator restart. The result returned once t
 **Test.** `ResultRepairTest.newLeaderNamesTheHoldersThatCannotReadALostBlock` failed without the fix.
 
 **Script.** It exited with 1 before the fix and with 0 after it.
+
+**Open.** A model tester saw the wrong reason once more, after the holders had stopped and the leader had changed. `ResultRepairTest.newLeaderDoesNotCallTheFilesOfStoppedHoldersAbsent` is expected to fail. No fix was tried; it would keep such holders in the manifest.

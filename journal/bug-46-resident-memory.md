@@ -39,6 +39,8 @@ The script's load then ran for an hour in each configuration, on a machine that 
 | 1 | Yes | 4,270 | 248,296 | 218,800 |
 | 4 | Yes | 4,519 | 244,508 | 221,060 |
 
+At commit 09f19821, the same four hours ran 8,579 to 10,411 jobs each. The workers reached 250,208, 245,928, 250,676 and 246,944 KiB, and no node exited.
+
 Workers of 512 MiB with 8 cores and TLS reached 504,732 of 524,288 KiB in 25 minutes. A matching of 4M sparse ids and 12M edges succeeds at 256 MiB with TLS. Workers with S3 were not measured.
 
 ## Cost

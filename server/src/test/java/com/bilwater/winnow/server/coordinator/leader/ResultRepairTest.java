@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.coordinator.leader;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultRepairTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
@@ -122,6 +124,21 @@ class ResultRepairTest {
     cluster.failOver();
     cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
     assertEquals(expectedMessage, cluster.getStatus(jobId).reason().message());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void newLeaderDoesNotCallTheFilesOfStoppedHoldersAbsent() throws IOException {
+    List.of("a", "b", "c").forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
+    cluster.leader.getAudit().startCheck();
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    killWorkers("a", "b", "c");
+
+    cluster.failOver();
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+
+    String message = cluster.getStatus(jobId).reason().message();
+    assertFalse(message.contains("absent or corrupt"), message);
   }
 
   @Test
