@@ -41,6 +41,11 @@ final class CertificateGenerator {
   private CertificateGenerator() {}
 
   static NodeCertificate generateCertificate(List<String> hostNames) throws IOException {
+    return generateCertificate(hostNames, Instant.now());
+  }
+
+  static NodeCertificate generateCertificate(List<String> hostNames, Instant now)
+      throws IOException {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -53,14 +58,15 @@ final class CertificateGenerator {
       ContentSigner signer =
           new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
       byte[] authority =
-          createBuilder(authorityName, authorityKeys, authorityName, authorityKeys)
+          createBuilder(authorityName, authorityKeys, authorityName, authorityKeys, now)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
               .build(signer)
               .getEncoded();
       KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       byte[] certificate =
-          createBuilder(new X500Name("CN=" + NODE_NAME), nodeKeys, authorityName, authorityKeys)
+          createBuilder(
+                  new X500Name("CN=" + NODE_NAME), nodeKeys, authorityName, authorityKeys, now)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -77,9 +83,12 @@ final class CertificateGenerator {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Name subject, KeyPair subjectKeys, X500Name authorityName, KeyPair authorityKeys)
+      X500Name subject,
+      KeyPair subjectKeys,
+      X500Name authorityName,
+      KeyPair authorityKeys,
+      Instant now)
       throws GeneralSecurityException, IOException {
-    Instant now = Instant.now();
     JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
     return new JcaX509v3CertificateBuilder(
             authorityName,

@@ -164,6 +164,10 @@ public final class ClusterCredentials {
         throw new GeneralSecurityException("node.pem, node.key or ca.pem is missing");
       }
       for (CredentialSet set : sets) {
+        // A rotation must be able to replace a presented certificate that has expired.
+        if (!getCertificate(set).parseCertificate().equals(keyManager.getCertificate())) {
+          getCertificate(set).checkValidity();
+        }
         getCertificate(set).checkKeyPair();
         var _ = TlsSettings.parseCertificates(getCertificate(set).authoritiesPem());
         var _ = getCertificate(set).getIssuerPem();
@@ -242,8 +246,9 @@ public final class ClusterCredentials {
     if (sslContext == null) {
       var _ = getNodeKeys(true);
       try {
-        keyManager = new NodeKeyManager(getCertificate(generations.sets().getFirst()));
-        keyManager.getCertificate().checkValidity();
+        NodeCertificate certificate = getCertificate(generations.sets().getFirst());
+        certificate.checkValidity();
+        keyManager = new NodeKeyManager(certificate);
         sslContext = TlsSettings.createContext(keyManager, this::joinAuthorities);
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException(

@@ -7,6 +7,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
@@ -67,6 +68,20 @@ record NodeCertificate(String certificatePem, String keyPem, String authoritiesP
     signature.initVerify(parseCertificate().getPublicKey());
     if (!signature.verify(signed)) {
       throw new GeneralSecurityException("node.key does not belong to node.pem");
+    }
+  }
+
+  /** Throws if the certificate has expired or is not valid yet. */
+  void checkValidity() throws GeneralSecurityException {
+    X509Certificate certificate = parseCertificate();
+    try {
+      certificate.checkValidity();
+    } catch (CertificateException e) {
+      throw new GeneralSecurityException(
+          "node.pem is valid from %s to %s, which excludes this node's time; check the clocks, and create a new certificate"
+              .formatted(
+                  certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant()),
+          e);
     }
   }
 

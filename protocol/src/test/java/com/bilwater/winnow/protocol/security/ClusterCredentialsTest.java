@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterCredentialsTest {
   @TempDir private Path directory;
@@ -67,5 +71,22 @@ class ClusterCredentialsTest {
 
     assertThat(ClusterCredentials.load(directory).listClientTokens())
         .containsExactly(next.clientToken());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-4000, 30})
+  void keepsItsCredentialsIfANewCertificateIsNotValidNow(int issueOffsetDays) throws IOException {
+    var set =
+        new CredentialSet(
+            next.nodeSecret(),
+            next.clientToken(),
+            CertificateGenerator.generateCertificate(
+                List.of(), Instant.now().plus(Duration.ofDays(issueOffsetDays))));
+
+    for (List<CredentialSet> sets : List.of(List.of(current, set), List.of(set))) {
+      assertThatThrownBy(() -> credentials.replaceSets(sets))
+          .hasMessageContaining("node.pem is valid from");
+      assertThat(credentials.getCredentialsId()).isEqualTo(current.computeId());
+    }
   }
 }
