@@ -88,6 +88,7 @@ class MainTest {
           2 | cluster up DIR --coordinators 2 | 1, 3 or 5
           2 | cluster up DIR --memory 64m | --memory 64m
           2 | cluster up DIR --max-input-fraction NaN | above 0
+          2 | cluster configure --cluster DIR --retention 0s | retention is 0 ms
           2 | list --cluster ftp://127.0.0.1 | not a URL
           2 | coordinator --data-directory DIR --coordinators 127.0.0.1 --index 1 | from 0 to 0
           2 | plan msf --records -1 --workers 4 --memory 1g | --records is -1

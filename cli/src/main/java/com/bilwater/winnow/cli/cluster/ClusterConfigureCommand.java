@@ -3,6 +3,8 @@ package com.bilwater.winnow.cli.cluster;
 import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.Units;
+import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import java.io.IOException;
@@ -57,6 +59,11 @@ final class ClusterConfigureCommand implements Callable<Integer> {
             retention == null ? null : retention.toMillis(),
             maxRetainedJobs,
             workerTimeout == null ? null : workerTimeout.toMillis());
+    try {
+      var _ = overrides.applyTo(ReplicatedSettings.DEFAULT);
+    } catch (WinnowException e) {
+      throw new UsageException(e.getReason().message(), e);
+    }
     ReplicatedSettings settings = connection.createClient().updateSettings(overrides);
     Optional<LocalCluster> localCluster = connection.findLocalCluster();
     if (localCluster.isPresent()) {
