@@ -70,6 +70,10 @@ public sealed interface CatalogMessage extends Message {
   record RecordReplicas(JobLease lease, List<ResultManifest.Replicas> blocks)
       implements DriverRequest {}
 
+  /** Replaces the record counts that later drivers and repairs charge for stopped workers. */
+  record RecordStoppedWorkers(JobLease lease, List<StoppedWorker> workers)
+      implements DriverRequest {}
+
   /** Moves a job from EXPORTING to SUCCEEDED and ends the lease. */
   record FinishExport(JobLease lease, JobCounters counters) implements DriverRequest {}
 

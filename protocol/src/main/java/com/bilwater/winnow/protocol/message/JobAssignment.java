@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     for each committed round
  * @param listingsByLocation the worker parts that earlier drivers found; empty after acceptance
  * @param export set if the result is published, and remains to be written to the output
+ * @param stoppedWorkers the record counts that earlier drivers have logged
  */
 public record JobAssignment(
     JobLease lease,
@@ -26,7 +27,8 @@ public record JobAssignment(
     List<ManifestPointer> manifests,
     JobCounters counters,
     Map<String, ListingDigest> listingsByLocation,
-    @Nullable Export export) {
+    @Nullable Export export,
+    List<StoppedWorker> stoppedWorkers) {
   /** A published result, and the uploads that earlier drivers have logged for its tables. */
   public record Export(
       CatalogMessage.PublishedResult result, Map<String, ObjectUpload> uploadsByTable) {}
@@ -42,6 +44,7 @@ public record JobAssignment(
         manifests,
         counters,
         listingsByLocation,
-        export);
+        export,
+        stoppedWorkers);
   }
 }

@@ -166,6 +166,10 @@ public final class JobDriver {
    */
   private void sendRequests(boolean replicaTargetsKnown) {
     job.commits.advanceCommits();
+    // Uploaded chunks have a record count only once the job is accepted.
+    if (getUploads().isEmpty()) {
+      job.stoppedWorkers.commitChangesIfDue();
+    }
     job.storage.inventory.sendRequests();
     job.storage.quotas.checkWriters();
     job.reloader.checkReloads();

@@ -142,7 +142,16 @@ public final class EmbeddedCluster implements AutoCloseable {
     int algorithmVersion = algorithms.getAlgorithm(spec.type()).getVersion();
     JobAssignment assignment =
         new JobAssignment(
-            lease, spec, algorithmVersion, 1, upload, List.of(), JobCounters.ZERO, Map.of(), null);
+            lease,
+            spec,
+            algorithmVersion,
+            1,
+            upload,
+            List.of(),
+            JobCounters.ZERO,
+            Map.of(),
+            null,
+            List.of());
     Message request = new DriverMessage.StartDriver(assignment, host.incarnation(), 0);
     CoordinatorClient.requireReply(
         client.call(host.address(), request, TIMEOUT), Message.Ack.class);

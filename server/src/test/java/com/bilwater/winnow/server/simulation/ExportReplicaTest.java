@@ -87,6 +87,7 @@ class ExportReplicaTest extends ScriptedScenario {
     SimulatedWorker stoppedWorker =
         cluster.getWorkers().stream()
             .filter(worker -> !worker.disk.machineId.equals(getDriverHost().disk.machineId))
+            .filter(worker -> worker.disk.listBlocks(_ -> true).isEmpty())
             .toList()
             .getLast();
     stoppedWorker.killProcess();

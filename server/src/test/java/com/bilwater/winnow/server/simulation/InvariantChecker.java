@@ -124,6 +124,7 @@ final class InvariantChecker {
           CatalogMessage.ResetAttempts _,
           CatalogMessage.RecordListing _,
           CatalogMessage.RecordUpload _,
+          CatalogMessage.RecordStoppedWorkers _,
           CatalogMessage.FinishExport _ -> {}
       case CatalogMessage.RecordReplicas record ->
           record

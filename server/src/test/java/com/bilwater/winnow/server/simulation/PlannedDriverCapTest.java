@@ -28,7 +28,7 @@ class PlannedDriverCapTest extends ScriptedScenario {
     }
 
     @Test
-    @ExpectedToFail("The driver of a new plan counts the stopped worker as empty")
+    @ExpectedToFail("The job does not fit beside the stopped worker's files, so it ignores them")
     void roundsStayWithinTheCap() {
       loop.advanceTime(60_000);
     }
@@ -46,7 +46,6 @@ class PlannedDriverCapTest extends ScriptedScenario {
     }
 
     @Test
-    @ExpectedToFail("The driver of an export counts the stopped worker as empty")
     void secondReplicasStayWithinTheCap() {
       List<String> survivingMachineIds =
           List.of(stoppedWorker.disk.machineId, getDriverHost().disk.machineId);

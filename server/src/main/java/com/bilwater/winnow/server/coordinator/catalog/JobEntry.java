@@ -16,6 +16,7 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ListingDigest;
 import com.bilwater.winnow.protocol.message.ManifestPointer;
 import com.bilwater.winnow.protocol.message.ObjectUpload;
+import com.bilwater.winnow.protocol.message.StoppedWorker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,13 +103,15 @@ public record JobEntry(
    * @param attemptCount the leases granted since a driver last committed anything
    * @param repairRequested whether the result's replicas must be checked once there is a result
    * @param diskBytes the disk space that is reserved for the job until it finishes
+   * @param stoppedWorkers the record counts that the drivers have logged
    */
   public record DriverSlot(
       int epoch,
       @Nullable WorkerProcess host,
       int attemptCount,
       boolean repairRequested,
-      long diskBytes) {}
+      long diskBytes,
+      List<StoppedWorker> stoppedWorkers) {}
 
   /** A published result that is being written to the job's output. */
   public record Export(StoredResult result, Map<String, ObjectUpload> uploadsByTable) {}
@@ -196,7 +199,8 @@ public record JobEntry(
         execution.listingsByLocation(),
         export == null
             ? null
-            : new JobAssignment.Export(describeResult(export.result()), export.uploadsByTable()));
+            : new JobAssignment.Export(describeResult(export.result()), export.uploadsByTable()),
+        driver.stoppedWorkers());
   }
 
   JobEntry withoutRequestId(LogTime time) {
@@ -236,7 +240,7 @@ public record JobEntry(
             submission.time(),
             inputTime),
         new Execution(offer, null, false, List.of(), List.of(), execution.counters(), Map.of()),
-        new DriverSlot(driver.epoch(), null, 0, false, 0),
+        new DriverSlot(driver.epoch(), null, 0, false, 0, driver.stoppedWorkers()),
         outcome,
         events,
         export);
@@ -251,7 +255,13 @@ public record JobEntry(
         id,
         submission,
         execution,
-        new DriverSlot(epoch, host, attemptCount, driver.repairRequested(), driver.diskBytes()),
+        new DriverSlot(
+            epoch,
+            host,
+            attemptCount,
+            driver.repairRequested(),
+            driver.diskBytes(),
+            driver.stoppedWorkers()),
         outcome,
         events,
         export);
@@ -263,7 +273,12 @@ public record JobEntry(
         submission,
         execution,
         new DriverSlot(
-            driver.epoch(), driver.host(), driver.attemptCount(), requested, driver.diskBytes()),
+            driver.epoch(),
+            driver.host(),
+            driver.attemptCount(),
+            requested,
+            driver.diskBytes(),
+            driver.stoppedWorkers()),
         outcome,
         events,
         export);
@@ -276,7 +291,20 @@ public record JobEntry(
             driver.host(),
             driver.attemptCount(),
             driver.repairRequested(),
-            diskBytes);
+            diskBytes,
+            driver.stoppedWorkers());
+    return new JobEntry(id, submission, execution, slot, outcome, events, export);
+  }
+
+  JobEntry withStoppedWorkers(List<StoppedWorker> stoppedWorkers) {
+    DriverSlot slot =
+        new DriverSlot(
+            driver.epoch(),
+            driver.host(),
+            driver.attemptCount(),
+            driver.repairRequested(),
+            driver.diskBytes(),
+            stoppedWorkers);
     return new JobEntry(id, submission, execution, slot, outcome, events, export);
   }
 

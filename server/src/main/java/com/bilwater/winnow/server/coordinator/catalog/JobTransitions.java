@@ -47,7 +47,7 @@ final class JobTransitions {
                     List.of(),
                     JobCounters.ZERO,
                     Map.of()),
-                new JobEntry.DriverSlot(0, null, 0, false, 0),
+                new JobEntry.DriverSlot(0, null, 0, false, 0, List.of()),
                 null,
                 List.of(),
                 null)
@@ -121,6 +121,7 @@ final class JobTransitions {
         case CatalogMessage.PublishResult publish -> publishResult(job, publish, time);
         case CatalogMessage.RecordUpload record -> recordUpload(job, record);
         case CatalogMessage.RecordReplicas record -> recordReplicas(job, record);
+        case CatalogMessage.RecordStoppedWorkers record -> job.withStoppedWorkers(record.workers());
         case CatalogMessage.FinishExport finish -> finishExport(job, finish, time);
         case CatalogMessage.FailJob fail -> failJob(job, fail, time);
         case CatalogMessage.CommitBatch batch -> applyBatch(job, batch, time);

@@ -358,6 +358,7 @@ final class RepairSupervisor {
             manifest,
             mode,
             environment.getTimeMillis() - state.requestMillis >= LOSS_TIMEOUT_MILLIS,
+            catalog.getJob(lease.jobId()).driver().stoppedWorkers(),
             environment,
             targets,
             outcome -> commitOutcome(lease, manifest, outcome, state, onCommitted));

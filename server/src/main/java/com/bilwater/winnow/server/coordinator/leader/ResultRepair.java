@@ -11,6 +11,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.ReplicaFailure;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.ResultManifest.Replicas;
+import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.server.coordinator.catalog.StoredResult;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerProcess;
@@ -99,6 +100,7 @@ final class ResultRepair {
   private final ResultManifest manifest;
   private final Mode mode;
   private final boolean assumingCollected;
+  private final List<StoppedWorker> stoppedWorkers;
   private final boolean racksAvailable;
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
@@ -124,12 +126,14 @@ final class ResultRepair {
    *
    * @param assumingCollected whether a silent worker is taken to hold only blocks of the result. It
    *     may also have uncollected blocks that count against its machine's cap
+   * @param stoppedWorkers the workers that are known to have stopped before that collection
    */
   ResultRepair(
       JobLease lease,
       ResultManifest manifest,
       Mode mode,
       boolean assumingCollected,
+      List<StoppedWorker> stoppedWorkers,
       LeaderEnvironment environment,
       ReplicaTargets targets,
       Consumer<Outcome> onOutcome) {
@@ -137,6 +141,7 @@ final class ResultRepair {
     this.manifest = manifest;
     this.mode = mode;
     this.assumingCollected = assumingCollected;
+    this.stoppedWorkers = stoppedWorkers;
     this.environment = environment;
     this.targets = targets;
     this.onOutcome = onOutcome;
@@ -294,7 +299,9 @@ final class ResultRepair {
                   .map(Replicas::block)
                   .toList();
       recordCount +=
-          blocks.stream().filter(BlockInfo::capped).mapToLong(BlockInfo::recordCount).sum();
+          Math.max(
+              blocks.stream().filter(BlockInfo::capped).mapToLong(BlockInfo::recordCount).sum(),
+              silent ? StoppedWorker.findRecordCount(stoppedWorkers, neighbor).orElse(0) : 0);
       recordCount += holder != null && listed ? countUnusableRecords(holder) : 0;
     }
     return recordCount <= manifest.maxStoredRecords();

@@ -6,7 +6,7 @@ import java.util.List;
 /** The capped records of one job on one machine. */
 public final class MachineLedger {
   /** How long a machine is avoided because an unaccounted worker of it is down. */
-  private static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
+  public static final long UNACCOUNTED_TIMEOUT_MILLIS = 30_000;
 
   /** Records in replicas, from the request that creates one until its deletion is confirmed. */
   private long storedRecords;
@@ -90,6 +90,12 @@ public final class MachineLedger {
   /** Returns whether the counts include all records, even those of workers that stay down. */
   public boolean isFullyAccounted() {
     return unaccountedWorkers.isEmpty();
+  }
+
+  /** Returns whether every unaccounted worker is charged an upper bound of its records. */
+  public boolean areRecordCountsKnown() {
+    return unaccountedWorkers.isEmpty()
+        || unaccountedWorkers.stream().allMatch(WorkerState::isRecordCountKnown);
   }
 
   /** Returns whether the counts include all records, apart from those of workers that stay down. */

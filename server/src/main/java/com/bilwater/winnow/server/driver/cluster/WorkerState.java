@@ -4,6 +4,7 @@ import com.bilwater.winnow.core.job.NetworkModel;
 import com.bilwater.winnow.protocol.message.DiskView;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import com.bilwater.winnow.protocol.transport.Addresses;
+import java.util.OptionalLong;
 
 /**
  * One worker as a driver sees it. Other classes report observations, and only this class and {@link
@@ -63,6 +64,9 @@ public final class WorkerState {
   /** Whether the driver has yet to learn what earlier drivers left on the worker. */
   private boolean firstInventoryMissing;
 
+  /** The count that an earlier driver has logged, which is charged until the first inventory. */
+  private OptionalLong loggedRecords = OptionalLong.empty();
+
   WorkerState(
       int index,
       WorkerInfo info,
@@ -117,6 +121,30 @@ public final class WorkerState {
     machine.addReservedRecords(sign * reservedRecords);
     machine.addBufferedRecords(sign * bufferedRecords);
     machine.addRawBytes(sign * rawBytes);
+  }
+
+  void chargeLoggedRecords(long recordCount) {
+    loggedRecords = OptionalLong.of(recordCount);
+    addReservedRecords(recordCount);
+  }
+
+  /** Removes the charge for the logged count, and returns whether there was one. */
+  public boolean releaseLoggedRecords() {
+    long recordCount = loggedRecords.orElse(0);
+    if (recordCount > 0) {
+      loggedRecords = OptionalLong.empty();
+      addReservedRecords(-recordCount);
+    }
+    return recordCount > 0;
+  }
+
+  /** Returns whether {@link #getChargedRecords} includes what earlier drivers left on it. */
+  public boolean isRecordCountKnown() {
+    return !firstInventoryMissing || loggedRecords.isPresent();
+  }
+
+  public long getChargedRecords() {
+    return storedRecords + reservedRecords;
   }
 
   public void addStoredRecords(long recordCount) {
@@ -284,6 +312,7 @@ public final class WorkerState {
     inventoried = damageCount == diskFault.damageCount();
     if (firstInventoryMissing) {
       firstInventoryMissing = false;
+      var _ = releaseLoggedRecords();
       machine.removeUnaccountedWorker(this);
     }
   }

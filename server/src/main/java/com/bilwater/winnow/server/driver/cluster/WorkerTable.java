@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.driver.cluster;
 
 import com.bilwater.winnow.core.job.ClusterLimits;
 import com.bilwater.winnow.protocol.message.DiskView;
+import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.protocol.message.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,8 @@ public final class WorkerTable {
   /** Shorter than the stall after which a job discards its later stages. */
   private static final long MAX_DRAIN_WAIT_MILLIS = 3000;
 
+  private static final long MAX_UNCOUNTED_WAIT_MILLIS = 3000;
+
   private final DriverContext context;
   private final Map<String, WorkerState> workersById = new HashMap<>();
   private final Map<String, MachineLedger> machines = new HashMap<>();
@@ -45,6 +48,7 @@ public final class WorkerTable {
   private Set<String> degradedWorkerIds = Set.of();
   private DiskView disks = DiskView.EMPTY;
   private boolean degradedWorkersRequired;
+  private boolean uncountedMachinesRequired;
   private int upMachineCount;
   private int storageMachineCount;
   private int degradedWorkerCount;
@@ -81,6 +85,10 @@ public final class WorkerTable {
       applyMembership(view.workers());
     }
     degradedWorkersRequired |= context.getWaitMillis() > MAX_EXCLUSION_WAIT_MILLIS;
+    uncountedMachinesRequired |=
+        context.getTimeMillis() > MachineLedger.UNACCOUNTED_TIMEOUT_MILLIS
+            && Math.max(context.getWaitMillis(), context.getDiskStallMillis())
+                > Math.min(MAX_UNCOUNTED_WAIT_MILLIS, context.settings.waitTimeoutMillis() / 2);
     if (membershipChanged || disksChanged || !degradedWorkerIds.equals(view.degradedWorkerIds())) {
       degradedWorkerIds = view.degradedWorkerIds();
       upMachineCount =
@@ -118,6 +126,11 @@ public final class WorkerTable {
             ? countUpMachines(
                 worker -> isFaulty(worker) && (!worker.isFallbackTarget() || worker.isLost()))
             : upMachineCount;
+  }
+
+  /** Returns whether the job has stalled without the machines whose record count is unknown. */
+  public boolean areUncountedMachinesRequired() {
+    return uncountedMachinesRequired;
   }
 
   /** Returns whether the leader finds {@code worker} degraded, or its disk failing. */
@@ -196,6 +209,8 @@ public final class WorkerTable {
                 getMachine(info),
                 disks.getFault(info.id()),
                 context.lease.epoch() == 1);
+        StoppedWorker.findRecordCount(context.assignment.stoppedWorkers(), info)
+            .ifPresent(worker::chargeLoggedRecords);
         workersById.put(info.id(), worker);
         ring.add(worker);
         workersByIndex.add(worker);

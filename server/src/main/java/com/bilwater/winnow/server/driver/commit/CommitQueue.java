@@ -16,6 +16,7 @@ import com.bilwater.winnow.server.driver.output.Replicator;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -118,9 +119,9 @@ public final class CommitQueue {
    * Ends the job with one entry for the prepared commits and {@code publication}. The entry repeats
    * the commits of one that is in flight, so the log may order the two either way.
    */
-  public void commitPublication(CatalogMessage.PublishResult publication) {
+  public void commitPublication(List<CatalogMessage.DriverRequest> publication) {
     context.endJob(
-        createEntry(Stream.of(publication)),
+        createEntry(publication.stream()),
         () ->
             preparedCommits.forEach(
                 prepared -> context.logEvent(prepared.commit().describeCommit())));

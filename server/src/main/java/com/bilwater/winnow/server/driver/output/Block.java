@@ -17,6 +17,9 @@ public final class Block {
 
   BlockInfo info;
 
+  /** The estimated records of an uploaded chunk that is left after acceptance, and otherwise 0. */
+  long chunkRecords;
+
   boolean complete;
   boolean retired;
   int targetReplicaCount = 1;
@@ -133,7 +136,7 @@ public final class Block {
   }
 
   long getCappedRecords() {
-    return info.capped() ? info.recordCount() : 0;
+    return info.capped() ? info.recordCount() : chunkRecords;
   }
 
   @Nullable Replica findReplica(WorkerState worker) {

@@ -165,6 +165,17 @@ public final class BlockTable {
     }
   }
 
+  /** Charges the retired chunks of an upload to the cap until their deletion is confirmed. */
+  public void chargeRetiredChunks(double recordsPerByte) {
+    for (Block block : blocks.values()) {
+      if (block.retired && block.isRaw()) {
+        block.replicas.forEach(replica -> chargeMachine(block, replica, -1));
+        block.chunkRecords = (long) Math.ceil(recordsPerByte * block.info.byteCount());
+        block.replicas.forEach(replica -> chargeMachine(block, replica, 1));
+      }
+    }
+  }
+
   void deleteSurplusReplica(Block block, Replica replica) {
     replica.surplus = true;
     deleteReplica(block, replica);

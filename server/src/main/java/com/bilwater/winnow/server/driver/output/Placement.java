@@ -104,10 +104,16 @@ public final class Placement {
     prefetchExtensible = false;
   }
 
-  /** Returns whether the ledger of {@code machine} includes all of its records. */
+  /**
+   * Returns whether the ledger of {@code machine} includes all of its records, or the job cannot do
+   * without it. An export reports no wait for replicas, so {@link #isEligible} decides for it.
+   */
   public boolean isAccounted(MachineLedger machine) {
     return context.assignment.maxInputFraction() >= 1
-        || machine.isAccounted(context.getTimeMillis());
+        || (machine.isAccounted(context.getTimeMillis())
+            && (machine.areRecordCountsKnown()
+                || workers.areUncountedMachinesRequired()
+                || context.assignment.export() != null));
   }
 
   boolean isFull(WorkerState worker) {

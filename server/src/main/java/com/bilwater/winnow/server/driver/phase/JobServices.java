@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.phase;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.CommitQueue;
+import com.bilwater.winnow.server.driver.commit.StoppedWorkerLog;
 import com.bilwater.winnow.server.driver.input.InputReloader;
 import com.bilwater.winnow.server.driver.output.JobStorage;
 import com.bilwater.winnow.server.driver.schedule.Lineage;
@@ -17,6 +18,7 @@ public final class JobServices {
   public final InputReloader reloader;
   public final Lineage lineage;
   public final CommitQueue commits;
+  public final StoppedWorkerLog stoppedWorkers;
   final Replanner replanner;
 
   public JobServices(DriverContext context) {
@@ -26,7 +28,8 @@ public final class JobServices {
     scheduler = new TaskScheduler(context, workers, storage);
     reloader = new InputReloader(context, workers, storage, scheduler);
     lineage = new Lineage(context, storage.blocks, scheduler, storage.replicator, reloader);
-    replanner = new Replanner(context, workers, scheduler);
+    stoppedWorkers = new StoppedWorkerLog(context, workers);
+    replanner = new Replanner(context, workers, scheduler, stoppedWorkers);
     commits =
         new CommitQueue(context, workers, storage.blocks, storage.placement, storage.replicator);
   }

@@ -58,6 +58,14 @@ final class LoadCapacity {
         upload == null ? cap : upload.getRemainingCap(cap, provenRecordCount));
   }
 
+  /** Charges what is left of an upload, for which the rounds set no share of the cap aside. */
+  void chargeUndeletedChunks() {
+    Upload upload = loader.getUpload();
+    if (upload != null) {
+      upload.chargeUndeletedChunks(provenRecordCount);
+    }
+  }
+
   /**
    * Refuses a blocked job whose input replicas exceed the cap even with every machine up. A load
    * that can finish is left to admission, which names the exact remedy.

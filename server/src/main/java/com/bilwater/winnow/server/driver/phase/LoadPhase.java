@@ -192,6 +192,7 @@ public final class LoadPhase implements Phase {
       }
       return this;
     }
+    capacity.chargeUndeletedChunks();
     return computePhase;
   }
 

@@ -121,7 +121,9 @@ final class PublishPhase implements Phase {
             tables, replicas, finish.metrics(), job.storage.placement.getCap().storedRecords());
     job.context.logEvent("publishes its result");
     job.commits.commitPublication(
-        new CatalogMessage.PublishResult(job.context.lease, manifest, job.context.getCounters()));
+        job.stoppedWorkers.prependChanges(
+            new CatalogMessage.PublishResult(
+                job.context.lease, manifest, job.context.getCounters())));
   }
 
   @Override

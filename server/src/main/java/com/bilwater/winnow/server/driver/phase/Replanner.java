@@ -11,6 +11,7 @@ import com.bilwater.winnow.server.driver.cluster.DriverContext;
 import com.bilwater.winnow.server.driver.cluster.WorkerState;
 import com.bilwater.winnow.server.driver.cluster.WorkerTable;
 import com.bilwater.winnow.server.driver.commit.Manifest;
+import com.bilwater.winnow.server.driver.commit.StoppedWorkerLog;
 import com.bilwater.winnow.server.driver.schedule.Task;
 import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Replanner {
   private final DriverContext context;
   private final WorkerTable workers;
   private final TaskScheduler scheduler;
+  private final StoppedWorkerLog stoppedWorkers;
   private @Nullable Planner planner;
   private @Nullable ClusterLimits limits;
   private List<ClusterLimits> checkedTiers = List.of();
@@ -42,10 +44,15 @@ final class Replanner {
 
   private long missingSinceMillis;
 
-  Replanner(DriverContext context, WorkerTable workers, TaskScheduler scheduler) {
+  Replanner(
+      DriverContext context,
+      WorkerTable workers,
+      TaskScheduler scheduler,
+      StoppedWorkerLog stoppedWorkers) {
     this.context = context;
     this.workers = workers;
     this.scheduler = scheduler;
+    this.stoppedWorkers = stoppedWorkers;
   }
 
   /** Records the arguments of the plan that the log has accepted. */
@@ -130,13 +137,15 @@ final class Replanner {
   /** Ends the lease with {@code choice}, which a successor driver then follows. */
   void changeLimits(Planner.Choice choice) {
     context.logEvent("is planned again for " + choice.limits());
-    context.endJob(
+    var change =
         new CatalogMessage.ChangeLimits(
             context.lease,
             new ManifestPointer.Inline(
                 Manifest.encodeManifest(new Manifest.Limits(choice.limits()))),
             choice.plan(),
-            choice.limits().taskMemoryBytes()),
+            choice.limits().taskMemoryBytes());
+    context.endJob(
+        new CatalogMessage.CommitBatch(context.lease, stoppedWorkers.prependChanges(change)),
         () -> {});
   }
 }

@@ -6,6 +6,7 @@ import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
 import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.ResultManifest;
+import com.bilwater.winnow.protocol.message.StoppedWorker;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.WorkerEntry;
@@ -49,13 +50,28 @@ class RepairCapTest {
     assertEquals(3, cluster.catalog.getResult(jobId).holderIds().size());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {15, 16})
+  void chargesAMachineForTheUncollectedInputOfItsStoppedWorker(long recordCount) {
+    long incarnation = cluster.catalog.getWorkers().findWorker("a").getProcess().incarnation();
+    long jobId = publishResult(20, new StoppedWorker("a", incarnation, recordCount)).jobId();
+    cluster.workers.get("a").state = LeaderHarness.ProcessState.KILLED;
+    cluster.advanceTime(120_000);
+
+    assertEquals(
+        recordCount == 15 ? List.of("b", "c", "d") : List.of("b", "c"),
+        cluster.catalog.getResult(jobId).holderIds());
+  }
+
   /** Adds worker "d" to the machine of "a", and publishes a result of 5 records. */
-  private JobLease publishResult(long maxStoredRecords) {
+  private JobLease publishResult(long maxStoredRecords, StoppedWorker... stoppedWorkers) {
     var neighbor = CoordinatorFixtures.createRegistration("d", 100, "d:1", "a");
     cluster.workers.put("d", new LeaderHarness.FakeWorker(neighbor.worker(), neighborStore));
     cluster.sendAcknowledged(neighbor);
     JobLease lease = cluster.getLease(cluster.submitJob(""));
     cluster.sendAcknowledged(CoordinatorFixtures.createAcceptance(lease));
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordStoppedWorkers(lease, List.of(stoppedWorkers)));
     ResultManifest manifest =
         CoordinatorFixtures.createPublication(lease, "a", "b", "c").manifest();
     assertEquals(5, manifest.blocks().getFirst().block().recordCount());

@@ -129,7 +129,16 @@ class BlockTableTest {
                 });
     JobAssignment assignment =
         new JobAssignment(
-            new JobLease(1, 1), null, 1, 1, null, List.of(), JobCounters.ZERO, Map.of(), null);
+            new JobLease(1, 1),
+            null,
+            1,
+            1,
+            null,
+            List.of(),
+            JobCounters.ZERO,
+            Map.of(),
+            null,
+            List.of());
     return new DriverContext(assignment, environment, DriverSettings.DEFAULTS, () -> {});
   }
 }
