@@ -107,6 +107,8 @@ public sealed interface MembershipMessage extends Message {
    * @param intervalMillis the delay before the next heartbeat: about 100 in a small cluster
    * @param generationId changes whenever the catalog may have been replaced or rolled back
    * @param catalogVersion identifies the latest committed change of a job or setting
+   * @param upgradeId distinguishes the catalogs that were upgraded to release 3.0.0, whose catalog
+   *     ids are all 0. It is 0 for any other catalog.
    */
   record HeartbeatReply(
       @Nullable ViewUpdate view,
@@ -119,8 +121,37 @@ public sealed interface MembershipMessage extends Message {
       int intervalMillis,
       ProbePlan probePlan,
       long generationId,
-      long catalogVersion)
-      implements MembershipMessage {}
+      long catalogVersion,
+      long upgradeId)
+      implements MembershipMessage {
+    /** Creates the reply of a catalog that was not upgraded. */
+    public HeartbeatReply(
+        @Nullable ViewUpdate view,
+        List<String> suspectAddresses,
+        List<String> unreachableAddresses,
+        Map<String, String> relaysByAddress,
+        List<String> degradedAddresses,
+        List<JobLease> revokedLeases,
+        List<RetiredJob> retiredJobs,
+        int intervalMillis,
+        ProbePlan probePlan,
+        long generationId,
+        long catalogVersion) {
+      this(
+          view,
+          suspectAddresses,
+          unreachableAddresses,
+          relaysByAddress,
+          degradedAddresses,
+          revokedLeases,
+          retiredJobs,
+          intervalMillis,
+          probePlan,
+          generationId,
+          catalogVersion,
+          0);
+    }
+  }
 
   /**
    * Updates a worker's view of the cluster.
@@ -142,6 +173,18 @@ public sealed interface MembershipMessage extends Message {
   /**
    * The worker fences epochs up to {@code lastEpoch}, cancels their tasks, and deletes every block
    * of the job except {@code retainedBlockIds}, the blocks of its published result.
+   *
+   * @param submittedMillis a wall-clock time like {@code finishedMillis}; both are 0 for a deleted
+   *     job
    */
-  record RetiredJob(long jobId, int lastEpoch, BlockIdSet retainedBlockIds) {}
+  record RetiredJob(
+      long jobId,
+      int lastEpoch,
+      BlockIdSet retainedBlockIds,
+      long submittedMillis,
+      long finishedMillis) {
+    public RetiredJob(long jobId, int lastEpoch, BlockIdSet retainedBlockIds) {
+      this(jobId, lastEpoch, retainedBlockIds, 0, 0);
+    }
+  }
 }

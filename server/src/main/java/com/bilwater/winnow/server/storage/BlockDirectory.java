@@ -51,10 +51,8 @@ public final class BlockDirectory {
   private static final Pattern FILE_NAME =
       Pattern.compile("job(-?\\d{1,18})-([0-9a-f]{1,16})-(\\d{1,18})\\.block");
 
-  /** Releases before 3.0.0 numbered their files from 1, and so stayed below this. */
-  private static final long MAX_LEGACY_FILE_NUMBER = 1_000_000_000_000L;
-
   private final Path path;
+  private final CatalogTags tags = new CatalogTags();
   private final BlockQuarantine quarantine;
   private final DirectoryGuard guard;
   private final FileStore fileStore;
@@ -62,7 +60,7 @@ public final class BlockDirectory {
   private final long headroomBytes;
   private final long sharedDeviceId;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicLong lastFileNumber = new AtomicLong(MAX_LEGACY_FILE_NUMBER);
+  private final AtomicLong lastSequenceNumber = new AtomicLong();
   private final Map<Path, UndeletedFile> undeletedFiles = new ConcurrentHashMap<>();
 
   /** A file whose unlink has failed. {@code block} is null if the file is incomplete. */
@@ -77,7 +75,7 @@ public final class BlockDirectory {
     guard = DirectoryGuard.createForParent(path);
     Files.createDirectories(path);
     DurableFiles.syncPath(requireNonNull(this.path.getParent()));
-    quarantine = new BlockQuarantine(this.path, guard);
+    quarantine = new BlockQuarantine(this.path, guard, tags);
     fileStore = Files.getFileStore(path);
     headroomBytes = Math.min(MAX_HEADROOM_BYTES, fileStore.getTotalSpace() / HEADROOM_DIVISOR);
     sharedDeviceId = maxBytes == Long.MAX_VALUE ? (long) Files.getAttribute(path, "unix:dev") : 0;
@@ -129,7 +127,7 @@ public final class BlockDirectory {
 
   private StoredBlock registerFile(long jobId, BlockInfo info, long fileNumber) {
     usedBytes.addAndGet(info.byteCount());
-    lastFileNumber.accumulateAndGet(fileNumber, Math::max);
+    lastSequenceNumber.accumulateAndGet(CatalogTags.getSequenceNumber(fileNumber), Math::max);
     return new StoredBlock(jobId, info, fileNumber, false, false);
   }
 
@@ -142,9 +140,8 @@ public final class BlockDirectory {
     return Files.isDirectory(path);
   }
 
-  /** Returns whether a release before 3.0.0, whose catalogs have no id, wrote the block's file. */
-  static boolean isLegacy(StoredBlock block) {
-    return block.getFileNumber() <= MAX_LEGACY_FILE_NUMBER;
+  CatalogTags getTags() {
+    return tags;
   }
 
   BlockQuarantine getQuarantine() {
@@ -157,7 +154,7 @@ public final class BlockDirectory {
   }
 
   long allocateFileNumber() {
-    return lastFileNumber.incrementAndGet();
+    return tags.createFileNumber(lastSequenceNumber.incrementAndGet());
   }
 
   Path getFilePath(BlockKey key, long fileNumber) {
@@ -176,17 +173,18 @@ public final class BlockDirectory {
 
   /** Accounts for {@code byteCount} bytes before they are written. */
   void reserveBytes(long byteCount) throws IOException {
-    while (quarantine.getByteCount() > 0
-        && readFreeBytes() - quarantine.getByteCount() < byteCount) {
+    while (quarantine.getEvictableBytes() > 0
+        && readFreeBytes() - quarantine.getEvictableBytes() < byteCount) {
       quarantine.evictFile();
     }
     if (fileStore.getUsableSpace() - byteCount < headroomBytes) {
       throw new IOException("No space left on device");
     }
-    if (usedBytes.addAndGet(byteCount) > maxBytes) {
+    long protectedBytes = quarantine.getProtectedBytes();
+    if (usedBytes.addAndGet(byteCount) + protectedBytes > maxBytes) {
       throw new IOException(
           "%d more bytes exceed the limit of %d, of which %d are used"
-              .formatted(byteCount, maxBytes, usedBytes.addAndGet(-byteCount)));
+              .formatted(byteCount, maxBytes, usedBytes.addAndGet(-byteCount) + protectedBytes));
     }
   }
 
@@ -274,7 +272,7 @@ public final class BlockDirectory {
   }
 
   long getUsedBytes() {
-    return usedBytes.get();
+    return usedBytes.get() + quarantine.getProtectedBytes();
   }
 
   long getFreeBytes() {
@@ -287,8 +285,8 @@ public final class BlockDirectory {
   }
 
   private long readFreeBytes() throws IOException {
-    long usableBytes = fileStore.getUsableSpace() + quarantine.getByteCount() - headroomBytes;
-    return Math.clamp(maxBytes - usedBytes.get(), 0, Math.max(0, usableBytes));
+    long usableBytes = fileStore.getUsableSpace() + quarantine.getEvictableBytes() - headroomBytes;
+    return Math.clamp(maxBytes - getUsedBytes(), 0, Math.max(0, usableBytes));
   }
 
   /** Returns the failure of a write or an fsync. */

@@ -7,17 +7,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds the {@linkplain BlockDirectory#isLegacy legacy} block files that a catalog has no use for.
- * Nothing names their own catalog, which may be another one that still needs them. Their space
- * counts as free, and a write that needs it evicts them.
+ * Holds the block files that a catalog has no use for, but that lack its {@linkplain CatalogTags
+ * tag}. Another catalog may still need them. If their tag is confirmed, their space counts as free,
+ * and a write that needs it evicts them. The others are protected: only an operator deletes them.
  */
 final class BlockQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(BlockQuarantine.class);
@@ -28,10 +29,12 @@ final class BlockQuarantine {
   private final Path directory;
   private final DirectoryGuard guard;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
-  private final AtomicLong byteCount = new AtomicLong();
+  private final CatalogTags tags;
+  private final Map<Long, Long> byteCountsByTag = new ConcurrentHashMap<>();
 
   /** Returns the files that an earlier process has quarantined to {@code blockDirectory}. */
-  BlockQuarantine(Path blockDirectory, DirectoryGuard guard) throws IOException {
+  BlockQuarantine(Path blockDirectory, DirectoryGuard guard, CatalogTags tags) throws IOException {
+    this.tags = tags;
     this.guard = guard;
     directory = blockDirectory.resolve("quarantine");
     if (Files.notExists(directory)) {
@@ -47,15 +50,19 @@ final class BlockQuarantine {
   synchronized void addFile(StoredBlock block, Path file) {
     // Unlike Files.createDirectories, this does not recreate an unmounted parent.
     if (directory.toFile().mkdir()) {
-      LOG.info("Unused block files from before release 3.0.0 are kept in {}", directory);
+      LOG.info(
+          "Unused block files that another catalog may need are kept in {}. Delete it if 'winnow"
+              + " list' shows the expected jobs",
+          directory);
     }
     Path target = directory.resolve(file.getFileName());
     entries.add(new Entry(block, file, tryMoveFile(file, target) ? target : file));
-    byteCount.addAndGet(block.getInfo().byteCount());
+    byteCountsByTag.merge(CatalogTags.getTag(block), block.getInfo().byteCount(), Long::sum);
   }
 
   /** Moves the files back, and returns their blocks. */
   synchronized List<StoredBlock> releaseFiles() {
+    forgetAbsentFiles();
     List<StoredBlock> blocks = new ArrayList<>();
     for (Entry entry : entries) {
       if (tryMoveFile(entry.path(), entry.originalPath())) {
@@ -66,25 +73,51 @@ final class BlockQuarantine {
     return blocks;
   }
 
-  /** Deletes one file, if there is any. */
-  synchronized void evictFile() throws IOException {
-    Entry entry = entries.peek();
-    if (entry == null) {
-      return;
+  /** Forgets the files that an operator has deleted. Those of an unmounted disk may return. */
+  synchronized void forgetAbsentFiles() {
+    for (Entry entry : entries) {
+      if (Files.notExists(entry.path()) && Files.isDirectory(directory.resolveSibling(""))) {
+        removeEntry(entry);
+      }
     }
+  }
+
+  /** Deletes one file that is not protected, if there is any. */
+  synchronized void evictFile() throws IOException {
+    for (Entry entry : entries) {
+      if (tags.isOwned(entry.block())) {
+        deleteFile(entry);
+        return;
+      }
+    }
+  }
+
+  /** Deletes the protected files too, after an operator has accepted the loss of their catalog. */
+  synchronized void evictAllFiles() throws IOException {
+    for (Entry entry : entries) {
+      deleteFile(entry);
+    }
+  }
+
+  private void deleteFile(Entry entry) throws IOException {
     guard.requireSameDirectory();
     Files.deleteIfExists(entry.path());
     removeEntry(entry);
   }
 
-  void evictAllFiles() throws IOException {
-    while (!entries.isEmpty()) {
-      evictFile();
-    }
+  long getEvictableBytes() {
+    return sumBytes(true);
   }
 
-  long getByteCount() {
-    return byteCount.get();
+  long getProtectedBytes() {
+    return sumBytes(false);
+  }
+
+  private long sumBytes(boolean owned) {
+    return byteCountsByTag.entrySet().stream()
+        .filter(entry -> tags.isOwned(entry.getKey()) == owned)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   /** Returns the job id of each file. */
@@ -94,7 +127,8 @@ final class BlockQuarantine {
 
   private void removeEntry(Entry entry) {
     entries.remove(entry);
-    byteCount.addAndGet(-entry.block().getInfo().byteCount());
+    byteCountsByTag.merge(
+        CatalogTags.getTag(entry.block()), -entry.block().getInfo().byteCount(), Long::sum);
   }
 
   private boolean tryMoveFile(Path source, Path target) {

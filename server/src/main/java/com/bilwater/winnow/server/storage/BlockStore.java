@@ -56,7 +56,7 @@ final class BlockStore {
     /** The epoch of the last driver that listed the blocks. */
     int listedEpoch;
 
-    /** Whether the catalog has listed all files of the job as its result, and so is their own. */
+    /** Whether the catalog has listed all files of the job as its result. */
     boolean confirmed;
   }
 
@@ -78,7 +78,7 @@ final class BlockStore {
       StoredBlock duplicate = blocks.put(key.blockId(), block);
       if (duplicate != null) {
         // Either file may be the only intact or fsynced one, until the newer one has proven both.
-        boolean newer = block.getFileNumber() > duplicate.getFileNumber();
+        boolean newer = block.getSequenceNumber() > duplicate.getSequenceNumber();
         blocks.put(key.blockId(), newer ? block : duplicate);
         StoredBlock older = newer ? duplicate : block;
         getJob(key.jobId()).unreadableBlocksByFileNumber.put(older.getFileNumber(), older);
@@ -153,7 +153,7 @@ final class BlockStore {
         return;
       }
     }
-    directory.deleteFile(block);
+    deleteOrQuarantineFile(block);
     reportReleasedFile();
   }
 
@@ -293,7 +293,7 @@ final class BlockStore {
       previous = getJob(block.getKey().jobId()).blocks.put(block.getKey().blockId(), block);
     }
     if (previous != null) {
-      directory.deleteFile(previous);
+      deleteOrQuarantineFile(previous);
     }
     return true;
   }
@@ -394,7 +394,14 @@ final class BlockStore {
             id -> !retainedBlockIds.contains(id),
             Set.of(),
             true)
-        .forEach(confirmed ? directory::deleteFile : this::deleteOrQuarantineFile);
+        .forEach(
+            block -> {
+              if (confirmed && directory.getTags().isOwned(block)) {
+                directory.deleteFile(block);
+              } else {
+                deleteOrQuarantineFile(block);
+              }
+            });
     if (directory.getQuarantine().streamJobIds().noneMatch(id -> id == jobId)) {
       confirmJob(jobId);
     }
@@ -413,15 +420,11 @@ final class BlockStore {
   }
 
   private void deleteOrQuarantineFile(StoredBlock block) {
-    if (BlockDirectory.isLegacy(block)) {
-      directory.quarantineFile(block);
-    } else {
+    if (directory.getTags().hasCurrentTag(block)) {
       directory.deleteFile(block);
+    } else {
+      directory.quarantineFile(block);
     }
-  }
-
-  synchronized boolean hasConfirmedJob() {
-    return jobs.values().stream().anyMatch(job -> job.confirmed);
   }
 
   /**

@@ -152,7 +152,7 @@ final class BlockVerifier implements AutoCloseable {
 
   /** Starts with the newest files, which are the least likely to have been fsynced. */
   private void verifyRecoveredBlocks(List<StoredBlock> blocks) {
-    Comparator<StoredBlock> order = Comparator.comparingLong(StoredBlock::getFileNumber);
+    Comparator<StoredBlock> order = Comparator.comparingLong(StoredBlock::getSequenceNumber);
     for (StoredBlock block : blocks.stream().sorted(order.reversed()).toList()) {
       if (!block.isVerified()) {
         verifyInBackground(block);
@@ -163,10 +163,11 @@ final class BlockVerifier implements AutoCloseable {
   private void scrubUntilClosed(Duration interval) {
     try {
       while (true) {
-        long fileNumberLimit = store.getDirectory().allocateFileNumber();
+        long sequenceLimit =
+            CatalogTags.getSequenceNumber(store.getDirectory().allocateFileNumber());
         Waits.sleepMillis(interval.toMillis());
         for (StoredBlock block : store.getBlocks()) {
-          if (block.getFileNumber() < fileNumberLimit) {
+          if (block.getSequenceNumber() < sequenceLimit) {
             verifyInBackground(block);
             Waits.sleepMillis(1 + block.getInfo().byteCount() / SCRUB_BYTES_PER_MILLISECOND);
           }

@@ -25,6 +25,7 @@ final class FileScanner {
   /** Only one thread may call it. It can block for as long as the disk does. */
   void scanFiles() {
     discardMissingBlocks();
+    store.getDirectory().getQuarantine().forgetAbsentFiles();
     store.getUnreadableBlocks().forEach(this::retryUnreadableBlock);
     store.getDirectory().retryDeletions(store::reportReleasedFile);
   }

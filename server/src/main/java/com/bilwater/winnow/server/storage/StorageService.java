@@ -5,6 +5,7 @@ import com.bilwater.winnow.core.page.PageFormat;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.protocol.transport.BodyReader;
@@ -165,13 +166,28 @@ public final class StorageService implements AutoCloseable {
         .orElse(0);
   }
 
-  /** Returns whether the catalog has listed all files of some job as its result. */
-  public boolean hasConfirmedJob() {
-    return store.hasConfirmedJob();
+  /** Confirms the {@link CatalogTags} of the files that {@code job} has evidently written. */
+  public void confirmTags(MembershipMessage.RetiredJob job) {
+    BlockDirectory directory = store.getDirectory();
+    for (long blockId : job.retainedBlockIds().decodeIds()) {
+      StoredBlock block = store.findBlock(new BlockKey(job.jobId(), blockId));
+      if (block != null) {
+        directory.getTags().confirmTag(block, directory.getFilePath(block), job);
+      }
+    }
   }
 
-  /** Offers the quarantined files to a catalog that may be another one than before. */
-  public void releaseQuarantine() {
+  /** Returns whether {@link #confirmTags} has succeeded for the attached catalog. */
+  public boolean hasConfirmedTag() {
+    return store.getDirectory().getTags().hasConfirmedTag();
+  }
+
+  /**
+   * Tags new files for a catalog that may be another one than before, and offers the quarantined
+   * files to it.
+   */
+  public void attachCatalog(long upgradeId) {
+    store.getDirectory().getTags().setUpgradeId(upgradeId);
     store.releaseQuarantine();
   }
 

@@ -39,6 +39,11 @@ final class StoredBlock {
     return fileNumber;
   }
 
+  /** Returns a value that is higher for a file that was written later. */
+  long getSequenceNumber() {
+    return CatalogTags.getSequenceNumber(fileNumber);
+  }
+
   /** Returns false for a file found at start whose pages have not been read yet. */
   boolean isVerified() {
     return verified;

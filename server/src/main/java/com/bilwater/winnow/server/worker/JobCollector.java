@@ -56,11 +56,11 @@ final class JobCollector implements AutoCloseable {
   /**
    * Takes the catalog's generation from the heartbeat thread. A new one may have undone deletions.
    */
-  void observeGeneration(long newGenerationId) {
+  void observeGeneration(long newGenerationId, long upgradeId) {
     if (newGenerationId != generationId) {
       generationId = newGenerationId;
       executor.execute(fences::forgetDeletedJobs);
-      executor.execute(storage::releaseQuarantine);
+      executor.execute(() -> storage.attachCatalog(upgradeId));
       executor.execute(selector::forgetCollections);
     }
   }
@@ -102,6 +102,7 @@ final class JobCollector implements AutoCloseable {
   private void collectJob(MembershipMessage.RetiredJob job) {
     try {
       fences.retireJob(job.jobId(), job.lastEpoch());
+      storage.confirmTags(job);
       storage.retireJob(job.jobId(), job.retainedBlockIds().decodeIds());
       selector.recordCollection(job);
     } catch (RuntimeException e) {

@@ -81,13 +81,13 @@ final class WorkerReporter implements MembershipAgent.Participant {
   public void applyReply(
       MembershipMessage.Heartbeat heartbeat, MembershipMessage.HeartbeatReply reply) {
     catalogPosition.advanceVersion(
-        reply.catalogVersion(), () -> !startedWithBlocks || storage.hasConfirmedJob());
+        reply.catalogVersion(), () -> !startedWithBlocks || storage.hasConfirmedTag());
     health.applyReply(reply);
     storage.clearDamagedJobIds(heartbeat.damagedJobIds());
     for (JobLease lease : reply.revokedLeases()) {
       drivers.stopStaleDrivers(lease.jobId(), lease.epoch() + 1);
     }
-    collector.observeGeneration(reply.generationId());
+    collector.observeGeneration(reply.generationId(), reply.upgradeId());
     reply.retiredJobs().forEach(collector::scheduleCollection);
   }
 

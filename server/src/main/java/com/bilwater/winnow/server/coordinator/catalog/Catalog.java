@@ -375,7 +375,11 @@ public final class Catalog {
     }
     StoredResult result = job.getResult();
     return new MembershipMessage.RetiredJob(
-        jobId, job.driver().epoch(), result == null ? BlockIdSet.EMPTY : result.blockIds());
+        jobId,
+        job.driver().epoch(),
+        result == null ? BlockIdSet.EMPTY : result.blockIds(),
+        job.submission().time().wallMillis(),
+        Objects.requireNonNull(job.outcome()).time().wallMillis());
   }
 
   /**
@@ -481,6 +485,11 @@ public final class Catalog {
 
   public CatalogHistory getHistory() {
     return history;
+  }
+
+  /** Returns {@link MembershipMessage.HeartbeatReply#upgradeId}. */
+  public long getUpgradeId() {
+    return history.catalogId() == 0 ? versions.firstVersion() : 0;
   }
 
   public CatalogVersions getVersions() {

@@ -13,10 +13,14 @@ import java.util.List;
  * @param nextVersion 0 until release 3.0.0 resumes the catalog, because earlier snapshots have no
  *     count
  * @param skippedRanges the versions that were skipped since the latest accepted loss
+ * @param firstVersion the version of the first start, which no recovery changes, or 0
  */
 public record CatalogVersions(
-    long lastVersion, long nextVersion, List<CatalogHistory.IdRange> skippedRanges) {
-  static final CatalogVersions NONE = new CatalogVersions(0, 0, List.of());
+    long lastVersion,
+    long nextVersion,
+    List<CatalogHistory.IdRange> skippedRanges,
+    long firstVersion) {
+  static final CatalogVersions NONE = new CatalogVersions(0, 0, List.of(), 0);
 
   /**
    * Returns the versions after {@code record}. Restarts, leases and repairs get no version, because
@@ -45,7 +49,7 @@ public record CatalogVersions(
   CatalogVersions countChange() {
     return nextVersion == 0
         ? this
-        : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges);
+        : new CatalogVersions(nextVersion, nextVersion + 1, skippedRanges, firstVersion);
   }
 
   /** Returns the versions after a possible rollback, which continue from {@code minVersion}. */
@@ -56,8 +60,8 @@ public record CatalogVersions(
         lossAccepted ? List.of() : skipped.appendTo(skippedRanges);
     // The first start counts as a change, because upgraded catalogs all have the same id.
     return nextVersion == 0
-        ? new CatalogVersions(version, version + 1, ranges)
-        : new CatalogVersions(lastVersion, version, ranges);
+        ? new CatalogVersions(version, version + 1, ranges, version)
+        : new CatalogVersions(lastVersion, version, ranges, firstVersion);
   }
 
   /**

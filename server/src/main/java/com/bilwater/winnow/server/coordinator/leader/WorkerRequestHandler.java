@@ -160,7 +160,8 @@ final class WorkerRequestHandler {
         detector.getIntervalMillis(heartbeat),
         detector.getHealth().getProbePlan(worker.getInfo()),
         catalog.getHistory().getGenerationId(),
-        catalog.getVersions().lastVersion());
+        catalog.getVersions().lastVersion(),
+        catalog.getUpgradeId());
   }
 
   private MembershipMessage.ViewUpdate createViewUpdate(long membershipVersion) {

@@ -36,6 +36,7 @@ class CatalogRollbackTest {
 
     assertThat(lost.catalog.getHistory().catalogId())
         .isEqualTo(resumed.catalog.getHistory().catalogId());
+    assertThat(lost.catalog.getUpgradeId()).isNotEqualTo(resumed.catalog.getUpgradeId());
     var earlier = lost.catalog.getVersions();
     var later = resumed.catalog.getVersions();
     assertThat(later.isLost(earlier.lastVersion())).isTrue();

@@ -101,6 +101,7 @@ class MembershipAgentTest implements MembershipAgent.Participant {
         INTERVAL_MILLIS,
         ProbePlan.WITHOUT_PEERS,
         generationId,
+        0,
         0);
   }
 
