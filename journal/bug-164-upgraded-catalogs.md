@@ -35,8 +35,23 @@ replicas before. The result now survives, whether the workers restart or keep ru
 A copy of the coordinators from before the upgrade needs `cluster recover`, even if no job has run since. The old files of a job
 that ran across the upgrade, or was deleted while their worker was down, stay on disk until their space is needed.
 
-## Open
+## Three remaining losses
 
-By reading, the wrong catalog still deletes a result if it stays in use until the disk is full, or deletes a result of its own with
-the same job id and block ids. A recovered catalog also accepts the versions of another upgraded one (`ContinuityGuardTest`,
-expected to fail), and then deletes that one's files from 3.0.0.
+The wrong catalog still destroyed results in three ways, which a model first read and then showed on real processes:
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| It deletes a result with the same job and block ids | Equal ids counted as proof, but every catalog counts from 1 | The file must also have been written as that job ended (`CatalogTags`) |
+| It fills the disk | Writes evicted every quarantined file | They evict only the files of a proven tag |
+| It is recovered | It accepts all versions, and files from 3.0.0 named no catalog | Their numbers carry a tag of the upgraded catalog |
+
+A modification time only ever permits a deletion, so a copied directory or a wrong clock costs space and no data. A digest was no
+option, because the catalog has one per table and none per block. A random catalog id at the upgrade would make a backup of 2.0.0
+foreign to the workers that hold its results.
+
+Two expected failures in `ContinuityGuardTest` required the coordinator to reject such a worker. It cannot: the same registrations
+come from a worker that was down during a deletion, and from one whose backup of 2.0.0 was restored. Tests in `BlockQuarantineTest`
+replace them and require that the files survive. They failed with the tag checks disabled. So did the test of a quarantine that is
+deleted by hand, whose space had counted twice.
+
+A worker without a proof keeps its unused old files, and their space, until an operator deletes `blocks/quarantine`.

@@ -65,7 +65,7 @@ Each fix was disabled, and each bug's file has the outcome. Only the Java test o
 One clause is weaker: a result is published with 2 replicas if "no third has room for half of `--wait-timeout`". Release 2.0.0 failed that accepted job instead, which was
 [bug 62](bug-62-needless-room.md). With a full third disk the job cannot both succeed and have three replicas, so the clause remains.
 
-**Known issues.** Each of the README's nine items has a test that is expected to fail. In the README's order, they are in `DiskLossTest`, `ContinuityGuardTest`, `StaleExportTest`, `S3OutputIT`,
+**Known issues.** At this review, each of the README's nine items had a test that was expected to fail. In the README's order, they were in `DiskLossTest`, `ContinuityGuardTest`, `StaleExportTest`, `S3OutputIT`,
 `S3ReplacementIT`, `OfferListerTest`, `UndetectableInputTest`, `UnderflowTest` and `PlannedDriverCapTest`. Those of `DiskLossTest` and of the two ITs were not run in this review.
 
 ## The promise that did not hold
