@@ -13,4 +13,14 @@ That rule now covers 38 digits; with 18, it missed 64-bit ids in text too. Bound
 On a cluster, a pandas file of 1M rows succeeds with 2.0.0, and is refused now.
 
 **Cost.** One more page is read for each such column, and the inspection of a `.parquet` file reserves 9 MiB. A strictly ascending integer coordinate with an unknown name needs `--columns`.
-A page that cannot be decoded in 9 MiB gives no sample, nor does a first row group of fewer than ten rows.
+
+## Small row groups and large pages
+
+That fix took no sample from a first row group of fewer than ten rows, or from a page that needs over 9 MiB, so such ids still became a coordinate.
+
+**Fix.** The sample continues in the next row groups for the columns that still ascend. An inspection whose page exceeds 9 MiB asks its driver to repeat it with the 64 MiB of a load.
+Reserving 64 MiB for every inspection was rejected, because stalled inspections would then block other jobs.
+
+**Tests.** Both cases of `ParquetInputTest.refusesAscendingIdsInAnyLayout` failed without the fix. `ClusterCommandsIT.samplesParquetPagesThatExceedTheFirstInspectionsMemory` covers the repetition.
+
+**Cost.** A second inspection for such pages. As in text, the sample ends with the first part that has records.

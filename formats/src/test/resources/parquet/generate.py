@@ -25,3 +25,19 @@ for unit in ["ms", "ns"]:
     probe = array([{"rtt": 5}], struct({"rtt": duration(unit)}))
     parquet.write_table(table({**columns, "probe": probe}), f"duration-{unit}.parquet")
 pandas.DataFrame({"x": [1.0], "y": [2.0], "région": [7]}).set_index("région").to_parquet("named-index.parquet")
+
+# Only `patient` ascends across the row groups.
+visits = {"height": [170, 180, 190] * 4, "patient": range(100, 136, 3), "dose": [0.5] * 12}
+parquet.write_table(table(visits), "small-row-groups.parquet", row_group_size=3)
+# Each page decompresses to 10 MB, and only `patient` ascends in the sample.
+for name, modulus in [("patient", 1000), ("height", 100)]:
+    values = numpy.arange(1_300_000).clip(max=300) * 3 % modulus
+    parquet.write_table(
+        table({name: values, "dose": numpy.full(len(values), 0.5)}),
+        f"large-page-{name}.parquet",
+        row_group_size=len(values),
+        max_rows_per_page=len(values),
+        data_page_size=1 << 30,
+        use_dictionary=False,
+        compression="brotli",
+    )

@@ -234,8 +234,12 @@ public final class InputReader {
     }
     try (ReaderMemory memory = new ReaderMemory(taskMemory)) {
       if (file.signature() == FileSignature.PARQUET) {
+        long workspaceBytes =
+            taskMemory == null || taskMemory.getAvailableBytes() >= ParquetReader.WORKSPACE_BYTES
+                ? ParquetReader.WORKSPACE_BYTES
+                : ZstdInputStream.MAX_WORKSPACE_BYTES;
         return new ParquetReader(file)
-            .inspectFile(request, () -> memory.getSegment(ZstdInputStream.MAX_WORKSPACE_BYTES))
+            .inspectFile(request, () -> memory.getSegment(workspaceBytes))
             .map(
                 inspection ->
                     new InputLayout(

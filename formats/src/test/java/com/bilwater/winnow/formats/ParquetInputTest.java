@@ -5,6 +5,7 @@ import static com.bilwater.winnow.core.error.ErrorCode.INPUT_LIMIT_EXCEEDED;
 import static com.bilwater.winnow.core.error.ErrorCode.INPUT_MALFORMED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.InputSchema;
@@ -335,6 +336,13 @@ class ParquetInputTest {
   void skipsANamedPandasIndexOfPoints() throws Exception {
     assertThat(new MemoryInput(InputShape.POINTS, readResource("named-index")).readRows())
         .containsExactly(List.of(1.0, 2.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"small-row-groups", "large-page-patient"})
+  void refusesAscendingIdsInAnyLayout(String name) throws Exception {
+    new MemoryInput(InputShape.POINTS, readResource(name))
+        .assertRefused(ErrorCode.INPUT_AMBIGUOUS, "column \"patient\"");
   }
 
   @Test

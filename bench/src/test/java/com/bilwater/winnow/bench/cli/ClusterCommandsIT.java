@@ -266,6 +266,26 @@ class ClusterCommandsIT {
     runner.runWinnow(0, "verify " + job + " --result centers.parquet");
   }
 
+  @ParameterizedTest
+  @CsvSource({"points.parquet, ''", "points.parquet, ' --upload'", "000000_0, ''"})
+  void samplesParquetPagesThatExceedTheFirstInspectionsMemory(String name, String options)
+      throws Exception {
+    Path resources = CommandRunner.EXAMPLES.resolveSibling("formats/src/test/resources/parquet");
+    String job = "run kmeans --k 2 --output large-page.csv --input %s" + options;
+    Path ids =
+        Files.write(
+            directory.resolve("ids-" + name),
+            Files.readAllBytes(resources.resolve("large-page-patient.parquet")));
+    Path heights =
+        Files.write(
+            directory.resolve("heights-" + name),
+            Files.readAllBytes(resources.resolve("large-page-height.parquet")));
+
+    assertThat(runJobCommand(3, job.formatted(ids)).reason().message())
+        .contains("--columns patient,dose or --columns dose");
+    runJobCommand(0, job.formatted(heights));
+  }
+
   @Test
   void refusesMalformedInputWithFileLineAndValue() throws Exception {
     JobStatus job = runJobCommand(3, "run msf --input malformed.csv --upload --output refused.csv");

@@ -12,28 +12,76 @@ import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Reads the first values of a row group for an inspection, one column at a time. */
+/** Reads the first values of a file for an inspection, one column chunk at a time. */
 record ColumnSampler(
     OpenFile file,
-    List<ParquetColumn> columns,
-    ParquetFooter.RowGroupMetadata group,
+    ParquetFooter footer,
+    ParquetFooter.RowGroupMetadata firstGroup,
     Supplier<MemorySegment> workspace) {
+  /** The number of ascending values so far, and the last one, or none. */
+  private record AscendingRun(int valueCount, List<String> tail) {}
+
   /**
-   * Returns the values of {@code field} as text, without nulls. Returns none if its page exceeds
-   * the workspace, which is smaller than that of a split.
+   * Returns the first of {@code fields} whose sample satisfies {@link
+   * RoleChecks#hasAscendingIntegers}. A further row group is read only for the fields that still
+   * ascend.
    */
-  List<String> readValues(int field) {
+  Optional<Integer> findAscendingField(List<Integer> fields) {
+    Map<Integer, AscendingRun> runs = new LinkedHashMap<>();
+    fields.forEach(field -> runs.put(field, new AscendingRun(0, List.of())));
+    if (extendRuns(runs, firstGroup)) {
+      Iterator<ParquetFooter.RowGroupMetadata> groups = footer.streamRowGroups().skip(1).iterator();
+      boolean undecided = true;
+      while (undecided && groups.hasNext()) {
+        undecided = extendRuns(runs, groups.next());
+      }
+    }
+    return runs.entrySet().stream()
+        .filter(entry -> entry.getValue().valueCount() >= RoleChecks.MIN_NUMBERED_ROWS)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** Removes the runs that end in {@code group}, and returns whether the next group is needed. */
+  private boolean extendRuns(
+      Map<Integer, AscendingRun> runs, ParquetFooter.RowGroupMetadata group) {
+    int remainingRows = (int) (RoleChecks.MAX_SAMPLED_ROWS - group.firstRow());
+    int rowCount = (int) Math.min(group.rowCount(), remainingRows);
+    for (var entries = runs.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Integer, AscendingRun> entry = entries.next();
+      AscendingRun run = entry.getValue();
+      List<String> values = readValues(group, entry.getKey(), rowCount);
+      if (!RoleChecks.isAscending(Stream.concat(run.tail().stream(), values.stream()).toList())) {
+        entries.remove();
+      } else if (!values.isEmpty()) {
+        entry.setValue(
+            new AscendingRun(run.valueCount() + values.size(), List.of(values.getLast())));
+      }
+    }
+    return rowCount < remainingRows && !runs.isEmpty();
+  }
+
+  /**
+   * Returns {@code field} in the first {@code rowCount} rows of {@code group} as text, without
+   * nulls.
+   */
+  private List<String> readValues(ParquetFooter.RowGroupMetadata group, int field, int rowCount) {
+    List<ParquetColumn> columns = footer.getColumns();
     String name = columns.get(field).name();
     InputSchema schema =
         new InputSchema(List.of(new Column(name, ColumnType.STRING)), false, false, 0)
             .withSkipping(true);
     ColumnSelection selection = new ColumnSelection(schema, List.of(field), List.of(name));
     SelectedChunk chunk = SelectedChunk.selectChunks(file, columns, selection, group).getFirst();
-    int rowCount = (int) Math.min(group.rowCount(), RoleChecks.MAX_SAMPLED_ROWS);
     RecordBatch batch = new RecordBatch(schema.getTypes(), rowCount);
     try (ColumnReader reader =
         new ColumnReader(
@@ -44,10 +92,10 @@ record ColumnSampler(
             workspace.get())) {
       reader.readRows(0, rowCount);
     } catch (WinnowException e) {
-      if (e.getCode() != ErrorCode.INPUT_LIMIT_EXCEEDED) {
-        throw e;
-      }
-      return List.of();
+      throw e.getCode() == ErrorCode.INPUT_LIMIT_EXCEEDED
+              && workspace.get().byteSize() < ParquetReader.WORKSPACE_BYTES
+          ? new WorkspaceExceededException(e)
+          : e;
     }
     StringColumn values = batch.getStrings(0);
     return IntStream.range(0, rowCount)

@@ -14,7 +14,10 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -155,9 +158,22 @@ final class ParquetFooter {
     return columns;
   }
 
-  /** Passes each row group that has rows to {@code consumer}. */
-  void readRowGroups(Consumer<RowGroupMetadata> consumer) {
-    readRowGroups(startPass(), consumer);
+  /** Returns the row groups that have rows, and reads each only when it is consumed. */
+  Stream<RowGroupMetadata> streamRowGroups() {
+    return streamRowGroups(startPass());
+  }
+
+  private Stream<RowGroupMetadata> streamRowGroups(ThriftReader thrift) {
+    LongAdder firstRow = new LongAdder();
+    return IntStream.range(0, thrift.openList(ROW_GROUPS_FIELD_ID))
+        .mapToObj(
+            _ -> {
+              RowGroupMetadata group = thrift.readRowGroup(firstRow.sum(), columns.size());
+              firstRow.add(group.rowCount());
+              return group;
+            })
+        // Arrow writes an empty table as one empty row group, and may not know its column types.
+        .filter(group -> group.rowCount() > 0);
   }
 
   /**
@@ -169,7 +185,7 @@ final class ParquetFooter {
       Set<String> keys,
       ThriftReader.ValueConsumer entryConsumer) {
     ThriftReader thrift = startPass();
-    readRowGroups(thrift, groupConsumer);
+    streamRowGroups(thrift).forEach(groupConsumer);
     for (int count = thrift.findList(KEY_VALUES_FIELD_ID).orElse(0); count > 0; count--) {
       thrift.readKeyValue(
           (key, byteCount, value) -> {
@@ -193,18 +209,6 @@ final class ParquetFooter {
                       .formatted(key, byteCount, MAX_VALUE_BYTES));
             }
           });
-    }
-  }
-
-  private void readRowGroups(ThriftReader thrift, Consumer<RowGroupMetadata> consumer) {
-    long firstRow = 0;
-    for (int count = thrift.openList(ROW_GROUPS_FIELD_ID); count > 0; count--) {
-      RowGroupMetadata group = thrift.readRowGroup(firstRow, columns.size());
-      // Arrow writes an empty table as one empty row group, and may not know its column types.
-      if (group.rowCount() > 0) {
-        consumer.accept(group);
-      }
-      firstRow += group.rowCount();
     }
   }
 

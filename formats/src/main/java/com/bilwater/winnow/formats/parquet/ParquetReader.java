@@ -70,9 +70,8 @@ public final class ParquetReader {
       // A stalled read of a page must not block the inspections of other inputs.
       permit.releasePermit();
       if (group != null) {
-        ColumnSampler sampler = new ColumnSampler(file, footer.getColumns(), group, workspace);
-        resolver.checkRoles(
-            selection, new StatisticsSample(footer.getColumns(), group, sampler::readValues));
+        ColumnSampler sampler = new ColumnSampler(file, footer, group, workspace);
+        resolver.checkRoles(selection, new StatisticsSample(footer.getColumns(), group, sampler));
       }
       return Optional.of(
           new Inspection(addWeightBits(footer, selection), descriptions.hasRecords()));
@@ -118,16 +117,18 @@ public final class ParquetReader {
       Consumer<ParquetFooter.RowGroupMetadata> consumer) {
     LongAdder recordCount = new LongAdder();
     if (!footer.getColumns().isEmpty()) {
-      footer.readRowGroups(
-          group -> {
-            // Clamping gives a row group with a corrupt offset an owner, which reports it.
-            long groupStart =
-                Math.clamp(group.chunks().getFirst().startByte(), 0, file.getSizeBytes() - 1);
-            if (groupStart >= startByte && groupStart < endByte) {
-              consumer.accept(group);
-              recordCount.add(group.rowCount());
-            }
-          });
+      footer
+          .streamRowGroups()
+          .forEach(
+              group -> {
+                // Clamping gives a row group with a corrupt offset an owner, which reports it.
+                long groupStart =
+                    Math.clamp(group.chunks().getFirst().startByte(), 0, file.getSizeBytes() - 1);
+                if (groupStart >= startByte && groupStart < endByte) {
+                  consumer.accept(group);
+                  recordCount.add(group.rowCount());
+                }
+              });
     }
     return recordCount.sum();
   }

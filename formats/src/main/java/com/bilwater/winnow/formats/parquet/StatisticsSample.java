@@ -3,8 +3,9 @@ package com.bilwater.winnow.formats.parquet;
 import com.bilwater.winnow.formats.schema.RoleChecks;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.Type;
@@ -15,16 +16,14 @@ import org.apache.parquet.format.Type;
 final class StatisticsSample implements RoleChecks.ValueSample {
   private final List<ParquetColumn> columns;
   private final long rowCount;
-  private final IntFunction<List<String>> valueReader;
+  private final ColumnSampler sampler;
 
   /** By field, the two bounds without their fractions, or no value. */
   private final List<List<Long>> bounds;
 
   StatisticsSample(
-      List<ParquetColumn> columns,
-      ParquetFooter.RowGroupMetadata group,
-      IntFunction<List<String>> valueReader) {
-    this.valueReader = valueReader;
+      List<ParquetColumn> columns, ParquetFooter.RowGroupMetadata group, ColumnSampler sampler) {
+    this.sampler = sampler;
     this.columns = columns;
     rowCount = group.rowCount();
     bounds =
@@ -66,16 +65,23 @@ final class StatisticsSample implements RoleChecks.ValueSample {
 
   /** A range that has one integer for each row shows row numbers in any order. */
   @Override
-  public boolean hasRowNumbers(int field) {
-    if (rowCount < RoleChecks.MIN_NUMBERED_ROWS || columns.get(field).isList()) {
-      return false;
+  public Optional<Integer> findRowNumbers(List<Integer> fields) {
+    List<Integer> candidates = new ArrayList<>();
+    for (int field : fields) {
+      List<Long> range = bounds.get(field);
+      // It is negative if the bounds are unknown or their difference overflows.
+      long difference = range.isEmpty() ? -1 : range.getLast() - range.getFirst();
+      if (rowCount >= RoleChecks.MIN_NUMBERED_ROWS && difference == rowCount - 1) {
+        return Optional.of(field);
+      }
+      boolean hasFewValues =
+          rowCount >= RoleChecks.MAX_SAMPLED_ROWS
+              && difference >= 0
+              && difference < RoleChecks.MIN_NUMBERED_ROWS - 1;
+      if (!hasFewValues && !columns.get(field).isList()) {
+        candidates.add(field);
+      }
     }
-    List<Long> range = bounds.get(field);
-    // It is negative if the bounds are unknown or their difference overflows.
-    long difference = range.isEmpty() ? -1 : range.getLast() - range.getFirst();
-    if (difference >= 0 && difference < RoleChecks.MIN_NUMBERED_ROWS - 1) {
-      return false;
-    }
-    return difference == rowCount - 1 || RoleChecks.hasAscendingIntegers(valueReader.apply(field));
+    return sampler.findAscendingField(candidates);
   }
 }

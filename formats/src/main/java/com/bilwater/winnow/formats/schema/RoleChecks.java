@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats.schema;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -29,8 +30,8 @@ public final class RoleChecks {
 
     boolean hasOnlyIntegers(int field);
 
-    /** Returns whether the integers of {@code field} may number at least ten rows. */
-    boolean hasRowNumbers(int field);
+    /** Returns the first of the integer {@code fields} that may number at least ten rows. */
+    Optional<Integer> findRowNumbers(List<Integer> fields);
   }
 
   private RoleChecks() {}
@@ -42,8 +43,12 @@ public final class RoleChecks {
 
   /** Returns whether the first {@code values} of a column are at least ten ascending integers. */
   public static boolean hasAscendingIntegers(List<String> values) {
-    return values.size() >= MIN_NUMBERED_ROWS
-        && values.stream().allMatch(RoleChecks::isUnsignedInteger)
+    return values.size() >= MIN_NUMBERED_ROWS && isAscending(values);
+  }
+
+  /** Returns whether each of {@code values} is an unsigned integer above its predecessor. */
+  public static boolean isAscending(List<String> values) {
+    return values.stream().allMatch(RoleChecks::isUnsignedInteger)
         && IntStream.range(1, values.size())
             .allMatch(
                 row ->
@@ -74,17 +79,20 @@ public final class RoleChecks {
 
   private static void checkCoordinates(FieldTable table, List<Integer> fields, ValueSample sample) {
     List<Integer> integerFields = fields.stream().filter(sample::hasOnlyIntegers).toList();
-    for (int field : integerFields) {
-      if (integerFields.size() < fields.size()
-          && !COORDINATE_NAME.matcher(table.getName(field)).matches()
-          && sample.hasRowNumbers(field)) {
-        throwAmbiguity(
-            table,
-            fields.stream().distinct().toList(),
-            field,
-            "a coordinate or, as it has consecutive or ascending integers, an identifier or a"
-                + " time");
-      }
+    if (integerFields.size() == fields.size()) {
+      return;
+    }
+    List<Integer> candidates =
+        integerFields.stream()
+            .filter(field -> !COORDINATE_NAME.matcher(table.getName(field)).matches())
+            .toList();
+    Optional<Integer> field = sample.findRowNumbers(candidates);
+    if (field.isPresent()) {
+      throwAmbiguity(
+          table,
+          fields.stream().distinct().toList(),
+          field.get(),
+          "a coordinate or, as it has consecutive or ascending integers, an identifier or a time");
     }
   }
 

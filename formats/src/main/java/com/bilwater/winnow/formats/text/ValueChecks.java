@@ -9,6 +9,7 @@ import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.TextSample.Row;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** What the sampled records show about the roles of the columns and the type of the ids. */
 final class ValueChecks implements RoleChecks.ValueSample {
@@ -30,8 +31,10 @@ final class ValueChecks implements RoleChecks.ValueSample {
   }
 
   @Override
-  public boolean hasRowNumbers(int field) {
-    return RoleChecks.hasAscendingIntegers(listValues(field));
+  public Optional<Integer> findRowNumbers(List<Integer> fields) {
+    return fields.stream()
+        .filter(field -> RoleChecks.hasAscendingIntegers(listValues(field)))
+        .findFirst();
   }
 
   /**

@@ -60,22 +60,29 @@ public sealed interface TaskWork {
    *
    * @param mainInspection set for a side input, whose columns must match the main input's
    * @param maxColumnBytes the {@link ColumnHeap} estimate that the driver is prepared for
+   * @param workspaceBytes the task memory that an earlier summary requested, or 0
    */
   record InspectInput(
       List<SourceFile> files,
       InputShape shape,
       InputOptions options,
       @Nullable Inspection mainInspection,
-      long maxColumnBytes)
+      long maxColumnBytes,
+      long workspaceBytes)
       implements TaskWork {
     public InspectionSummary createSummary(Inspection inspection) {
       long columnBytes = ColumnHeap.estimateBytes(inspection);
-      return new InspectionSummary(columnBytes, columnBytes <= maxColumnBytes ? inspection : null);
+      return new InspectionSummary(
+          columnBytes, columnBytes <= maxColumnBytes ? inspection : null, workspaceBytes);
     }
   }
 
-  /** Has no inspection if {@code columnBytes} exceeds the task's {@code maxColumnBytes}. */
-  record InspectionSummary(long columnBytes, @Nullable Inspection inspection) {}
+  /**
+   * Has no inspection if {@code columnBytes} exceeds the task's {@code maxColumnBytes}, or if the
+   * task had less memory than {@code workspaceBytes}.
+   */
+  record InspectionSummary(
+      long columnBytes, @Nullable Inspection inspection, long workspaceBytes) {}
 
   /**
    * How to read an input; {@code layout} is opaque to the driver.

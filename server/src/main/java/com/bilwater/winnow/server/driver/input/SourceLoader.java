@@ -89,6 +89,7 @@ public final class SourceLoader {
   private @Nullable LoadComparison comparison;
 
   private long columnBytes;
+  private long inspectionWorkspaceBytes;
   private long countedRecords;
   private int maxSlotCount;
 
@@ -198,6 +199,7 @@ public final class SourceLoader {
     if (inspection == null && stage.checkFinished()) {
       var summary = stage.tasks.getFirst().decodeSummary(TaskWork.InspectionSummary.class);
       columnBytes = summary.columnBytes();
+      inspectionWorkspaceBytes = summary.workspaceBytes();
       if (summary.inspection() == null) {
         // The phase withdraws this task unless it can reserve columnBytes.
         submitInspection();
@@ -315,7 +317,8 @@ public final class SourceLoader {
         shape,
         context.assignment.spec().inputOptions(),
         mainLoader == null ? null : mainLoader.getInspection(),
-        columnBytes);
+        columnBytes,
+        inspectionWorkspaceBytes);
   }
 
   /**

@@ -12,6 +12,8 @@ import com.bilwater.winnow.core.names.NameHash;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
 import com.bilwater.winnow.formats.InputSampler;
+import com.bilwater.winnow.formats.parquet.ParquetReader;
+import com.bilwater.winnow.formats.parquet.WorkspaceExceededException;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.ByteSourceOpener;
 import com.bilwater.winnow.protocol.message.Message;
@@ -60,11 +62,13 @@ final class InputTask {
     reader = new InputReader(this::openFile, memory);
   }
 
-  static long getInspectionMemoryBytes(List<TaskWork.SourceFile> files) {
-    return files.stream()
+  static long getInspectionMemoryBytes(TaskWork.InspectInput work) {
+    return work.files().stream()
         .mapToLong(
             source ->
-                getUploadBufferBytes(source) + InputReader.getInspectionMemoryBytes(source.file()))
+                getUploadBufferBytes(source)
+                    + Math.max(
+                        work.workspaceBytes(), InputReader.getInspectionMemoryBytes(source.file())))
         .max()
         .orElse(0);
   }
@@ -90,10 +94,21 @@ final class InputTask {
   byte[] inspectInput(TaskWork.InspectInput work) {
     List<InputFile> files = work.files().stream().map(this::registerFile).toList();
     TaskWork.Inspection mainInspection = work.mainInspection();
-    InputLayout layout =
-        mainInspection == null
-            ? reader.inspectInput(files, work.shape(), work.options())
-            : reader.inspectSideInput(files, decodeLayout(mainInspection));
+    InputLayout layout;
+    try {
+      layout =
+          mainInspection == null
+              ? reader.inspectInput(files, work.shape(), work.options())
+              : reader.inspectSideInput(files, decodeLayout(mainInspection));
+    } catch (WorkspaceExceededException e) {
+      if (work.workspaceBytes() > 0) {
+        throw e;
+      }
+      return RecordCodec.encode(
+          TaskWork.InspectionSummary.class,
+          new TaskWork.InspectionSummary(
+              work.maxColumnBytes(), null, ParquetReader.WORKSPACE_BYTES));
+    }
     long readerBytes =
         work.files().stream()
             .mapToLong(source -> getReadMemoryBytes(layout, source))

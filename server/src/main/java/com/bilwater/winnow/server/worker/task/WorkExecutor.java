@@ -65,7 +65,7 @@ public final class WorkExecutor implements AttemptExecutor {
       case TaskWork.ListInput _ -> 0;
       case TaskWork.WriteObject work -> ObjectExporter.getMemoryBytes(work.operation());
       case TaskWork.ChecksumSplits _ -> ChecksumTask.BUFFER_BYTES;
-      case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work.files());
+      case TaskWork.InspectInput work -> InputTask.getInspectionMemoryBytes(work);
       case TaskWork.CountRecords work -> getReadMemoryBytes(work.inspection(), work.splits());
       case TaskWork.SampleFile work ->
           getReadMemoryBytes(
