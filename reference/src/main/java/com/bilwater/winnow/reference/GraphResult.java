@@ -15,15 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The edges of a forest or matching in row order, and the conversion of input rows to edges with
- * the same ids. A string id becomes its number among the result's names.
+ * the same ids. A string id becomes its number among the result's names, or else a negative hash.
  */
 final class GraphResult {
-  /**
-   * Checkers need not distinguish the names that are not in the result. Such a source, and the
-   * target of its self-loop, is {@link NameIndex#ABSENT}.
-   */
-  private static final long UNKNOWN_TARGET = -2;
-
   /** A canonical IPv4 address, which has no leading zeros. */
   private static final Pattern ADDRESS =
       Pattern.compile(
@@ -120,8 +114,9 @@ final class GraphResult {
       names.findNames(batch.getStrings(0), rowCount, target.sources, offset);
       names.findNames(batch.getStrings(1), rowCount, target.targets, offset);
       for (int row = 0; row < rowCount; row++) {
-        if (target.targets[offset + row] == NameIndex.ABSENT && !isSelfLoop(batch, row)) {
-          target.targets[offset + row] = UNKNOWN_TARGET;
+        if (target.targets[offset + row] == target.sources[offset + row]
+            && !isSelfLoop(batch, row)) {
+          target.targets[offset + row]--;
         }
       }
     }

@@ -28,6 +28,7 @@ public final class MatchingChecker implements Checker {
 
   private static final int UNMATCHED = -1;
   private static final int MAX_BUCKET_COUNT = 4096;
+  private static final int SKIPPED_BUCKET_BITS = 18;
 
   /** The index in {@link Evidence#counts} of the first bucket's number of light edges. */
   private static final int FIRST_BUCKET_INDEX = EdgeScan.EDGE_COUNT_INDEX + 1;
@@ -121,7 +122,7 @@ public final class MatchingChecker implements Checker {
    */
   private long countEdgesUpTo(BatchInput input, Edge limit) {
     LongAdder count = new LongAdder();
-    AtomicLongArray skippedCounts = new AtomicLongArray(MAX_BUCKET_COUNT);
+    AtomicLongArray skippedCounts = new AtomicLongArray(1 << SKIPPED_BUCKET_BITS);
     ParallelScan.scanRecords(
         input,
         () ->
@@ -133,9 +134,11 @@ public final class MatchingChecker implements Checker {
                       && (!matching.hasOrderedIds()
                           || edges.getEdge(index).compareTo(limit) <= 0)) {
                     if (isSkipped(edges, index, sourceStates[index], targetStates[index])) {
+                      Edge edge = edges.getEdge(index);
+                      long hash =
+                          VertexIndex.hashId(VertexIndex.hashId(edge.lowerId()) ^ edge.higherId());
                       skippedCounts.incrementAndGet(
-                          Math.floorMod(
-                              sourceStates[index] + targetStates[index], MAX_BUCKET_COUNT));
+                          (int) (hash >>> (Long.SIZE - SKIPPED_BUCKET_BITS)));
                     } else {
                       count.increment();
                     }
@@ -144,7 +147,10 @@ public final class MatchingChecker implements Checker {
               }
             });
     return count.sum()
-        + IntStream.range(0, MAX_BUCKET_COUNT).mapToLong(skippedCounts::get).max().orElseThrow();
+        + IntStream.range(0, skippedCounts.length())
+            .mapToLong(skippedCounts::get)
+            .max()
+            .orElseThrow();
   }
 
   private boolean isSkipped(EdgeList edges, int index, int sourcePair, int targetPair) {

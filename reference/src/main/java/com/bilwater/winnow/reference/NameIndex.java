@@ -10,7 +10,7 @@ import java.util.Arrays;
 
 /** Numbers byte strings from 0 in order of addition. Lookups are thread-safe between additions. */
 final class NameIndex {
-  static final int ABSENT = -1;
+  private static final int ABSENT = -1;
 
   private static final int GROUP_SIZE = 256;
 
@@ -35,13 +35,18 @@ final class NameIndex {
     visitNames(names, count, (_, bytes, start, end, hash) -> addName(bytes, start, end, hash));
   }
 
-  /** Stores the numbers of the first {@code count} names, or {@link #ABSENT}, from an offset on. */
+  /**
+   * Stores the numbers of the first {@code count} names from an offset on. An absent name gets a
+   * negative hash.
+   */
   void findNames(StringColumn names, int count, long[] numbers, int offset) {
     visitNames(
         names,
         count,
-        (row, bytes, start, end, hash) ->
-            numbers[offset + row] = findName(bytes, start, end, hash));
+        (row, bytes, start, end, hash) -> {
+          int number = findName(bytes, start, end, hash);
+          numbers[offset + row] = number == ABSENT ? ~Integer.toUnsignedLong(hash) : number;
+        });
   }
 
   private interface NameVisitor {

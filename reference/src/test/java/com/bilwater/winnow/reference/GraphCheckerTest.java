@@ -336,6 +336,24 @@ class GraphCheckerTest {
         .contains(expectedFailure);
   }
 
+  @ParameterizedTest
+  @CsvSource({"70000, not in weight order", "1, null"})
+  void distinguishesTheUnmatchedNeighborsOfAHubWithStringIds(
+      int neighborCount, String expectedFailure) {
+    List<Edge> pairs = List.of(new Edge(0, 1, 1000));
+    List<Edge> rows = new ArrayList<>(pairs);
+    for (int index = 0; index < 70_000; index++) {
+      rows.add(new Edge(0, 2 + index % neighborCount, 1));
+    }
+    BatchInput input = createNamedEdges(rows);
+    MatchingChecker checker =
+        new MatchingChecker(new GraphResult(createNamedEdges(pairs)), WeightRange.ALL, true);
+    Evidence evidence = checker.scanInput(input);
+
+    assertThat(String.valueOf(catchThrowable(() -> checker.recheckInput(input, evidence))))
+        .contains(expectedFailure);
+  }
+
   private static BatchInput createNamedEdges(List<Edge> edges) {
     Column name = new Column("vertex", ColumnType.STRING);
     return new ListInput<>(
