@@ -6,6 +6,7 @@ import json
 import pickle
 import tempfile
 import threading
+import time
 import unittest
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -13,6 +14,7 @@ from pathlib import Path
 from unittest import mock
 
 from winnow import Client, Job, WinnowError
+from winnow.listing import find_unfinished_export
 from winnow.upload import Upload
 
 RESULT = b"source,target\n1,2\n"
@@ -200,6 +202,23 @@ class ClientTest(unittest.TestCase):
         export.mkdir()
         (export / "part.csv").symlink_to("absent.csv")
         with self.assertRaisesRegex(WinnowError, "INPUT_UNREADABLE"):
+            Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", export)
+
+    def test_offers_the_current_time_for_an_export_behind_a_dangling_link(self) -> None:
+        link = self.directory / "link"
+        link.symlink_to("unmounted")
+        start_millis = time.time_ns() // 1_000_000
+        for location in (link, link / "export"):
+            export = find_unfinished_export(str(location))
+            assert export is not None
+            self.assertFalse(export["input_absent"])
+            self.assertGreaterEqual(export["modification_millis"], start_millis)
+
+    def test_refuses_a_complete_export_without_parts(self) -> None:
+        export = self.directory / "export"
+        export.mkdir()
+        (export / "_SUCCESS").touch()
+        with self.assertRaisesRegex(WinnowError, "INPUT_NOT_FOUND"):
             Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", export)
 
     def test_uploads_other_chunks_after_one_fails(self) -> None:

@@ -8,6 +8,7 @@ import heapq
 import os
 import re
 import stat
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -42,14 +43,25 @@ def has_marker(location: str) -> bool:
         return False
 
 
+def has_empty_export(location: str) -> bool:
+    """Returns whether the input's directory has a marker, and otherwise only skipped names."""
+    marker = _resolve_marker(Path(location))
+    return _find_metadata(marker) is not None and all(name.startswith(("_", ".")) for name in os.listdir(marker.parent))
+
+
 def find_unfinished_export(location: str) -> dict[str, int] | None:
     """Describes the directory of an export without a marker, or returns None if there is none."""
     try:
         path = _resolve_marker(Path(location)).parent
         # An absent input may be a single file, whose marker is in the parent.
         input_absent = _find_metadata(path) is None
-        directory = (path.parent if input_absent else path).stat()
+        # This fails for a dangling link.
+        next(entry for entry in (path, *path.parents) if _find_metadata(entry, follow_symlinks=False)).stat()
+        directory = _find_metadata(path.parent if input_absent else path)
     except OSError:
+        # The export may be running behind a missed mount or an I/O error.
+        return {"modification_millis": time.time_ns() // 1_000_000, "directory_inode": 0, "input_absent": False}
+    if directory is None:
         return None
     # Removing the previous marker modifies the directory.
     times = [directory.st_mtime_ns]

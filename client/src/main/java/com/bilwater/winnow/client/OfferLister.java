@@ -16,6 +16,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,8 @@ final class OfferLister {
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
       if (waiting && files.isEmpty()) {
         recordExport();
+      } else if (files.isEmpty() && hasEmptyExport()) {
+        files = LocalInputFiles.listFiles(spec.input());
       }
       return files.isEmpty()
               && sideFiles.isEmpty()
@@ -102,7 +105,7 @@ final class OfferLister {
     }
   }
 
-  /** Returns null if this client cannot list the export's directory. */
+  /** Returns null if this client lacks the export's directory, or may not list it. */
   private @Nullable UnfinishedExport findExport() {
     if (!isLocal(spec.input()) || isDenied(Path.of(spec.input()).toAbsolutePath())) {
       return null;
@@ -111,7 +114,11 @@ final class OfferLister {
       Path directory = SuccessMarker.resolvePath(Path.of(spec.input())).resolveSibling("");
       boolean inputAbsent = !FileLookup.isPresent(directory);
       if (inputAbsent) {
+        LocalInputFiles.requireNoDanglingLink(directory);
         directory = directory.resolveSibling("");
+        if (!FileLookup.isPresent(directory)) {
+          return null;
+        }
       }
       // Removing the previous marker modifies the directory.
       return new UnfinishedExport(
@@ -119,8 +126,20 @@ final class OfferLister {
           UnfinishedExport.readInode(directory),
           inputAbsent);
     } catch (IOException | WinnowException _) {
-      return null;
+      // The export may be running behind a missed mount or an I/O error.
+      return new UnfinishedExport(System.currentTimeMillis(), 0, false);
     }
+  }
+
+  /** Returns whether the input's directory has a marker, and otherwise only skipped names. */
+  private boolean hasEmptyExport() {
+    if (!hasMarker(0)) {
+      return false;
+    }
+    String[] names =
+        SuccessMarker.resolvePath(Path.of(spec.input())).resolveSibling("").toFile().list();
+    return names != null
+        && Arrays.stream(names).allMatch(name -> name.startsWith("_") || name.startsWith("."));
   }
 
   private long findNewestPartMillis() {

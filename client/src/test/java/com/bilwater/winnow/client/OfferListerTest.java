@@ -1,6 +1,7 @@
 package com.bilwater.winnow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -15,6 +16,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfferListerTest {
@@ -106,6 +109,38 @@ class OfferListerTest {
         JobSpec.builder("msf", directory + "/*.csv").waitForInput(Duration.ofHours(1));
 
     findOffer(job, false).unfinishedExport().requireLaterMarker(workerDirectory);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unmounted, link/export", "unmounted, link", "link, link/export"})
+  void rejectsAnOldMarkerOfTheWorkersIfItCannotLookUpTheInput(
+      String linkTarget, String input, @TempDir Path workerDirectory) throws IOException {
+    Files.createSymbolicLink(directory.resolve("link"), Path.of(linkTarget));
+    UploadOffer offer =
+        findOffer(
+            JobSpec.builder("msf", directory.resolve(input).toString())
+                .waitForInput(Duration.ofHours(1)),
+            false);
+    Path marker = Files.createFile(workerDirectory.resolve("_SUCCESS"));
+
+    assertThat(offer).isNotNull();
+    offer.unfinishedExport().requireLaterMarker(workerDirectory);
+    Files.setLastModifiedTime(marker, FileTime.fromMillis(System.currentTimeMillis() - 86_400_000));
+    assertThatThrownBy(() -> offer.unfinishedExport().requireLaterMarker(workerDirectory))
+        .hasMessageContaining("the client's files");
+  }
+
+  @Test
+  void refusesACompleteExportWithoutParts() throws IOException {
+    Files.createFile(directory.resolve("_SUCCESS"));
+    JobSpecBuilder job = JobSpec.builder("msf", directory + "/*.csv");
+    assertThat(findOffer(job, false))
+        .isNotNull()
+        .extracting(offer -> offer.failure().code())
+        .isEqualTo(ErrorCode.INPUT_NOT_FOUND);
+
+    Files.createFile(directory.resolve("other.parquet"));
+    assertThat(findOffer(job, false)).isNull();
   }
 
   @Test

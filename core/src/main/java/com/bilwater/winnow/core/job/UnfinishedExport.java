@@ -10,7 +10,8 @@ import java.time.Instant;
  * An export directory in which a client sees no current marker.
  *
  * @param modificationMillis when the directory or one of its parts was last written
- * @param directoryInode its inode number modulo 2^53, which the hosts that mount it share
+ * @param directoryInode its inode number modulo 2^53, which the hosts that mount it share; 0 if the
+ *     client cannot look it up
  * @param inputAbsent whether the client lacks the input's path and describes its parent, which is
  *     the export directory only if the input is a single file
  */
