@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.UnfinishedExport;
@@ -18,6 +19,7 @@ import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarkerCheckerTest {
   @AutoClose private final InputCallExecutor calls = new InputCallExecutor(1);
@@ -117,6 +120,22 @@ class MarkerCheckerTest {
     assertThat(checkMarker.apply(inode)).isEqualTo(new Message.Ack());
     assertThatThrownBy(() -> checkMarker.apply(inode + 1))
         .hasMessageContaining("the client's files");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new directory equals an old export that only the workers have",
+      withExceptions = WinnowException.class)
+  void acceptsAPreservedModificationTimeInADirectoryThatReplacedTheClients() throws IOException {
+    Path input = Files.createDirectory(directory.resolve("input"));
+    var export =
+        new UnfinishedExport(
+            input.toFile().lastModified(), UnfinishedExport.readInode(input), false);
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    Files.setLastModifiedTime(Files.createFile(copy.resolve("_SUCCESS")), FileTime.fromMillis(0));
+    Files.move(copy, input, StandardCopyOption.ATOMIC_MOVE);
+
+    export.requireLaterMarker(input);
   }
 
   @Test
