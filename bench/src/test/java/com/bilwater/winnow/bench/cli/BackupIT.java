@@ -104,6 +104,30 @@ class BackupIT {
     }
   }
 
+  @Test
+  void keepsItsSettingsIfTheBackupIsOfAnotherCluster() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    String options = " --workers 2 --coordinators 1 --max-input-fraction ";
+    try {
+      runner.runWinnow(0, "cluster up other" + options + "0.875");
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster other");
+    } finally {
+      runner.runWinnow(0, "cluster down other");
+    }
+    try {
+      String restoreOption = " --coordinator-option restore=" + directory.resolve("catalog.backup");
+      assertThat(
+              runner
+                  .runWinnow(1, "cluster up cluster" + options + "0.75" + restoreOption)
+                  .readStderr())
+          .contains("use its credentials");
+
+      assertThat(directory.resolve("cluster/cluster.json")).content().contains("0.75");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
+  }
+
   /** Runs a job whose result is one edge of {@code weight}, and checks its download. */
   private JobStatus runForest(CommandRunner runner, int weight) throws Exception {
     Files.writeString(

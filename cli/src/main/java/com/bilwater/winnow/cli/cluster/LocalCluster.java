@@ -12,6 +12,7 @@ import com.bilwater.winnow.protocol.api.ClusterStatus;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.security.ClientCredentials;
 import com.bilwater.winnow.protocol.security.ClusterCredentials;
+import com.bilwater.winnow.server.coordinator.CoordinatorNode;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogFormat;
 import com.bilwater.winnow.server.coordinator.raft.BackupFile;
 import java.io.IOException;
@@ -108,7 +109,7 @@ public final class LocalCluster {
 
   /**
    * Saves the settings of the backup before a restore, which may be interrupted. If a coordinator
-   * has data, the restore may be refused, so the saved settings stay.
+   * will refuse the restore, the saved settings stay.
    */
   void saveBackupSettings() throws IOException {
     List<LocalNode> coordinators = listNodes().subList(0, getSettings().coordinatorCount());
@@ -116,8 +117,10 @@ public final class LocalCluster {
         createNodeSettings(coordinators.getFirst()).findValue(NodeOption.RESTORE, Path::of);
     if (backupFile.filter(Files::isRegularFile).isPresent()
         && coordinators.stream()
-            .map(node -> node.getDataDirectory().toFile().list())
-            .allMatch(names -> names == null || names.length == 0)) {
+            .map(node -> node.getDataDirectory().resolve(CoordinatorNode.RAFT_DIRECTORY_NAME))
+            .allMatch(Files::notExists)
+        && BackupFile.readClusterId(backupFile.orElseThrow())
+            .equals(ClusterCredentials.load(getCredentialsDirectory()).getClusterId())) {
       try (InputStream snapshot = BackupFile.openSnapshot(backupFile.orElseThrow())) {
         Optional<ReplicatedSettings> settings = CatalogFormat.readSettings(snapshot);
         if (settings.isPresent()) {

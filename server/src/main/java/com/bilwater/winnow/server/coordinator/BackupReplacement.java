@@ -20,10 +20,15 @@ public final class BackupReplacement {
     CatalogHistory history = readSnapshot(newFile, CatalogFormat::readHistory);
     long previousId;
     try {
+      if (!BackupFile.isIntact(outputFile)) {
+        return;
+      }
       previousId = readSnapshot(outputFile, CatalogFormat::readHistory).catalogId();
-    } catch (IOException _) {
-      // outputFile is absent, or is not a usable backup.
-      return;
+    } catch (IOException e) {
+      throw new IOException(
+          "Cannot read %s, which may be the only backup, so it was kept: %s. Repeat the command, or choose another file"
+              .formatted(outputFile, e),
+          e);
     }
     if (previousId != history.catalogId() && !history.abandonedCatalogIds().contains(previousId)) {
       throw new WinnowException(

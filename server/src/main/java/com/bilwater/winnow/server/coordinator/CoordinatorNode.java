@@ -47,7 +47,9 @@ public final class CoordinatorNode implements AutoCloseable {
   private static final int MAX_WORKER_CONNECTIONS = 16_384;
 
   private static final int HEAP_BYTES_PER_TLS_CONNECTION = 32 << 10;
-  private static final String RAFT_DIRECTORY_NAME = "raft";
+
+  /** The subdirectory of the data directory that holds the log. */
+  public static final String RAFT_DIRECTORY_NAME = "raft";
 
   private final CoordinatorConfiguration configuration;
   private final ResourceStack resources;

@@ -37,6 +37,18 @@ public final class BackupFile {
         });
   }
 
+  /** Returns false if {@code file} is absent or corrupt, and throws if it cannot be read. */
+  public static boolean isIntact(Path file) throws IOException {
+    return !Files.notExists(file) && SnapshotFile.isIntact(file);
+  }
+
+  /** Verifies {@code file}, and returns the id of the cluster that wrote it. */
+  public static String readClusterId(Path file) throws IOException {
+    try (var input = new DataInputStream(SnapshotFile.openContent(file))) {
+      return input.readUTF();
+    }
+  }
+
   /** Verifies {@code file}, and returns the snapshot of the state machine in it. */
   public static InputStream openSnapshot(Path file) throws IOException {
     var input = new DataInputStream(SnapshotFile.openContent(file));

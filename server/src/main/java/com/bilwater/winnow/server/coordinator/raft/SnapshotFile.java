@@ -60,17 +60,22 @@ final class SnapshotFile {
 
   /** Throws unless {@code file} is intact. */
   static void verifyFile(Path file) throws IOException {
+    if (!isIntact(file)) {
+      throw new IOException("%s does not match its checksum".formatted(file));
+    }
+  }
+
+  /** Returns whether {@code file} matches its checksum, and throws if it cannot be read. */
+  static boolean isIntact(Path file) throws IOException {
     try (var input = new DataInputStream(Files.newInputStream(file))) {
       if (Files.size(file) >= HEADER_BYTES && input.readLong() == MAGIC) {
         int expectedChecksum = input.readInt();
         var checksum = new CRC32C();
         new CheckedInputStream(input, checksum).transferTo(OutputStream.nullOutputStream());
-        if ((int) checksum.getValue() == expectedChecksum) {
-          return;
-        }
+        return (int) checksum.getValue() == expectedChecksum;
       }
     }
-    throw new IOException("%s does not match its checksum".formatted(file));
+    return false;
   }
 
   /** Verifies {@code file} and returns its content. */

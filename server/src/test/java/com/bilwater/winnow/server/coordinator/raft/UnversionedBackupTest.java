@@ -15,9 +15,11 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalo
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.service.CatalogStateMachine;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +57,16 @@ class UnversionedBackupTest {
     BackupReplacement.checkReplacement(
         resumeAndWriteBackup(createCatalog(recordCount), Cause.MAJORITY_RESTART),
         writeBackup("previous", createCatalog(BACKUP_RECORD_COUNT)));
+  }
+
+  @Test
+  void isReplacedIfCorruptButNotIfUnreadable() throws IOException {
+    Path empty = writeBackup("empty", createCatalog(0));
+    Path unreadable = Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+
+    assertThatThrownBy(() -> BackupReplacement.checkReplacement(empty, unreadable))
+        .hasMessageContaining("Cannot read " + unreadable);
+    BackupReplacement.checkReplacement(empty, Files.writeString(directory.resolve("corrupt"), "x"));
   }
 
   private static Catalog createCatalog(int recordCount) {
