@@ -3,8 +3,11 @@ package com.bilwater.winnow.server.coordinator.raft;
 import static com.bilwater.winnow.core.io.DurableFiles.syncPath;
 
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -28,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class LogDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final String BACKUPS_NAME = "backups";
+  private static final String PROBE_NAME = "probe";
 
   /** Changes whenever a segment is created, renamed or deleted. */
   private record Listing(FileTime modifiedTime, List<Path> paths) {}
@@ -106,8 +111,49 @@ final class LogDirectory {
   }
 
   /** Writes and syncs a small file, which fails or hangs if the disk does. */
-  void writeProbeFile() throws IOException {
-    syncPath(Files.writeString(rootDirectory.resolve("probe"), "probe"));
+  void writeProbeFile(LogPosition appliedEntry) throws IOException {
+    byte[] content =
+        ByteBuffer.allocate(2 * Long.BYTES)
+            .putLong(appliedEntry.term())
+            .putLong(appliedEntry.index())
+            .array();
+    // Without truncation, a crash leaves the previous position.
+    syncPath(
+        Files.write(
+            rootDirectory.resolve(PROBE_NAME),
+            content,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE));
+  }
+
+  /**
+   * Returns the position of the latest {@link #writeProbeFile}, or an empty one if it is unknown.
+   */
+  LogPosition readAppliedEntry() {
+    try {
+      var content = ByteBuffer.wrap(Files.readAllBytes(rootDirectory.resolve(PROBE_NAME)));
+      return new LogPosition(content.getLong(), content.getLong());
+    } catch (IOException | BufferUnderflowException _) {
+      return LogPosition.EMPTY;
+    }
+  }
+
+  /** Returns the latest entry of any segment or snapshot. Call it before Ratis starts. */
+  LogPosition readLastEntry() throws IOException {
+    recoverSnapshot();
+    Stream<LogPosition> snapshotEntries =
+        listDirectory(rootDirectory.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME)).stream()
+            .map(
+                path ->
+                    SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(path.getFileName().toString()))
+            .filter(Matcher::matches)
+            .map(
+                name ->
+                    new LogPosition(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
+    return Stream.concat(
+            snapshotEntries, readSegments().stream().map(segment -> segment.entries().getLast()))
+        .max(Comparator.naturalOrder())
+        .orElse(LogPosition.EMPTY);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
  * @param processId the random id of its process
  * @param term the larger of its Raft term and the term floor of its {@link VoteGate}
  * @param hasLeader whether it leads, or reaches a leader of at least its own term
+ * @param loss what its {@link SupersededLog}s show
  */
 record MemberReport(
     int memberIndex,
@@ -17,7 +18,8 @@ record MemberReport(
     GateStatus gate,
     boolean candidate,
     boolean leader,
-    boolean hasLeader) {
+    boolean hasLeader,
+    SupersededLog.Loss loss) {
   /**
    * The state of a member's {@link VoteGate}.
    *

@@ -81,6 +81,7 @@ public final class RatisLog implements ReplicatedLog {
   private final MemberLock lock = new MemberLock();
   private final FlushMonitor flushMonitor = new FlushMonitor();
   private final AtomicBoolean stopped = new AtomicBoolean();
+  private volatile SupersededLog.Loss loss;
 
   /**
    * Recovers a member from its directory and starts it.
@@ -112,6 +113,7 @@ public final class RatisLog implements ReplicatedLog {
             .toList();
     LogDirectory.requireSegmentSpace(configuration);
     SupersededLog.archiveIfOmitted(configuration, channel);
+    loss = SupersededLog.readLoss(configuration.directory());
     directory = new LogDirectory(configuration);
     directory.deleteBootstrapMembers();
     ratisStateMachine = new RatisStateMachine(stateMachine, directory, this::reportFailure);
@@ -146,7 +148,9 @@ public final class RatisLog implements ReplicatedLog {
         new DiskMonitor(
             configuration.directory(),
             () -> {
-              directory.writeProbeFile();
+              directory.writeProbeFile(
+                  LogPosition.fromEntry(ratisStateMachine.getLastAppliedTermIndex()));
+              loss = SupersededLog.readLoss(configuration.directory());
               ratisStateMachine.repairSnapshot();
               purgeCorruptSegment();
             });
@@ -315,7 +319,17 @@ public final class RatisLog implements ReplicatedLog {
   public Optional<String> findDiskProblem() {
     return flushMonitor.isStalled()
         ? Optional.of("The Raft log in %s cannot be flushed".formatted(configuration.directory()))
-        : diskMonitor.findProblem();
+        : diskMonitor.findProblem().or(() -> loss.describeLoss(configuration.memberIndex()));
+  }
+
+  @Override
+  public Optional<String> findLostCommits() {
+    return loss == SupersededLog.Loss.PROVEN
+        ? loss.describeLoss(configuration.memberIndex())
+        : monitor.getReplies().stream()
+            .filter(peer -> peer.loss() == SupersededLog.Loss.PROVEN)
+            .findFirst()
+            .flatMap(peer -> peer.loss().describeLoss(peer.memberIndex()));
   }
 
   @Override
@@ -374,7 +388,8 @@ public final class RatisLog implements ReplicatedLog {
         gateStatus,
         candidate,
         leader,
-        hasLeader);
+        hasLeader,
+        loss);
   }
 
   private LogPosition getLastEntry() {

@@ -55,8 +55,13 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Explains why there is no leader, and names the remedy. */
   String describeOutage();
 
-  /** Describes this member's disk if it hangs or fails. */
+  /** Describes this member's disk if it hangs, fails, or has entries that the others lost. */
   Optional<String> findDiskProblem();
+
+  /**
+   * Describes the commits that a reachable member has archived and this log lacks. Never blocks.
+   */
+  Optional<String> findLostCommits();
 
   /**
    * If no leader is elected because committed entries may be gone, lets the members continue from

@@ -3,11 +3,19 @@ package com.bilwater.winnow.server.coordinator.raft;
 import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.core.io.DurableFiles;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,10 +23,42 @@ import org.slf4j.LoggerFactory;
  * Preserves the log of a member without which the others completed a whole-cluster restart. If some
  * of them had old disks, it has the only copy of committed entries, and the others have reused
  * their terms and indexes. It must therefore be neither overwritten nor continued.
+ *
+ * <p>The archive of a log with entries that the others lacked has a marker file, and the member
+ * reports the {@link Loss} until an operator removes the archive.
  */
 final class SupersededLog {
   private static final Logger LOG = LoggerFactory.getLogger(SupersededLog.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final String ARCHIVE_INFIX = ".superseded-";
+
+  /** What an archive shows about the entries that the others lacked, in ascending severity. */
+  enum Loss {
+    NONE,
+    /** A commit and an entry that never reached a majority can leave the same disks. */
+    POSSIBLE,
+    /** The member had applied one of them, so it was committed. */
+    PROVEN;
+
+    private Path resolveMarker(Path directory) {
+      return directory.resolve("loss-" + name().toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns the report of the member with {@code memberIndex}, unless there is no loss. */
+    Optional<String> describeLoss(int memberIndex) {
+      return this == NONE
+          ? Optional.empty()
+          : Optional.of(
+              ("The other coordinators restarted without %s, whose raft.superseded-* directory has"
+                   + " changes that they lack. Those %s confirmed. Recover from that directory as"
+                   + " docs/backup.md describes, or delete it to accept their loss")
+                  .formatted(
+                      RaftConfiguration.getNodeId(memberIndex),
+                      this == PROVEN
+                          ? "were"
+                          : "may, if two of the others had old disks, have been"));
+    }
+  }
 
   private SupersededLog() {}
 
@@ -30,24 +70,80 @@ final class SupersededLog {
     if (!omittable || Files.notExists(directory)) {
       return;
     }
+    // The directory may be an archive that an operator has put back.
+    for (Loss loss : Loss.values()) {
+      Files.deleteIfExists(loss.resolveMarker(directory));
+    }
     long logId = LogIdentity.readFile(directory).orElse(LogIdentity.LEGACY).id();
     OmissionTracker.State state = OmissionTracker.readFile(directory);
-    if (IntStream.range(0, configuration.memberCount())
-        .filter(index -> index != configuration.memberIndex())
-        .anyMatch(index -> hasOmitted(channel, index, configuration.memberIndex(), logId, state))) {
-      Path archive =
-          directory.resolveSibling(
-              directory.getFileName() + ".superseded-" + System.currentTimeMillis());
-      Files.move(directory, archive, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.syncPath(archive.resolve(".."));
-      LOG.warn(
-          "The other coordinators restarted without this one, so its log was moved to {}. Recover"
-              + " from it if the cluster reports lost data; otherwise it can be deleted",
-          archive);
+    List<LogPosition> peerEntries =
+        IntStream.range(0, configuration.memberCount())
+            .filter(index -> index != configuration.memberIndex())
+            .mapToObj(
+                index -> findOmission(channel, index, configuration.memberIndex(), logId, state))
+            .flatMap(Optional::stream)
+            .map(OmissionTracker.Omission::latestEntry)
+            .toList();
+    if (peerEntries.isEmpty()) {
+      return;
+    }
+    Loss loss = assessLoss(configuration, peerEntries);
+    if (loss != Loss.NONE) {
+      Files.createFile(loss.resolveMarker(directory));
+    }
+    DurableFiles.syncPath(directory);
+    Path archive =
+        directory.resolveSibling(
+            directory.getFileName() + ARCHIVE_INFIX + System.currentTimeMillis());
+    Files.move(directory, archive, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncPath(archive.resolve(".."));
+    LOG.warn(
+        "The other coordinators restarted without this one, so its log was moved to {}. {}",
+        archive,
+        loss.describeLoss(configuration.memberIndex())
+            .orElse("They have all its commits, so it can be deleted"));
+  }
+
+  /**
+   * {@code peerEntries} has the {@link OmissionTracker.Omission#latestEntry} of each omitting peer.
+   */
+  private static Loss assessLoss(RaftConfiguration configuration, List<LogPosition> peerEntries) {
+    var directory = new LogDirectory(configuration);
+    // While only a minority omits it, a member can apply entries that the others keep.
+    LogPosition appliedEntry = directory.readAppliedEntry();
+    if (peerEntries.stream().filter(entry -> entry.compareTo(appliedEntry) < 0).count()
+        >= configuration.getMajorityCount()) {
+      return Loss.PROVEN;
+    }
+    try {
+      return directory.readLastEntry().compareTo(Collections.min(peerEntries)) > 0
+          ? Loss.POSSIBLE
+          : Loss.NONE;
+    } catch (NoSuchFileException _) {
+      return Loss.NONE;
+    } catch (IOException | IllegalStateException exception) {
+      LOG.warn("Cannot read the log in {}: {}", configuration.directory(), exception.toString());
+      return Loss.POSSIBLE;
     }
   }
 
-  private static boolean hasOmitted(
+  /** Returns the most severe loss that an archive of the member's {@code directory} shows. */
+  static Loss readLoss(Path directory) throws IOException {
+    EnumSet<Loss> losses = EnumSet.of(Loss.NONE);
+    try (DirectoryStream<Path> archives =
+        Files.newDirectoryStream(
+            directory.toAbsolutePath().resolveSibling(""),
+            directory.getFileName() + ARCHIVE_INFIX + "*")) {
+      for (Path archive : archives) {
+        Stream.of(Loss.values())
+            .filter(loss -> Files.exists(loss.resolveMarker(archive)))
+            .forEach(losses::add);
+      }
+    }
+    return Collections.max(losses);
+  }
+
+  private static Optional<OmissionTracker.Omission> findOmission(
       PeerChannel channel,
       int peerIndex,
       int memberIndex,
@@ -57,10 +153,12 @@ final class SupersededLog {
       byte[] reply =
           channel.callMember(peerIndex, RaftEnvelope.Kind.PROBE, new byte[0], PROBE_TIMEOUT);
       MemberReport.GateStatus gate = RecordCodec.decode(MemberReport.class, reply).gate();
-      return gate.identity().id() == logId && gate.omissions().isAwaiting(memberIndex, state);
+      return gate.identity().id() == logId && gate.omissions().isAwaiting(memberIndex, state)
+          ? Optional.ofNullable(gate.omissions().pending())
+          : Optional.empty();
     } catch (IOException | RuntimeException _) {
       // The VoteGate checks the peers that become reachable later.
-      return false;
+      return Optional.empty();
     }
   }
 }

@@ -187,25 +187,34 @@ final class ContinuityGuard {
    */
   boolean isRolledBack() {
     return findEvidence()
-        .filter(loss -> loss.catalogIds().contains(catalog.getHistory().catalogId()))
-        .isPresent();
+            .filter(loss -> loss.catalogIds().contains(catalog.getHistory().catalogId()))
+            .isPresent()
+        || log.findLostCommits().isPresent();
   }
 
-  /** Returns whether {@link #checkRequest} is rejecting a worker. */
+  /** Returns whether {@link #checkRequest} is rejecting a worker, or the log lacks commits. */
   boolean isLossDetected() {
-    return findEvidence().isPresent();
+    return findLossMessage().isPresent();
   }
 
-  /** Throws while {@link #checkRequest} is rejecting a worker. */
+  /** Throws while {@link #isLossDetected}. */
   void requireNoLoss() {
-    Optional<Evidence> current = findEvidence();
+    Optional<String> current = findLossMessage();
     if (current.isPresent()) {
-      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, current.get().message());
+      throw new WinnowException(ErrorCode.CLUSTER_UNAVAILABLE, current.get());
     }
+  }
+
+  private Optional<String> findLossMessage() {
+    return log.findLostCommits().or(() -> findEvidence().map(Evidence::message));
   }
 
   /** Returns the record that accepts the loss which workers have shown, and forgets that loss. */
   Optional<CatalogRecord> acceptLoss() {
+    if (log.findLostCommits().isPresent()) {
+      // The archive could still restore the jobs whose blocks a recovery deletes.
+      requireNoLoss();
+    }
     Optional<Evidence> accepted = findEvidence();
     evidence = null;
     CatalogHistory history = catalog.getHistory();

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members lose or damage their disks. A leader is elected exactly if that is safe. */
@@ -174,6 +175,73 @@ class DiskLossTest {
       cluster.commitValues(25, 26);
 
       assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(26);
+    }
+  }
+
+  @ParameterizedTest(name = "commitStored={0}")
+  @ValueSource(booleans = {false, true})
+  void reportsTheLostCommitsOfTheFifthMemberUntilItsArchiveIsDeleted(boolean commitStored)
+      throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 1_000)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.backUpDisk(0);
+      cluster.backUpDisk(1);
+      cluster.stopMembers(3, 4);
+      cluster.commitValues(20, 25);
+      cluster.waitForValueCount(25);
+      var lateDirectory =
+          new LogDirectory(new RaftConfiguration(2, 5, cluster.getDirectory(2), 1_000));
+      RaftCluster.waitUntil(
+          "member 2 has stored its applied entry",
+          () -> lateDirectory.readAppliedEntry().equals(cluster.getReport(2).lastEntry()));
+      cluster.stopMembers(0, 1, 2);
+      if (!commitStored) {
+        lateDirectory.writeProbeFile(LogPosition.EMPTY);
+      }
+      cluster.replaceDisk(0);
+      cluster.replaceDisk(1);
+      cluster.startMembers(0, 1, 3, 4);
+      assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(20);
+
+      cluster.startMembers(2);
+      cluster.waitForValueCount(20);
+      cluster.stopMembers(2);
+      cluster.startMembers(2);
+
+      assertThat(cluster.getLog(2).findDiskProblem().orElse(""))
+          .contains("has changes that they lack");
+      assertThat(cluster.getLog(2).findLostCommits().isPresent()).isEqualTo(commitStored);
+      RaftCluster.waitUntil(
+          "member 0 agrees", () -> cluster.getLog(0).findLostCommits().isPresent() == commitStored);
+      try (var archives = Files.newDirectoryStream(directory, "*.superseded-*")) {
+        for (Path archive : archives) {
+          FileUtils.deleteFully(archive);
+        }
+      }
+      RaftCluster.waitUntil(
+          "the loss is accepted",
+          () ->
+              cluster.getLog(2).findDiskProblem().isEmpty()
+                  && cluster.getLog(0).findLostCommits().isEmpty());
+    }
+  }
+
+  @Test
+  void reportsNoLossForALateMemberWhoseEntriesTheOthersHave() throws Exception {
+    try (var cluster = new RaftCluster(directory, 5, 16)) {
+      cluster.commitValues(0, 20);
+      cluster.waitForValueCount(20);
+      cluster.stopMembers(4);
+      cluster.commitValues(20, 21);
+      cluster.stopMembers(0, 1, 2, 3);
+      cluster.startMembers(0, 1, 2, 3);
+      cluster.commitValues(21, 22);
+
+      cluster.startMembers(4);
+
+      assertThat(directory).isDirectoryContaining("glob:**.superseded-*");
+      assertThat(cluster.getReport(4).loss()).isEqualTo(SupersededLog.Loss.NONE);
     }
   }
 

@@ -40,7 +40,17 @@ class GatedRpcTest {
 
   @Test
   void finishesAnAppendBeforeAnyOtherRequestOrCandidacy() throws Exception {
-    var local = new MemberReport(0, 1, 0, LogPosition.EMPTY, gate.getStatus(), false, false, false);
+    var local =
+        new MemberReport(
+            0,
+            1,
+            0,
+            LogPosition.EMPTY,
+            gate.getStatus(),
+            false,
+            false,
+            false,
+            SupersededLog.Loss.NONE);
     gate.updateFloors(local, List.of(), Duration.ZERO);
     List<String> calls = new CopyOnWriteArrayList<>();
     var release = new CountDownLatch(1);

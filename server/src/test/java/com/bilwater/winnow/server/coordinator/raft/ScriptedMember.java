@@ -70,7 +70,15 @@ final class ScriptedMember implements AutoCloseable {
                   OmissionTracker.State.EMPTY);
           var report =
               new MemberReport(
-                  target, 1, 0, LogPosition.EMPTY, gate, false, false, peersHaveLeader);
+                  target,
+                  1,
+                  0,
+                  LogPosition.EMPTY,
+                  gate,
+                  false,
+                  false,
+                  peersHaveLeader,
+                  SupersededLog.Loss.NONE);
           return encodeEnvelope(
               request.kind(),
               request.kind() == RaftEnvelope.Kind.PROBE

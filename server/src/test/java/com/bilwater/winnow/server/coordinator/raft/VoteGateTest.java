@@ -34,12 +34,14 @@ class VoteGateTest {
             List.of(),
             LogIdentity.LEGACY,
             OmissionTracker.State.EMPTY);
-    return new MemberReport(index, index, entry.term(), entry, status, false, false, false);
+    return new MemberReport(
+        index, index, entry.term(), entry, status, false, false, false, SupersededLog.Loss.NONE);
   }
 
   private void updateFloors(List<MemberReport> peers, LogPosition localEntry, Duration uptime) {
     gate.updateFloors(
-        new MemberReport(0, 0, 0, localEntry, gate.getStatus(), false, false, false),
+        new MemberReport(
+            0, 0, 0, localEntry, gate.getStatus(), false, false, false, SupersededLog.Loss.NONE),
         peers,
         uptime);
   }

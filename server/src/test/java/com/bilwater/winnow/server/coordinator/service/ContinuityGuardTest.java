@@ -1,6 +1,7 @@
 package com.bilwater.winnow.server.coordinator.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
@@ -8,10 +9,24 @@ import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ContinuityGuardTest {
   private final Catalog catalog = new Catalog();
+  private Optional<String> lostCommits = Optional.empty();
+
+  @Test
+  void stopsWhileAMemberHasCommitsThatTheLogLacks() {
+    ContinuityGuard guard = createGuard(1, 0);
+    assertThat(guard.isRolledBack()).isFalse();
+
+    lostCommits = Optional.of("remedy");
+
+    assertThat(guard.isRolledBack()).isTrue();
+    assertThatThrownBy(guard::requireNoLoss).hasMessageContaining("remedy");
+    assertThatThrownBy(guard::acceptLoss).hasMessageContaining("remedy");
+  }
 
   @Test
   void appliesEachRecoveryOnce() {
@@ -49,6 +64,7 @@ class ContinuityGuardTest {
                 new Class<?>[] {ReplicatedLog.class},
                 (_, method, arguments) ->
                     switch (method.getName()) {
+                      case "findLostCommits" -> lostCommits;
                       case "getRecoveryId" -> recoveryId;
                       case "listProcessIds" -> List.of(processId);
                       case "isMajorityAmong" -> ((List<?>) arguments[0]).contains(processId);
