@@ -20,6 +20,12 @@ dead. In the second, the fifth and two others committed an entry, and those two 
 same bytes in both. The documented restart with four requires them to proceed in the first, so they proceed in the second. Only waiting for
 all five excludes this, and then one dead machine would stop the cluster after a power loss. The fifth keeps the entry in its archived log.
 
+**The fifth's return.** At first it rejoined silently in that case: on real processes without workers, all five were `UP` and the job was unknown.
+It now compares its log with the latest entry that the four had, and its disk probe stores the last entry that it applied. An applied entry
+that they lacked stops the cluster. Any other later entry only makes it `DEGRADED`, because a leader that loses power between its own fsync
+and those of its followers leaves the same disks, and that restart must not stall. The same run now stops with the remedy, and a recovery from
+the archive restores the job. Both cases of `DiskLossTest.reportsTheLostCommitsOfTheFifthMemberUntilItsArchiveIsDeleted` failed without the marker file.
+
 **Tests.** `CatalogHistoryTest.deletesAJobThatARollbackLostOnlyAfterARecovery` and
 `DiskLossTest.preservesTheLogOfALateMemberWithTheOnlyCopyOfCommittedEntries`. Both cases of the first fail if skipped ids are ignored, and all three of the second if omissions are not recorded.
 
