@@ -35,6 +35,7 @@ a driver gave up the third replica after 10 s without room, which a short fault 
 While the third disk stays full, each publication waits 150 s by default instead of 10 s. Release 2.0.0 failed such a job after 300 s.
 
 **What remains.** The check has no exception for lack of room. So it still fails degraded seed 1273, the only one of those 3,500, where a disk hangs for 82 s at input fraction 0.48.
+[Bug 258](bug-258-third-replica-space.md) fixed that later.
 
 **Tests.** `DegradedPublicationTest.publishesThreeReplicas`, `keepsTheResultWhenBothHealthyMachinesLoseTheirDisks` and
 `StorageShortageTest.publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute` failed without the fix.

@@ -11,3 +11,5 @@
 **Cost.** While the third disk is full, each commit that asks for three replicas can wait 10 s.
 
 **Tests.** `StorageShortageTest.reloadsLostInputAtTheCap` and `publishesTwoReplicasWhileTheThirdDiskIsFull` failed without the fix. `TaskOutputWriterTest.digestsSkippedRangesWithoutStoringThem` covers the writer. Both scripts exit with 0.
+
+Publishing two replicas broke a guarantee. Since [bug 258](bug-258-third-replica-space.md), such a job is refused.

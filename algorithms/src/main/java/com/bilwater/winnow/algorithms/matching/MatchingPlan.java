@@ -314,7 +314,11 @@ final class MatchingPlan {
             + (storedRecords / sizes.resultPageRows() + maxEdgeRecords / pageRows + runCount)
                 * PAGE_HEADER_BYTES
             + (4 * stateRecords + getVertexShuffleRecords()) * 2 * Long.BYTES;
-    return new JobPlan(rounds, storedRecords, diskBytes);
+    long resultBytes =
+        pairCount * getMaxRecordBytes()
+            + pairCount / sizes.resultPageRows() * PAGE_HEADER_BYTES
+            + (options.listsUnmatched() ? vertexCount * Long.BYTES : 0);
+    return new JobPlan(rounds, storedRecords, diskBytes, resultBytes);
   }
 
   /** Appends {@code last}, which runs in any round but the first if the earlier ones end early. */

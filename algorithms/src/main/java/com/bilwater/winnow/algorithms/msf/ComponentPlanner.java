@@ -99,7 +99,11 @@ final class ComponentPlanner {
                         round.outputRecords() + rowCount))
             .toList();
     long tableBytes = rowCount * ComponentTask.COLUMNS.size() * Long.BYTES;
-    return new JobPlan(rounds, forestPlan.storedRecords(), forestPlan.diskBytes() + 3 * tableBytes);
+    return new JobPlan(
+        rounds,
+        forestPlan.storedRecords(),
+        forestPlan.diskBytes() + 3 * tableBytes,
+        forestPlan.resultBytes() + tableBytes);
   }
 
   private long getTaskBytes(int threadCount) {

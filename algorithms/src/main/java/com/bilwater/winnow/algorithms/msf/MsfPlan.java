@@ -48,6 +48,7 @@ record MsfPlan(@Nullable Pass prefix, Pass wholeGraph, ClusterLimits limits, lon
         Math.max(first.storedRecords(), last.storedRecords() + retainedRecords),
         Math.max(first.diskBytes(), last.diskBytes())
             + retainedRecords * EdgeBuffer.getEdgeBytes(domain)
-            + labelBytes);
+            + labelBytes,
+        last.resultBytes());
   }
 }

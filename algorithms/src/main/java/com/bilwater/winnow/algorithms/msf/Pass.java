@@ -128,6 +128,10 @@ record Pass(
     long diskBytes =
         getStoredRecords() * EdgeBuffer.getEdgeBytes(map.groups().domain())
             + pageCount * TaskContext.getMaxPageBytes(0, 3);
-    return new JobPlan(rounds, getStoredRecords(), diskBytes);
+    long resultRecords = stages.getLast().outputRecords();
+    long resultBytes =
+        resultRecords * EdgeBuffer.getEdgeBytes(map.groups().domain())
+            + resultRecords / maxPageRows * TaskContext.getMaxPageBytes(0, 3);
+    return new JobPlan(rounds, getStoredRecords(), diskBytes, resultBytes);
   }
 }

@@ -112,14 +112,15 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     long storedRecords = Math.max(graphPlan.storedRecords(), 2 * edgeCount + 4 * resultEdges);
     // Names are stored in the bindings, the shuffle, the dictionary and the result, whose further
     // tables have at most two per vertex.
-    long storedNames =
-        2 * bindings.count()
-            + bindings.count()
-            + 2 * nameCount
-            + 3 * (2 * resultEdges + 2 * nameCount * listExtraTables(spec).size());
+    long resultNames = 2 * resultEdges + 2 * nameCount * listExtraTables(spec).size();
+    long storedNames = 2 * bindings.count() + bindings.count() + 2 * nameCount + 3 * resultNames;
     long nameBytes =
         Integer.BYTES + Math.ceilDiv(bindings.nameBytes(), Math.max(1, bindings.count()));
-    return new JobPlan(rounds, storedRecords, graphPlan.diskBytes() + storedNames * nameBytes);
+    return new JobPlan(
+        rounds,
+        storedRecords,
+        graphPlan.diskBytes() + storedNames * nameBytes,
+        graphPlan.resultBytes() + resultNames * nameBytes);
   }
 
   /** Plans the wrapped job, for a first run or for a restart after a collision. */

@@ -67,7 +67,8 @@ final class RecountProgram implements JobProgram {
     return new JobPlan(
         Stream.concat(Stream.of(round), jobPlan.rounds().stream()).toList(),
         jobPlan.storedRecords(),
-        jobPlan.diskBytes());
+        jobPlan.diskBytes(),
+        jobPlan.resultBytes());
   }
 
   @Override

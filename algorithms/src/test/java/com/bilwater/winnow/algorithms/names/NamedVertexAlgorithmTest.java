@@ -135,6 +135,7 @@ class NamedVertexAlgorithmTest {
                       restart.rounds().stream().skip(discardedIndex))
                   .toList(),
               plan.storedRecords() + restart.storedRecords(),
+              0,
               0);
     }
     return InProcessEngine.runPlan(algorithm, spec, input, plan, limits, layoutSeed);

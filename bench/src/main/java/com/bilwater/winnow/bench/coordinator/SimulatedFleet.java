@@ -257,7 +257,7 @@ final class SimulatedFleet implements AutoCloseable {
             manifest,
             new InputReport(List.of("source", "target"), 1, 1, 1, null),
             new JobPlan(
-                Collections.nCopies(ROUND_COUNT, new RoundBound("round", 1, 1, 1, 1)), 1, 1),
+                Collections.nCopies(ROUND_COUNT, new RoundBound("round", 1, 1, 1, 1)), 1, 1, 1),
             1,
             JobCounters.ZERO));
     for (int index = 0; index < ROUND_COUNT; index++) {

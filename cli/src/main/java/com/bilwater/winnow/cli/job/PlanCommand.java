@@ -126,7 +126,7 @@ public final class PlanCommand implements Callable<Integer> {
             ? describeGraph(spec.inputOptions())
             : describePoints(spec.inputOptions());
     ClusterLimits limits = createLimits(spec);
-    JobPlan plan = new JobPlan(List.of(), 0, 0);
+    JobPlan plan = new JobPlan(List.of(), 0, 0, 0);
     Reason reason = null;
     try {
       plan = Admission.admitJob(algorithm, spec, statistics, limits);

@@ -8,5 +8,7 @@ import java.util.List;
  * @param storedRecords the peak of the records stored on all machines: 2 x (input + retained round
  *     output + new round output) + shuffle during a round, and 2 x input + 3 x result at the end
  * @param diskBytes the peak of the bytes stored on all machines
+ * @param resultBytes one replica of all tables of the result
  */
-public record JobPlan(List<RoundBound> rounds, long storedRecords, long diskBytes) {}
+public record JobPlan(
+    List<RoundBound> rounds, long storedRecords, long diskBytes, long resultBytes) {}

@@ -112,8 +112,10 @@ public sealed interface CatalogMessage extends Message {
    * INSUFFICIENT_DISK} if {@code requiredBytes} would not fit even after all other jobs have ended.
    *
    * @param diskBytes the job gets this much, or else all the space there is
+   * @param resultBytes the size of the result, which must fit on three machines; 0 while unknown
    */
-  record ReserveDisk(JobLease lease, long requiredBytes, long diskBytes) implements DriverRequest {}
+  record ReserveDisk(JobLease lease, long requiredBytes, long diskBytes, long resultBytes)
+      implements DriverRequest {}
 
   /** The job must delete what it stores and ask again, because other jobs have the space. */
   record DiskQueued() implements CatalogMessage {}

@@ -116,7 +116,7 @@ public final class CoordinatorFixtures {
         lease,
         MANIFEST,
         new InputReport(columns, 1, 100, 10, "euclidean"),
-        new JobPlan(Collections.nCopies(2, new RoundBound("round", 1, 1, 1, 1)), 1, 1),
+        new JobPlan(Collections.nCopies(2, new RoundBound("round", 1, 1, 1, 1)), 1, 1, 1),
         1,
         JobCounters.ZERO);
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.RecordCap;
+import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -308,9 +310,10 @@ class StorageShortageTest extends ScriptedScenario {
   @Test
   void publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute() {
     startCluster(3, 1, LARGE_DISK_BYTES);
-    faults.injectFault(FaultInjector.Fault.FULL_DISK, cluster.getWorker("worker-0"), 30_000);
+    delayTasks(_ -> true, 500);
     submitJob(new JobShape(2, 4, 2, 50, false, 8), 300_000, 1);
     waitForAcceptance();
+    faults.injectFault(FaultInjector.Fault.FULL_DISK, cluster.getWorker("worker-0"), 30_000);
     loop.advanceTime(25_000);
     assertEquals(2, getEntry().execution().rounds().size());
     waitUntil("the job ends", () -> getEntry().isFinished());
@@ -320,18 +323,46 @@ class StorageShortageTest extends ScriptedScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {8, 100_000})
-  void publishesTwoReplicasWhileTheThirdDiskIsFull(int summaryBytes) {
+  void commitsRoundsButNoResultWhileTheThirdDiskIsFull(int summaryBytes) {
     startCluster(3, 1, LARGE_DISK_BYTES);
-    SimulatedWorker fullWorker = cluster.getWorker("worker-0");
-    fullWorker.disk.fullFaultCount++;
-    cluster.checker.recordUsableMachines(List.of(fullWorker.info.id()));
+    delayTasks(_ -> true, 500);
     submitJob(new JobShape(2, 4, 2, 50, false, summaryBytes), 300_000, 1);
     waitForAcceptance();
-    waitUntil("the job ends", () -> getEntry().isFinished());
-    assertTrue(haveReplicaCount(job.essentialBlocks, 2));
+    SimulatedWorker fullWorker = cluster.getWorker("worker-0");
+    fullWorker.disk.fullFaultCount++;
+    waitUntil("both rounds commit", () -> getEntry().execution().rounds().size() == 2);
+    loop.advanceTime(HostedDriver.SETTINGS.waitTimeoutMillis() * 2 / 3);
+    assertEquals(JobState.RUNNING, getEntry().getState());
 
     fullWorker.disk.fullFaultCount--;
     assertJobSucceeds();
     assertTrue(haveReplicaCount(job.essentialBlocks, 3));
+  }
+
+  @Test
+  void refusesAJobWhileTheThirdDiskIsFull() {
+    startCluster(3, 1, LARGE_DISK_BYTES);
+    cluster.getWorker("worker-0").disk.fullFaultCount++;
+    loop.advanceTime(1000);
+    submitJob(new JobShape(2, 4, 2, 50, false, 8), 300_000, 1);
+    job.allowedRefusals.add(ErrorCode.INSUFFICIENT_DISK);
+    loop.advanceTime(HostedDriver.SETTINGS.waitTimeoutMillis() + 10_000);
+
+    assertEquals(JobState.REFUSED, getEntry().getState());
+    assertThat(getEntry().getReason().message()).contains("on 3 machines");
+  }
+
+  @Test
+  void movesInputOffTheThirdDiskToPublishThreeReplicas() {
+    startCluster(3, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 500);
+    submitJob(new JobShape(1, 4, 2, 10, false, 8), 3_000_000, 1);
+    waitForAcceptance();
+    SimulatedDisk disk = cluster.getWorker("worker-0").disk;
+    disk.capacityBytes = disk.getStoredBytes();
+
+    assertJobSucceeds();
+    assertThat(getMessages(Message.Failure.class))
+        .anyMatch(failure -> failure.reason().code() == ErrorCode.INSUFFICIENT_DISK);
   }
 }

@@ -73,7 +73,11 @@ final class SyntheticAlgorithm implements Algorithm {
         Math.min(
             SimulatedAttempt.STORED_RECORD_BYTES,
             statistics.byteCount() / Math.max(1, statistics.recordCount()));
-    return new JobPlan(plan.rounds(), plan.storedRecords(), plan.storedRecords() * recordBytes);
+    return new JobPlan(
+        plan.rounds(),
+        plan.storedRecords(),
+        plan.storedRecords() * recordBytes,
+        plan.resultBytes() / SimulatedAttempt.STORED_RECORD_BYTES * recordBytes);
   }
 
   /** Returns the input size at which the plan of {@code shape} needs {@code diskBytes}. */
@@ -95,7 +99,11 @@ final class SyntheticAlgorithm implements Algorithm {
       liveCount = outputCount + (shape.accumulating() ? liveCount : 0);
     }
     long storedRecords = 2 * inputCount + Math.max(peakCount, 3 * liveCount);
-    return new JobPlan(rounds, storedRecords, storedRecords * SimulatedAttempt.STORED_RECORD_BYTES);
+    return new JobPlan(
+        rounds,
+        storedRecords,
+        storedRecords * SimulatedAttempt.STORED_RECORD_BYTES,
+        liveCount * SimulatedAttempt.STORED_RECORD_BYTES);
   }
 
   @Override

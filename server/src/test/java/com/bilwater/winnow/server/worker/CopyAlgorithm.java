@@ -56,7 +56,7 @@ final class CopyAlgorithm implements Algorithm {
   public JobPlan planJob(JobSpec spec, InputStatistics statistics, ClusterLimits limits) {
     long recordCount = statistics.recordCount();
     RoundBound round = new RoundBound("copy", TaskContext.SCAN_BUFFER_BYTES, 0, 0, recordCount);
-    return new JobPlan(List.of(round), 5 * recordCount, 80 * recordCount);
+    return new JobPlan(List.of(round), 5 * recordCount, 80 * recordCount, 16 * recordCount);
   }
 
   @Override

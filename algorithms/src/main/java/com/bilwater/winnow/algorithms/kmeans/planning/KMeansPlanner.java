@@ -127,9 +127,15 @@ public final class KMeansPlanner {
         inputRecords * inputColumnCount
             + listedRecords * (1 + KMeansParameters.ASSIGNMENT_VALUES.size())
             + stateRecords * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
+    long resultValueCount =
+        listedRecords / 3 * (1 + KMeansParameters.ASSIGNMENT_VALUES.size())
+            + (long) centerCount * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
     // The input has two copies of each id, and the table has three.
     return new JobPlan(
-        bounds, inputRecords + listedRecords, valueCount * Long.BYTES + 5 * rowIdBytes);
+        bounds,
+        inputRecords + listedRecords,
+        valueCount * Long.BYTES + 5 * rowIdBytes,
+        resultValueCount * Long.BYTES + rowIdBytes);
   }
 
   private RoundLayout planSeeding(int index) {

@@ -68,6 +68,11 @@ public record StoredResult(
     return CatalogFormat.decodeValue(ResultManifest.class, compressedManifest);
   }
 
+  /** Returns the mean bytes per holder, which needs no decoding of the manifest. */
+  public long estimateHolderBytes() {
+    return diskBytes / Math.max(1, holderIds.size());
+  }
+
   public boolean isHeldBy(String workerId) {
     return Collections.binarySearch(holderIds, workerId) >= 0;
   }

@@ -22,18 +22,20 @@ import java.util.function.Consumer;
 /**
  * Grants disk reservations by priority and age, while they fit beside the retained results.
  *
- * <p>Reservations are logged; the queue is soft state that waiting drivers refresh. A job that has
- * to queue, or does not fit at all, loses what it had reserved, so no job holds space while it
- * waits, and jobs cannot deadlock.
+ * <p>Reservations are logged; the queue is soft state that waiting drivers refresh. The space for
+ * results is soft state too. A job that has to queue, or does not fit at all, loses what it had
+ * reserved, so no job holds space while it waits, and jobs cannot deadlock.
  */
 final class DiskQueue {
   private static final long WAITER_TIMEOUT_MILLIS = 2000;
 
-  private record Waiter(long diskBytes, long requestMillis) {}
+  private record Waiter(long diskBytes, long resultBytes, long requestMillis) {}
 
   private final Catalog catalog;
   private final RecordAppender appender;
   private final FailureDetector detector;
+  private final ResultSpace resultSpace;
+  private final Map<Long, Long> resultBytesByJobId = new HashMap<>();
   private final Map<Long, Waiter> waitersByJobId = new HashMap<>();
   private final List<CatalogMessage.ReserveDisk> uncommittedGrants = new ArrayList<>();
 
@@ -41,6 +43,7 @@ final class DiskQueue {
     this.detector = detector;
     this.catalog = catalog;
     this.appender = appender;
+    resultSpace = new ResultSpace(catalog, detector);
   }
 
   void reserveDisk(CatalogMessage.ReserveDisk request, Consumer<Message> onReply) {
@@ -55,7 +58,10 @@ final class DiskQueue {
         .removeIf(waiter -> nowMillis - waiter.requestMillis() > WAITER_TIMEOUT_MILLIS);
     if (request.diskBytes() == 0 && request.requiredBytes() == 0) {
       releaseReservation(job);
-      onReply.accept(new Message.Ack());
+      onReply.accept(
+          reserveResultSpace(job, request.resultBytes())
+              ? new Message.Ack()
+              : enqueueJob(job, 0, request.resultBytes()));
       return;
     }
     ReservableSpace space = new ReservableSpace(catalog.getWorkers().getEntries(), detector);
@@ -76,13 +82,17 @@ final class DiskQueue {
           "the workers that are up have %d bytes for replicas on distinct machines beside retained results; delete finished jobs or add workers"
               .formatted(capacityBytes));
     }
+    long diskBytes = Math.min(request.diskBytes(), capacityBytes);
+    if (!reserveResultSpace(job, request.resultBytes())) {
+      onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
+      return;
+    }
     if (request.diskBytes() <= job.driver().diskBytes()) {
       // The log already covers this much, so the job need not wait for an fsync.
       appender.proposeRecord(new CatalogRecord.ApplyDriverRequest(request));
       onReply.accept(new Message.Ack());
       return;
     }
-    long diskBytes = Math.min(request.diskBytes(), capacityBytes);
     if (diskBytes <= capacityBytes - getCompetingBytes(job)) {
       uncommittedGrants.add(request);
       appender.appendRecord(
@@ -93,17 +103,65 @@ final class DiskQueue {
           });
       return;
     }
-    waitersByJobId.put(job.id(), new Waiter(diskBytes, nowMillis));
+    onReply.accept(enqueueJob(job, diskBytes, request.resultBytes()));
+  }
+
+  private Message enqueueJob(JobEntry job, long diskBytes, long resultBytes) {
+    waitersByJobId.put(job.id(), new Waiter(diskBytes, resultBytes, appender.getClusterMillis()));
     releaseReservation(job);
-    onReply.accept(new CatalogMessage.DiskQueued());
+    return new CatalogMessage.DiskQueued();
+  }
+
+  /**
+   * Returns false if the space is reserved by other jobs, or awaited ahead of {@code job}.
+   *
+   * @throws WinnowException if {@code resultBytes} would not fit without those jobs either
+   */
+  private boolean reserveResultSpace(JobEntry job, long resultBytes) {
+    resultBytesByJobId
+        .keySet()
+        .removeIf(
+            jobId -> {
+              JobEntry other = catalog.findJob(jobId);
+              return jobId == job.id()
+                  || other == null
+                  || other.isFinished()
+                  || other.export() != null;
+            });
+    if (resultBytes == 0) {
+      return true;
+    }
+    long competingBytes = resultBytesByJobId.values().stream().mapToLong(Long::longValue).sum();
+    for (Map.Entry<Long, Waiter> waiter : waitersByJobId.entrySet()) {
+      JobEntry other = catalog.findJob(waiter.getKey());
+      if (other != null && DriverSupervisor.QUEUE_ORDER.compare(other, job) < 0) {
+        competingBytes += waiter.getValue().resultBytes();
+      }
+    }
+    if (resultSpace.canStore(resultBytes + competingBytes)) {
+      resultBytesByJobId.put(job.id(), resultBytes);
+      return true;
+    }
+    if (competingBytes > 0 && resultSpace.canStore(resultBytes)) {
+      return false;
+    }
+    releaseReservation(job);
+    throw new WinnowException(
+        ErrorCode.INSUFFICIENT_DISK,
+        "the workers that are up cannot store a result of up to %d bytes on 3 machines; delete finished jobs, add disk space or workers, or drain the full workers"
+            .formatted(resultBytes));
   }
 
   /** Takes the reservation from a LOADING job, whose driver discards what it has stored. */
   void releaseReservation(JobEntry job) {
-    if (job.getState() == JobState.LOADING && job.driver().diskBytes() > 0) {
+    if (job.getState() != JobState.LOADING) {
+      return;
+    }
+    resultBytesByJobId.remove(job.id());
+    if (job.driver().diskBytes() > 0) {
       appender.proposeRecord(
           new CatalogRecord.ApplyDriverRequest(
-              new CatalogMessage.ReserveDisk(job.getLease(), 0, 0)));
+              new CatalogMessage.ReserveDisk(job.getLease(), 0, 0, 0)));
     }
   }
 
@@ -130,9 +188,7 @@ final class DiskQueue {
       for (String holderId : result.holderIds()) {
         String machineId = machineIdsByWorkerId.get(holderId);
         if (machineId != null) {
-          // Assuming equal shares saves decoding thousands of manifests.
-          bytesByMachineId.merge(
-              machineId, -result.diskBytes() / result.holderIds().size(), Long::sum);
+          bytesByMachineId.merge(machineId, -result.estimateHolderBytes(), Long::sum);
         }
       }
     }

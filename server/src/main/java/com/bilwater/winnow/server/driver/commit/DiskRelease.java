@@ -21,7 +21,7 @@ public final class DiskRelease {
     if (!pending && context.getTimeMillis() >= nextRequestMillis) {
       pending = true;
       context.environment.callCoordinator(
-          new CatalogMessage.ReserveDisk(context.lease, 0, 0),
+          new CatalogMessage.ReserveDisk(context.lease, 0, 0, 0),
           _ -> {
             pending = false;
             nextRequestMillis = context.getTimeMillis() + REPEAT_INTERVAL_MILLIS;

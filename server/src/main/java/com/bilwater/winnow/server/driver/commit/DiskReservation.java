@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class DiskReservation {
   private static final long RETRY_MILLIS = 200;
 
-  /** Jobs under this share of one worker's disk skip the queue: 16 per worker fit the headroom. */
+  /**
+   * Jobs under this share of one worker's disk reserve only their result: 16 per worker fit the
+   * headroom.
+   */
   private static final int SMALL_JOB_DIVISOR = 256;
 
   private final DriverContext context;
@@ -28,11 +31,18 @@ public final class DiskReservation {
    * @throws WinnowException if {@code requiredBytes} exceeds the cluster's disks
    */
   public DiskReservation(
-      DriverContext context, WorkerTable workers, long requiredBytes, long diskBytes) {
+      DriverContext context,
+      WorkerTable workers,
+      long requiredBytes,
+      long diskBytes,
+      long resultBytes) {
     this.context = context;
-    request = new CatalogMessage.ReserveDisk(context.lease, requiredBytes, diskBytes);
     long capacityBytes = DiskCapacity.requireCapacity(workers.getRing(), requiredBytes);
-    if (diskBytes <= capacityBytes / workers.getRing().size() / SMALL_JOB_DIVISOR) {
+    boolean small = diskBytes <= capacityBytes / workers.getRing().size() / SMALL_JOB_DIVISOR;
+    request =
+        new CatalogMessage.ReserveDisk(
+            context.lease, small ? 0 : requiredBytes, small ? 0 : diskBytes, resultBytes);
+    if (small && resultBytes == 0) {
       lastReply = new Message.Ack();
     }
   }
@@ -45,7 +55,7 @@ public final class DiskReservation {
     if (lastReply instanceof CatalogMessage.DiskExceeded(long capacityBytes)) {
       throw DiskCapacity.createRefusal(request.requiredBytes(), capacityBytes);
     }
-    String subject = request.diskBytes() + " bytes of disk space";
+    String subject = Math.max(request.diskBytes(), request.resultBytes()) + " bytes of disk space";
     if (lastReply instanceof CatalogMessage.DiskQueued) {
       // The jobs ahead have their own timeouts.
       context.recordProgress();

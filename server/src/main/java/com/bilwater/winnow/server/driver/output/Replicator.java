@@ -80,7 +80,7 @@ public final class Replicator {
 
   private int pendingRequestCount;
   private int reachableReplicaCount;
-  private long thirdReplicaWaitMillis = MAX_THIRD_REPLICA_WAIT_MILLIS;
+  private boolean thirdReplicasRequired;
   private int moveCount;
   private boolean shortOfCapacity;
 
@@ -106,20 +106,20 @@ public final class Replicator {
   }
 
   /**
-   * A job that is stalled for lack of capacity does without third replicas. That ends its wait, and
-   * they are tried again, so they never make it fail.
+   * Unless third replicas are required, a job that is stalled for lack of capacity does without
+   * them. That ends its wait, and they are tried again.
    */
   private int getReachableReplicaCount() {
     return Math.min(
-        context.hasWaitedForCapacity(thirdReplicaWaitMillis)
+        !thirdReplicasRequired && context.hasWaitedForCapacity(MAX_THIRD_REPLICA_WAIT_MILLIS)
             ? ReplicaCounts.MIN_DURABLE_REPLICAS
             : ReplicaCounts.FULL_REPLICAS,
         workers.getStorageMachineCount());
   }
 
-  /** Lets third replicas wait for capacity for half of the job's wait timeout. */
-  public void extendThirdReplicaWait() {
-    thirdReplicaWaitMillis = Long.MAX_VALUE;
+  /** Sets whether a lack of capacity for third replicas fails the job after its wait timeout. */
+  public void setThirdReplicasRequired(boolean required) {
+    thirdReplicasRequired = required;
   }
 
   /** Deletes {@code surplusReplicas} of {@code block} once its other replicas prove intact. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits a loaded job, and commits its acceptance once the input is fsynced on two machines. */
 final class Acceptance implements CommitQueue.Commit {
+  /** Covers the page headers and block trailers of a small result. */
+  private static final long RESULT_OVERHEAD_BYTES = 64 << 10;
+
   private final JobServices job;
   private final Stage loadStage;
   private final List<LoadedSource> sources;
@@ -122,6 +125,10 @@ final class Acceptance implements CommitQueue.Commit {
     return Math.max(
         getChoice().plan().diskBytes(),
         uploadBytes + ReplicaCounts.MIN_DURABLE_REPLICAS * countLoadedBytes());
+  }
+
+  long getPlannedResultBytes() {
+    return getChoice().plan().resultBytes() + RESULT_OVERHEAD_BYTES;
   }
 
   Phase createComputePhase(Algorithm algorithm) {

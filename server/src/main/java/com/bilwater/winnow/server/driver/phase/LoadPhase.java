@@ -34,6 +34,9 @@ public final class LoadPhase implements Phase {
   /** The disk space that must be reserved before loading starts. */
   private long minDiskBytes;
 
+  /** The planned result of a discarded load, or 0. */
+  private long resultBytes;
+
   private SourceLoader mainLoader;
   private LoadCapacity capacity;
   private @Nullable SourceLoader sideLoader;
@@ -167,13 +170,20 @@ public final class LoadPhase implements Phase {
         return this;
       }
       long plannedBytes = acceptance.getPlannedDiskBytes();
-      reservation = new DiskReservation(job.context, job.workers, plannedBytes, plannedBytes);
+      reservation =
+          new DiskReservation(
+              job.context,
+              job.workers,
+              plannedBytes,
+              plannedBytes,
+              acceptance.getPlannedResultBytes());
     }
     if (computePhase == null) {
       DiskReservation planned = Objects.requireNonNull(reservation);
       if (planned.isQueued()) {
         job.context.logEvent("discards its input until its planned disk space is free");
         minDiskBytes = acceptance.getPlannedDiskBytes();
+        resultBytes = acceptance.getPlannedResultBytes();
         resetLoad(null);
         return this;
       }
@@ -250,7 +260,8 @@ public final class LoadPhase implements Phase {
               job.context,
               job.workers,
               Math.max(minDiskBytes, mainLoader.getUploadBytes()),
-              Math.max(minDiskBytes, estimatedBytes));
+              Math.max(minDiskBytes, estimatedBytes),
+              resultBytes);
     }
     loadAdmitted = loadAdmitted || (reservation != null && reservation.ensureGranted());
     return loadAdmitted;

@@ -35,12 +35,13 @@ final class PublishPhase implements Phase {
     this.preparation = preparation;
     finish.tables().forEach(table -> resultRuns.addAll(table.runs()));
     job.context.logEvent("prepares its result");
-    job.storage.replicator.extendThirdReplicaWait();
     preparation.requireFullReplication(job.lineage.getBlocks(resultRuns));
   }
 
   @Override
   public Phase advancePhase() {
+    // The rounds' commits free the space for third replicas, so they must not depend on those.
+    job.storage.replicator.setThirdReplicasRequired(false);
     if (job.replanner.replanIfStalled()) {
       return this;
     }
@@ -63,6 +64,7 @@ final class PublishPhase implements Phase {
       return this;
     }
     preparation.requireFullReplication(resultBlocks);
+    job.storage.replicator.setThirdReplicasRequired(true);
     if (resultBlocks.stream().allMatch(job.storage.replicator::isReplicated)) {
       List<ResultManifest.Table> tables = finish.tables().stream().map(this::createTable).toList();
       publishResult(tables, resultBlocks);

@@ -28,35 +28,82 @@ class DiskQueueTest {
 
     assertEquals(
         ErrorCode.INSUFFICIENT_DISK,
-        harness.sendRejected(new CatalogMessage.ReserveDisk(lease, 6001, 6001)));
-    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 6000, 6000));
+        harness.sendRejected(new CatalogMessage.ReserveDisk(lease, 6001, 6001, 0)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 6000, 6000, 0));
 
     harness.startWorker("e");
-    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 2 * diskBytes, 2 * diskBytes));
+    harness.sendAcknowledged(
+        new CatalogMessage.ReserveDisk(lease, 2 * diskBytes, 2 * diskBytes, 0));
+  }
+
+  @Test
+  void grantsOnlySpaceInWhichResultsFitOnThreeMachines() {
+    JobLease first = harness.getLease(harness.submitJob(""));
+    JobLease second = harness.getLease(harness.submitJob(""));
+    reportUsage("c", 0, 1000);
+
+    assertEquals(
+        ErrorCode.INSUFFICIENT_DISK,
+        harness.sendRejected(new CatalogMessage.ReserveDisk(first, 5000, 5000, 1001)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(first, 5000, 5000, 600));
+    assertEquals(
+        new CatalogMessage.DiskQueued(),
+        harness.sendRequest(new CatalogMessage.ReserveDisk(second, 0, 0, 401)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(second, 0, 0, 400));
+  }
+
+  @Test
+  void countsOnlyPublishedBlocksAgainstTheSpaceForResults() {
+    publishResult(700);
+    JobLease lease = harness.getLease(harness.submitJob(""));
+    reportUsage("c", 1000, 0);
+
+    assertEquals(
+        ErrorCode.INSUFFICIENT_DISK,
+        harness.sendRejected(new CatalogMessage.ReserveDisk(lease, 0, 0, 301)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 0, 0, 300));
+
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("c"), WorkerEntry.Mode.DRAINING));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 0, 0, 301));
+  }
+
+  private void reportUsage(String workerId, long storedBytes, long freeBytes) {
+    harness.sendRequest(
+        new MembershipMessage.Heartbeat(
+            workerId,
+            harness.workers.get(workerId).info.incarnation(),
+            null,
+            true,
+            false,
+            new MembershipMessage.WorkerUsage(0, 0, 1, storedBytes, freeBytes, 0, "", 0),
+            List.of(),
+            List.of(),
+            List.of(),
+            HealthReport.EMPTY));
   }
 
   @Test
   void queuesASecondJobWhileTheWorkersThatAreUpHaveNoCapacity() {
     JobLease first = harness.getLease(harness.submitJob(""));
     JobLease second = harness.getLease(harness.submitJob(""));
-    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(first, 0, 1L << 31));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(first, 0, 1L << 31, 0));
     harness.commitRecord(
         new CatalogRecord.SetWorkerMode(List.of("a", "b"), WorkerEntry.Mode.DRAINING));
 
     assertEquals(
         new CatalogMessage.DiskQueued(),
-        harness.sendRequest(new CatalogMessage.ReserveDisk(second, 0, 1L << 31)));
+        harness.sendRequest(new CatalogMessage.ReserveDisk(second, 0, 1L << 31, 0)));
   }
 
   @Test
   void jobThatCannotFitHoldsUpNoOther() {
     JobLease first = harness.getLease(harness.submitJob(""));
     JobLease second = harness.getLease(harness.submitJob(""));
-    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(first, 0, 1L << 40));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(first, 0, 1L << 40, 0));
     assertInstanceOf(
         CatalogMessage.DiskExceeded.class,
-        harness.sendRequest(new CatalogMessage.ReserveDisk(first, 1L << 40, 1L << 40)));
-    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(second, 0, 1L << 30));
+        harness.sendRequest(new CatalogMessage.ReserveDisk(first, 1L << 40, 1L << 40, 0)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(second, 0, 1L << 30, 0));
   }
 
   @Test
@@ -82,8 +129,8 @@ class DiskQueueTest {
 
     assertEquals(
         new CatalogMessage.DiskExceeded(27_000),
-        harness.sendRequest(new CatalogMessage.ReserveDisk(lease, 27_001, 27_001)));
-    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 27_000, 27_000));
+        harness.sendRequest(new CatalogMessage.ReserveDisk(lease, 27_001, 27_001, 0)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 27_000, 27_000, 0));
   }
 
   private void publishResult(long byteCount) {

@@ -341,7 +341,7 @@ class JobLifeCycleTest {
     cluster.sendAcknowledged(createAcceptance(cluster.getLease(acceptedId)));
     long loadingId = cluster.submitJob("");
     cluster.sendAcknowledged(
-        new CatalogMessage.ReserveDisk(cluster.getLease(loadingId), 0, 1L << 31));
+        new CatalogMessage.ReserveDisk(cluster.getLease(loadingId), 0, 1L << 31, 0));
     IntStream.range(0, 100).forEach(_ -> cluster.submitJob("'priority': 1,"));
     cluster.getDriverHost(acceptedId).state = LeaderHarness.ProcessState.KILLED;
     cluster.getDriverHost(loadingId).state = LeaderHarness.ProcessState.KILLED;
