@@ -12,6 +12,7 @@ final class DeltaDecoder implements ValueDecoder.Words {
   private final int groupsPerMiniblock;
   private final long[] group = new long[GROUP_SIZE];
   private int groupPosition = GROUP_SIZE - 1;
+  private int groupLength = GROUP_SIZE;
   private int groupIndex;
   private long minDelta;
   private long remainingCount;
@@ -38,6 +39,7 @@ final class DeltaDecoder implements ValueDecoder.Words {
     if (groupPosition == GROUP_SIZE) {
       readGroup();
     }
+    checkFormat(groupPosition < groupLength, PageInput.TRUNCATED);
     return group[groupPosition++];
   }
 
@@ -67,7 +69,7 @@ final class DeltaDecoder implements ValueDecoder.Words {
     int bitWidth = bitWidths[groupIndex / groupsPerMiniblock] & 0xff;
     checkFormat(bitWidth <= Long.SIZE, "a bit width exceeds 64");
     long value = group[GROUP_SIZE - 1];
-    input.readPackedValues(bitWidth, group, 0, GROUP_SIZE);
+    groupLength = input.readPackedValues(bitWidth, group, 0, GROUP_SIZE);
     for (int index = 0; index < GROUP_SIZE; index++) {
       value += group[index] + minDelta;
       group[index] = value;

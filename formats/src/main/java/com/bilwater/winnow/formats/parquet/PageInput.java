@@ -25,7 +25,7 @@ final class PageInput {
   private static final ValueLayout.OfShort SHORT =
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  private static final String TRUNCATED = "a page has fewer bytes than its values need";
+  static final String TRUNCATED = "a page has fewer bytes than its values need";
 
   private final MemorySegment buffer;
   private final @Nullable InputStream stream;
@@ -107,9 +107,19 @@ final class PageInput {
     };
   }
 
-  /** Reads a multiple of 8, at most 512, of values of {@code bitWidth} bits, lowest bit first. */
-  void readPackedValues(int bitWidth, long[] target, int offset, int count) {
-    readBytes(scratch, 0, count / Byte.SIZE * bitWidth);
+  /**
+   * Reads a multiple of 8, at most 512, of values of {@code bitWidth} bits, lowest bit first. Some
+   * writers omit the padding after a page's last value.
+   *
+   * @return the number of values that the page has; those after them are undefined
+   */
+  int readPackedValues(int bitWidth, long[] target, int offset, int count) {
+    int paddedBytes = count / Byte.SIZE * bitWidth;
+    if (stream != null && paddedBytes > limit - position) {
+      fillBuffer();
+    }
+    int byteCount = (int) Math.min(paddedBytes, limit - position);
+    readBytes(scratch, 0, byteCount);
     ByteBuffer packed = ByteBuffer.wrap(scratch).order(ByteOrder.LITTLE_ENDIAN);
     long mask = bitWidth == 0 ? 0 : -1L >>> -bitWidth;
     for (int index = 0; index < count; index++) {
@@ -120,6 +130,7 @@ final class PageInput {
       }
       target[offset + index] = value & mask;
     }
+    return byteCount == paddedBytes ? count : byteCount * Byte.SIZE / bitWidth;
   }
 
   void skipBytes(long byteCount) {

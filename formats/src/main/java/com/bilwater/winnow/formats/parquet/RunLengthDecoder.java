@@ -11,6 +11,7 @@ final class RunLengthDecoder implements ValueDecoder.Words {
   private final PageInput input;
   private final int bitWidth;
   private final long[] group = new long[GROUP_SIZE];
+  private int groupLength;
   private long remainingCount;
   private long runValue;
   private boolean packed;
@@ -40,12 +41,14 @@ final class RunLengthDecoder implements ValueDecoder.Words {
         Arrays.fill(target, index, index + length, runValue);
       } else if (groupPosition == 0 && length >= GROUP_SIZE) {
         length -= length % GROUP_SIZE;
-        input.readPackedValues(bitWidth, target, index, length);
+        checkFormat(
+            input.readPackedValues(bitWidth, target, index, length) == length, PageInput.TRUNCATED);
       } else {
         if (groupPosition == 0) {
-          input.readPackedValues(bitWidth, group, 0, GROUP_SIZE);
+          groupLength = input.readPackedValues(bitWidth, group, 0, GROUP_SIZE);
         }
         length = Math.min(length, GROUP_SIZE - groupPosition);
+        checkFormat(groupPosition + length <= groupLength, PageInput.TRUNCATED);
         System.arraycopy(group, groupPosition, target, index, length);
       }
       index += length;
