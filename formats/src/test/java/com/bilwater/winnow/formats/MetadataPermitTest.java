@@ -14,12 +14,14 @@ import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,7 +53,7 @@ class MetadataPermitTest {
           .inspectFile(
               new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, null),
               () -> {
-                acquireAllPermits();
+                acquireAllPermits(file.location());
                 pageRead.set(true);
                 return Arena.ofAuto().allocate(9 << 20, 64);
               });
@@ -60,11 +62,43 @@ class MetadataPermitTest {
     assertThat(pageRead).isTrue();
   }
 
-  private static void acquireAllPermits() {
+  @Test
+  @Timeout(60)
+  void readOfALargeS3FooterLeavesThePermitsOfFiles(@TempDir Path directory) throws Exception {
+    String columns =
+        IntStream.range(0, 600)
+            .mapToObj("0.5::FLOAT AS f%01000d"::formatted)
+            .collect(Collectors.joining(","));
+    byte[] content = DuckDb.exportParquet(directory, "SELECT " + columns, "");
+    AtomicInteger readCount = new AtomicInteger();
+    ByteSource source =
+        new ByteSource() {
+          @Override
+          public int readBytes(long position, ByteBuffer target) {
+            acquireAllPermits("/data/wide.csv");
+            readCount.incrementAndGet();
+            int byteCount = target.remaining();
+            target.put(content, (int) position, byteCount);
+            return byteCount;
+          }
+
+          @Override
+          public void close() {}
+        };
+    InputFile file = new InputFile("s3://bucket/wide.parquet", content.length, "");
+
+    assertThat(
+            new ParquetReader(new OpenFile(file, source, FileSignature.PARQUET)).readColumnNames())
+        .hasSize(600);
+    // A buffered footer takes two reads.
+    assertThat(readCount).hasValueGreaterThan(2);
+  }
+
+  private static void acquireAllPermits(String location) {
     List<MetadataPermit> permits = new ArrayList<>();
     try {
       while (permits.size() < MetadataPermit.PERMIT_COUNT) {
-        permits.add(new MetadataPermit());
+        permits.add(new MetadataPermit(location));
         permits.getLast().ensureAcquired();
       }
     } finally {

@@ -7,14 +7,23 @@ import java.util.concurrent.Semaphore;
 /**
  * Limits the threads that analyze large metadata, such as a wide header or schema. That takes
  * several MiB of heap, which cannot be reserved before the file is read. Not thread-safe.
+ *
+ * <p>A holder may read its file, and a stalled S3 read lasts for all its retries. So S3 objects
+ * have permits of their own.
  */
 public final class MetadataPermit implements AutoCloseable {
   public static final int PERMIT_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024);
 
-  private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
+  private static final Semaphore FILE_PERMITS = new Semaphore(PERMIT_COUNT, true);
+  private static final Semaphore S3_PERMITS = new Semaphore(PERMIT_COUNT, true);
 
+  private final Semaphore permits;
   private boolean acquired;
+
+  public MetadataPermit(String location) {
+    permits = location.startsWith(S3Location.SCHEME) ? S3_PERMITS : FILE_PERMITS;
+  }
 
   /** Waits for a permit, unless this instance already holds one. */
   public void ensureAcquired() {
@@ -22,7 +31,7 @@ public final class MetadataPermit implements AutoCloseable {
       return;
     }
     try {
-      PERMITS.acquire();
+      permits.acquire();
       acquired = true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -38,7 +47,7 @@ public final class MetadataPermit implements AutoCloseable {
   public void releasePermit() {
     if (acquired) {
       acquired = false;
-      PERMITS.release();
+      permits.release();
     }
   }
 }

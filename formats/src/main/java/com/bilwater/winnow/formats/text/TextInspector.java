@@ -43,7 +43,7 @@ public final class TextInspector {
     InputFormat format = Objects.requireNonNullElse(requestedFormat, InputFormat.TEXT);
     TextDialect sampleDialect = new TextDialect(format, ',');
     TextSample sample = TextSample.readSample(text, sampleDialect);
-    try (MetadataPermit permit = new MetadataPermit()) {
+    try (MetadataPermit permit = new MetadataPermit(location)) {
       if (sample.lines().stream().anyMatch(line -> line.bytes().length > MAX_NARROW_LINE_BYTES)) {
         permit.ensureAcquired();
       }
