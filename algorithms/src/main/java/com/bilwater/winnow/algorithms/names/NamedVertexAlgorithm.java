@@ -273,6 +273,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         statistics.unseededVertexCount(),
         null,
         statistics.omittedRows(),
+        0,
         0);
   }
 }

@@ -52,7 +52,7 @@ class UnderflowTest {
   @CsvSource({
     "1e308, 1, false",
     "1e308, 1e-200, false",
-    "9999, 1e-200, false",
+    "9999, 1e-300, false",
     "1e308, 1, true",
     "1e300, 1e-300, true",
     "1, 1e-310, true"
@@ -110,18 +110,29 @@ class UnderflowTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = WinnowException.class)
   void separatesSaturatedProbabilitiesIfEveryColumnHasAZero() {
     assertThat(KMeansJobs.runJob(createSaturatedInput(2), SPEC).getResult().getLongs(3))
         .hasSize(4)
         .doesNotContain(0);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = WinnowException.class)
+  void separatesSaturatedProbabilitiesNearTheSmallestDouble() {
+    assertThat(KMeansJobs.runJob(createSaturatedInput(2, 1e-300), SPEC).getResult().getLongs(3))
+        .hasSize(4)
+        .doesNotContain(0);
+  }
+
   private static JobInput createSaturatedInput(int zeroRowCount) {
+    return createSaturatedInput(zeroRowCount, 1e-200);
+  }
+
+  private static JobInput createSaturatedInput(int zeroRowCount, double step) {
     double[][] points = new double[2][ROW_COUNT];
     for (int row = 0; row < ROW_COUNT; row++) {
       points[row % 2][row] = 1;
-      points[1 - row % 2][row] = row < zeroRowCount ? 0 : row * 1e-200;
+      points[1 - row % 2][row] = row < zeroRowCount ? 0 : row * step;
     }
     return JobInput.createPoints(points, null, false);
   }

@@ -1,8 +1,10 @@
 package com.bilwater.winnow.algorithms.testing;
 
 import com.bilwater.winnow.core.data.Column;
+import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.OmittedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -89,6 +91,22 @@ public record JobInput(InputSchema schema, RecordTable records) {
         sorted.length == 0 ? 0 : sorted[sorted.length - 1],
         Math.min(2 * rowCount, vertexCount + vertexCount / 20),
         minValues,
-        maxValues);
+        maxValues,
+        0,
+        null,
+        OmittedRows.NONE,
+        0,
+        findMinMagnitude());
+  }
+
+  private double findMinMagnitude() {
+    return IntStream.range(0, schema.getCoordinateCount())
+        .takeWhile(column -> records.getTypes().get(column) == ColumnType.FLOAT64)
+        .mapToObj(records::getDoubles)
+        .flatMapToDouble(Arrays::stream)
+        .map(Math::abs)
+        .filter(magnitude -> magnitude > 0)
+        .min()
+        .orElse(0);
   }
 }

@@ -200,6 +200,7 @@ public final class PlanCommand implements Callable<Integer> {
             ? new InputStatistics.Bindings(2 * recordCount, 2 * recordCount * NAME_BYTES)
             : null,
         OmittedRows.NONE,
+        0,
         0);
   }
 
@@ -225,7 +226,8 @@ public final class PlanCommand implements Callable<Integer> {
         0,
         null,
         OmittedRows.NONE,
-        hasStringIds ? recordCount * NAME_BYTES : 0);
+        hasStringIds ? recordCount * NAME_BYTES : 0,
+        0);
   }
 
   private static void requireRange(String option, long value, long minimum, long maximum) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     if the blocks hold string ids as text, as those of release 1.0.0 do
  * @param omittedRows null if the rows were not counted, as in release 1.0.0
  * @param rowIdBytes the total length of the points' string ids
+ * @param minMagnitude the smallest absolute value of a nonzero coordinate; 0 if there is none, and
+ *     before release 3.0.0
  */
 public record InputStatistics(
     InputSchema schema,
@@ -34,7 +36,8 @@ public record InputStatistics(
     long unseededVertexCount,
     @Nullable Bindings bindings,
     @Nullable OmittedRows omittedRows,
-    long rowIdBytes) {
+    long rowIdBytes,
+    double minMagnitude) {
   /**
    * The number of stored name bindings, which is 0 if all ids are addresses, and the total length
    * of their names.
@@ -62,6 +65,7 @@ public record InputStatistics(
         0,
         null,
         OmittedRows.NONE,
+        0,
         0);
   }
 
@@ -80,7 +84,8 @@ public record InputStatistics(
         unseededVertexCount,
         bindings,
         omittedRows,
-        rowIdBytes);
+        rowIdBytes,
+        minMagnitude);
   }
 
   /** Returns the rows of the source files, skipped ones included. */

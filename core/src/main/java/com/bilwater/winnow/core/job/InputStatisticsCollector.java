@@ -27,6 +27,9 @@ public final class InputStatisticsCollector {
 
   private final boolean hasStringRowIds;
 
+  /** 0 for edges. */
+  private final int coordinateCount;
+
   /** The seeded sketch, and optionally the unseeded one. */
   private final List<DistinctCountSketch> vertexSketches = new ArrayList<>();
 
@@ -42,6 +45,7 @@ public final class InputStatisticsCollector {
   private long bindingCount;
   private long nameBytes;
   private long rowIdBytes;
+  private double minMagnitude = Double.POSITIVE_INFINITY;
 
   private long minId = Long.MAX_VALUE;
   private long maxId = Long.MIN_VALUE;
@@ -55,6 +59,7 @@ public final class InputStatisticsCollector {
     weightLimits = options.weightLimits();
     omitsRows = weightLimits != null || schema.skipsInvalidRows();
     types = schema.getTypes().subList(0, schema.getValueColumnCount());
+    coordinateCount = types.getFirst() == ColumnType.FLOAT64 ? schema.getCoordinateCount() : 0;
     hasStringRowIds =
         schema.getRowIdColumn() != null && schema.getTypes().getLast() == ColumnType.STRING;
     minValues = new double[Collections.frequency(types, ColumnType.FLOAT64)];
@@ -76,6 +81,9 @@ public final class InputStatisticsCollector {
     }
     if (hasStringRowIds) {
       rowIdBytes += batch.getStrings(types.size()).getOffset(rowCount);
+    }
+    for (int column = 0; column < coordinateCount; column++) {
+      updateMinMagnitude(batch.getDoubles(column), rowCount);
     }
     int valueIndex = 0;
     for (int column = 0; column < types.size(); column++) {
@@ -161,6 +169,17 @@ public final class InputStatisticsCollector {
             : max;
   }
 
+  private void updateMinMagnitude(double[] values, int count) {
+    double min = minMagnitude;
+    for (int row = 0; row < count; row++) {
+      double magnitude = Math.abs(values[row]);
+      if (magnitude < min && magnitude != 0) {
+        min = magnitude;
+      }
+    }
+    minMagnitude = min;
+  }
+
   private static double findFiniteMaximum(double[] values, int count, double initialMax) {
     double max = initialMax;
     for (int row = 0; row < count; row++) {
@@ -181,6 +200,7 @@ public final class InputStatisticsCollector {
             + (schema.hasStringIds() ? 2 : 0)
             + (omitsRows ? 3 : 0)
             + (hasStringRowIds ? 1 : 0)
+            + (coordinateCount > 0 ? 1 : 0)
             + 2 * minValues.length;
     ByteBuffer state = ByteBuffer.allocate(1 + wordCount * Long.BYTES + sketchBytes);
     state.put(STATE_VERSION).putLong(recordCount).putLong(minId).putLong(maxId);
@@ -198,6 +218,9 @@ public final class InputStatisticsCollector {
     }
     for (int index = 0; index < minValues.length; index++) {
       state.putDouble(minValues[index]).putDouble(maxValues[index]);
+    }
+    if (coordinateCount > 0) {
+      state.putDouble(minMagnitude);
     }
     sketchStates.forEach(state::put);
     return state.array();
@@ -230,6 +253,9 @@ public final class InputStatisticsCollector {
       minValues[index] = Math.min(minValues[index], state.getDouble());
       maxValues[index] = Math.max(maxValues[index], state.getDouble());
     }
+    if (coordinateCount > 0) {
+      minMagnitude = Math.min(minMagnitude, state.getDouble());
+    }
     vertexSketches.forEach(sketch -> sketch.mergeState(state));
   }
 
@@ -248,7 +274,8 @@ public final class InputStatisticsCollector {
         vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0,
         schema.hasStringIds() ? new InputStatistics.Bindings(bindingCount, nameBytes) : null,
         omittedRows,
-        rowIdBytes);
+        rowIdBytes,
+        Double.isFinite(minMagnitude) ? minMagnitude : 0);
   }
 
   private long boundVertexCount(DistinctCountSketch sketch) {

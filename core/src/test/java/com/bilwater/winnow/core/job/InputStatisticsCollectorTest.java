@@ -78,6 +78,27 @@ class InputStatisticsCollectorTest {
   }
 
   @Test
+  void mergesTheSmallestNonzeroMagnitudeOfTheCoordinates() {
+    InputSchema schema =
+        new InputSchema(
+            List.of(new Column("x", ColumnType.FLOAT64), new Column("weight", ColumnType.FLOAT64)),
+            true,
+            false,
+            0);
+    var merged = new InputStatisticsCollector(schema, SketchOptions.DEFAULTS);
+    for (double coordinate : new double[] {-1, 0, -1e-200, 1e-100, 0, 1}) {
+      RecordBatch batch = new RecordBatch(schema.getTypes(), 1);
+      batch.getDoubles(0)[0] = coordinate;
+      batch.getDoubles(1)[0] = 1e-300;
+      batch.setRowCount(1);
+      var split = new InputStatisticsCollector(schema, SketchOptions.DEFAULTS);
+      split.addBatch(batch);
+      merged.mergeState(split.encodeState());
+    }
+    assertThat(merged.getStatistics(0).minMagnitude()).isEqualTo(1e-200);
+  }
+
+  @Test
   void clampsTheBoundAndReportsExtremes() {
     InputSchema schema = createSchema(ColumnType.INT64);
     assertThat(collectIds(3, -1, 2, 0).getStatistics(9))

@@ -72,7 +72,8 @@ public record PointSpace(
     boolean hasTinyValues =
         !schema.geographic()
             && !extremes.isEmpty()
-            && Math.abs(extremes.getFirst() / extremeCoordinate) < UnderflowCheck.MIN_COORDINATE;
+            && getMinMagnitude(statistics, extremes.getFirst()) / Math.abs(extremeCoordinate)
+                < UnderflowCheck.MIN_COORDINATE;
     return new PointSpace(
         schema.geographic() ? Sphere.DIMENSION_COUNT : columnCount,
         schema.geographic(),
@@ -83,6 +84,11 @@ public record PointSpace(
         -Math.getExponent(maxWeight),
         idColumn == null ? null : idColumn.type(),
         underflowCheck);
+  }
+
+  /** The statistics of earlier releases have only the bounds of the columns. */
+  private static double getMinMagnitude(InputStatistics statistics, double smallestBound) {
+    return statistics.minMagnitude() > 0 ? statistics.minMagnitude() : Math.abs(smallestBound);
   }
 
   /** Returns the number of coordinate columns in the input and in the result. */
