@@ -2,6 +2,8 @@ package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -17,6 +19,7 @@ public final class MetadataPermit implements AutoCloseable {
 
   private static final Semaphore FILE_PERMITS = new Semaphore(PERMIT_COUNT, true);
   private static final Semaphore S3_PERMITS = new Semaphore(PERMIT_COUNT, true);
+  private static final Set<Thread> WAITING_THREADS = ConcurrentHashMap.newKeySet();
 
   private final Semaphore permits;
   private boolean acquired;
@@ -25,17 +28,24 @@ public final class MetadataPermit implements AutoCloseable {
     permits = location.startsWith(S3Location.SCHEME) ? S3_PERMITS : FILE_PERMITS;
   }
 
+  public static boolean isWaiting(Thread thread) {
+    return WAITING_THREADS.contains(thread);
+  }
+
   /** Waits for a permit, unless this instance already holds one. */
   public void ensureAcquired() {
     if (acquired) {
       return;
     }
+    WAITING_THREADS.add(Thread.currentThread());
     try {
       permits.acquire();
       acquired = true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new WinnowException(ErrorCode.CANCELLED, "The inspection was interrupted", e);
+    } finally {
+      WAITING_THREADS.remove(Thread.currentThread());
     }
   }
 

@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.memory.MemoryPool;
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.ColumnHeap;
@@ -186,7 +187,7 @@ public final class TaskService implements AutoCloseable {
     return attemptsByLease.entrySet().stream()
         .filter(entry -> entry.getKey().jobId() != jobId)
         .flatMap(entry -> entry.getValue().values().stream())
-        .anyMatch(scheduler::isQueued);
+        .anyMatch(attempt -> scheduler.isQueued(attempt) || attempt.isQueuedForPermit());
   }
 
   private synchronized void discardAttempts(Predicate<JobLease> selector) {
@@ -215,6 +216,7 @@ public final class TaskService implements AutoCloseable {
     private long startNanos;
     private volatile int threadCount;
     private volatile boolean usesS3;
+    private volatile @Nullable Thread thread;
     private int columnKib;
 
     /** Dropped at the end, because it refers to the attempt's inputs, which can be large. */
@@ -259,6 +261,11 @@ public final class TaskService implements AutoCloseable {
 
     synchronized @Nullable Attempt findUnfinishedAttempt() {
       return context == null || finalStatus != null ? null : context.getAttempt();
+    }
+
+    boolean isQueuedForPermit() {
+      Thread current = thread;
+      return current != null && MetadataPermit.isWaiting(current);
     }
 
     synchronized void cancelAttempt() {
@@ -333,6 +340,7 @@ public final class TaskService implements AutoCloseable {
     public synchronized void finishTask() {
       AttemptContext finished = requireNonNull(context);
       context = null;
+      thread = null;
       Message notification =
           new DriverMessage.AttemptFinished(
               finished.getLease(), requireNonNull(finalStatus), getLoad().isIdle(coreCount));
@@ -352,6 +360,7 @@ public final class TaskService implements AutoCloseable {
     private synchronized AttemptContext markRunning(AsyncInterrupter threadInterrupter) {
       state = AttemptStatus.State.RUNNING;
       interrupter = threadInterrupter;
+      thread = Thread.currentThread();
       startNanos = System.nanoTime();
       return requireNonNull(context);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.job.InputSchema;
 import com.bilwater.winnow.core.memory.MemoryReservation;
+import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.protocol.message.Attempt;
 import com.bilwater.winnow.protocol.message.AttemptStatus;
 import com.bilwater.winnow.protocol.message.AttemptStatus.State;
@@ -32,6 +33,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class TaskServiceTest {
+  private static final long PERMIT_ATTEMPT_ID = 1001;
   private static final JobLease LEASE = new JobLease(1, 1);
   private static final long MEMORY_BYTES = 1 << 20;
   private static final long CHANNEL_ATTEMPT_ID = 100;
@@ -48,6 +51,8 @@ class TaskServiceTest {
   private final Semaphore finishPermits = new Semaphore(0);
   private final HungChannel channel = new HungChannel();
   private volatile Message notificationReply = new Message.Failure(AttemptContext.CANCELLATION);
+  private final CompletableFuture<AttemptContext> firstContext = new CompletableFuture<>();
+  private JobLease lease = LEASE;
   private RpcServer<Message> driver;
   private RpcClient<Message> client;
   private TaskService service;
@@ -136,6 +141,30 @@ class TaskServiceTest {
 
     assertThat(startedIds.take()).isEqualTo(90);
     assertThat(queryAttempt(4).state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void countsAnAttemptThatWaitsForAMetadataPermitAsQueued() throws Exception {
+    List<MetadataPermit> permits =
+        Stream.generate(() -> new MetadataPermit("/hung/wide.csv"))
+            .limit(MetadataPermit.PERMIT_COUNT)
+            .toList();
+    try {
+      permits.forEach(MetadataPermit::ensureAcquired);
+      startAttempt(1, 0);
+      assertThat(startedIds.take()).isEqualTo(1);
+      assertThat(firstContext.get().isOtherJobQueued()).isFalse();
+
+      lease = new JobLease(2, 1);
+      startAttempt(PERMIT_ATTEMPT_ID, 0);
+
+      assertThat(startedIds.take()).isEqualTo(PERMIT_ATTEMPT_ID);
+      while (!firstContext.get().isOtherJobQueued()) {
+        Thread.sleep(5);
+      }
+    } finally {
+      permits.forEach(MetadataPermit::close);
+    }
   }
 
   @Test
@@ -258,7 +287,7 @@ class TaskServiceTest {
     return service
         .updateAttempts(
             new TaskMessage.UpdateAttempts(
-                LEASE, 1, address, started, cancelledIds, List.of(), queriedIds))
+                lease, 1, address, started, cancelledIds, List.of(), queriedIds))
         .getFirst();
   }
 
@@ -290,7 +319,13 @@ class TaskServiceTest {
 
     @Override
     public TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory) {
-      if (context.getAttempt().attemptId() == CHANNEL_ATTEMPT_ID) {
+      firstContext.complete(context);
+      if (context.getAttempt().attemptId() == PERMIT_ATTEMPT_ID) {
+        try (MetadataPermit permit = new MetadataPermit("/data/wide.csv")) {
+          startedIds.add(PERMIT_ATTEMPT_ID);
+          permit.ensureAcquired();
+        }
+      } else if (context.getAttempt().attemptId() == CHANNEL_ATTEMPT_ID) {
         channel.blockInRead();
       } else {
         startedIds.add(context.getAttempt().attemptId());
