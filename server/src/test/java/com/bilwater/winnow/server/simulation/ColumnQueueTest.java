@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.bilwater.winnow.protocol.api.JobState;
+import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.JobLease;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,33 @@ class ColumnQueueTest extends ScriptedScenario {
     releaseBudgets();
     reserveBudgets(false);
 
+    assertJobSucceeds();
+  }
+
+  @Test
+  void successorWaitsWhileAnotherDriverReadsItsInputManifest() {
+    startCluster(4, 1, DISK_BYTES);
+    delayTasks(_ -> true, 20_000);
+    submitWideInput(SimulatedInput.Location.SHARED);
+    waitForAcceptance();
+    SimulatedWorker host = getDriverHost();
+    host.killProcess();
+    cluster.restartWorker(host);
+    cluster
+        .getWorkers()
+        .forEach(
+            worker -> assertThat(worker.columnBudget.tryStartManifestRead(BUDGET_HOLDER)).isTrue());
+    loop.advanceTime(5000);
+
+    assertThat(getEntry().driver().epoch()).isEqualTo(2);
+    assertThat(getMessages(BlockMessage.GetRawBlock.class)).isEmpty();
+
+    releaseBudgets();
+    waitUntil(
+        "the manifest is requested",
+        () -> getMessages(BlockMessage.GetRawBlock.class).findAny().isPresent());
+    loop.advanceTime(1000);
+    assertThat(getDriverHost().columnBudget.tryStartManifestRead(BUDGET_HOLDER)).isTrue();
     assertJobSucceeds();
   }
 

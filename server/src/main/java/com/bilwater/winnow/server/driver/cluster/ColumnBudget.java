@@ -18,11 +18,17 @@ public final class ColumnBudget {
   private static final class Pool {
     final Map<JobLease, Long> reservedBytesByLease = new HashMap<>();
     final SequencedSet<JobLease> waitingLeases = new LinkedHashSet<>();
+
+    void removeLease(JobLease lease) {
+      reservedBytesByLease.remove(lease);
+      waitingLeases.remove(lease);
+    }
   }
 
   private final long capacityBytes;
   private final Pool loadPool = new Pool();
   private final Pool recoveryPool = new Pool();
+  private final Pool manifestPool = new Pool();
 
   public ColumnBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -33,7 +39,22 @@ public final class ColumnBudget {
    * first calls, and one that exceeds the capacity is granted alone.
    */
   public boolean tryReserve(JobLease lease, long byteCount, boolean accepted) {
-    Pool pool = accepted ? recoveryPool : loadPool;
+    return tryReserve(accepted ? recoveryPool : loadPool, lease, byteCount);
+  }
+
+  /**
+   * Returns whether {@code lease} may read its input manifest from blocks. The size of its columns
+   * is unknown until then, so drivers read one at a time.
+   */
+  public boolean tryStartManifestRead(JobLease lease) {
+    return tryReserve(manifestPool, lease, capacityBytes);
+  }
+
+  public void endManifestRead(JobLease lease) {
+    manifestPool.removeLease(lease);
+  }
+
+  private boolean tryReserve(Pool pool, JobLease lease, long byteCount) {
     if (byteCount == 0 || pool.reservedBytesByLease.containsKey(lease)) {
       return true;
     }
@@ -50,9 +71,6 @@ public final class ColumnBudget {
   }
 
   public void releaseReservation(JobLease lease) {
-    for (Pool pool : List.of(loadPool, recoveryPool)) {
-      pool.reservedBytesByLease.remove(lease);
-      pool.waitingLeases.remove(lease);
-    }
+    List.of(loadPool, recoveryPool, manifestPool).forEach(pool -> pool.removeLease(lease));
   }
 }

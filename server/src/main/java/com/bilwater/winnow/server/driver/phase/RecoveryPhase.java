@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -37,7 +38,7 @@ public final class RecoveryPhase implements Phase {
   private final Stage stage = new Stage("recovering", Stage.Output.NONE);
   private final List<byte[]> manifests = new ArrayList<>();
   private final Set<Block> referencedBlocks = new HashSet<>();
-  private final ByteArrayOutputStream readParts = new ByteArrayOutputStream();
+  private ByteArrayOutputStream readParts = new ByteArrayOutputStream();
   private int readPartCount;
   private boolean readPending;
   private boolean columnsReserved;
@@ -65,12 +66,11 @@ public final class RecoveryPhase implements Phase {
         case ManifestPointer.Inline inline -> manifests.add(inline.bytes());
         case ManifestPointer.Stored stored -> {
           if (readPartCount < stored.blockIds().size()) {
-            readManifestPart(stored.blockIds().get(readPartCount));
+            readManifestPart(stored.blockIds());
             return this;
           }
           manifests.add(readParts.toByteArray());
-          readParts.reset();
-          readPartCount = 0;
+          endManifestRead();
         }
       }
       if (!columnsReserved) {
@@ -127,11 +127,29 @@ public final class RecoveryPhase implements Phase {
     }
   }
 
-  private void readManifestPart(long blockId) {
-    Block block = job.storage.blocks.findBlock(blockId);
-    if (block == null || !block.isAvailable()) {
-      job.context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
-    } else if (!readPending) {
+  /** Discards the parts that were read, so that other drivers of the host can read theirs. */
+  private void endManifestRead() {
+    readParts = new ByteArrayOutputStream();
+    readPartCount = 0;
+    job.context.environment.getColumnBudget().endManifestRead(job.context.lease);
+  }
+
+  private void readManifestPart(List<Long> blockIds) {
+    if (readPending) {
+      return;
+    }
+    for (long blockId : blockIds.subList(readPartCount, blockIds.size())) {
+      Block block = job.storage.blocks.findBlock(blockId);
+      if (block == null || !block.isAvailable()) {
+        endManifestRead();
+        job.context.reportWait(ErrorCode.INPUT_LOST, "a replica of manifest block " + blockId);
+        return;
+      }
+    }
+    if (columnsReserved
+        || job.context.environment.getColumnBudget().tryStartManifestRead(job.context.lease)) {
+      long blockId = blockIds.get(readPartCount);
+      Block block = Objects.requireNonNull(job.storage.blocks.findBlock(blockId));
       readPending = true;
       long requestId = job.context.createId();
       WorkerState holder =
@@ -148,6 +166,7 @@ public final class RecoveryPhase implements Phase {
               readPartCount++;
               referencedBlocks.add(block);
             } else {
+              endManifestRead();
               boolean missing = DriverContext.hasCode(reply, ErrorCode.BLOCK_UNAVAILABLE);
               job.storage
                   .blocks
