@@ -13,14 +13,11 @@ import com.google.gson.JsonParseException;
 import com.google.gson.reflect.TypeToken;
 import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,12 +25,7 @@ import java.util.function.ToLongFunction;
 
 /** Reads and writes the JSON bodies of the API. */
 final class JsonBodies {
-  private static final int MAX_REQUEST_BYTES = 8 << 20;
-  private static final int SMALL_REQUEST_BYTES = 16 << 10;
   private static final int MAX_CONCURRENT_ACTION_BYTES = 256 << 10;
-
-  /** Large requests are parsed one at a time, which bounds their total memory. */
-  private static final Semaphore LARGE_REQUEST_PERMIT = new Semaphore(1, true);
 
   /** An action also holds a log entry and a decoded copy of its value. */
   private static final int ACTION_COPY_COUNT = 3;
@@ -50,7 +42,7 @@ final class JsonBodies {
   }
 
   /**
-   * Returns what {@code action} returns for the converted body. No other large request is read
+   * Returns what {@code action} returns for the converted body. No other large request is parsed
    * during the conversion, or during an action that may make several copies of a very large body.
    *
    * @param byteEstimator returns the heap of the converted body
@@ -62,15 +54,9 @@ final class JsonBodies {
       ToLongFunction<C> byteEstimator,
       Function<C, R> action)
       throws IOException {
-    InputStream input = call.openRequestBody();
-    byte[] prefix = input.readNBytes(SMALL_REQUEST_BYTES);
-    int permitCount = prefix.length < SMALL_REQUEST_BYTES ? 0 : 1;
     RequestHeap.Reservation<C> reservation;
-    if (permitCount > 0) {
-      RequestHeap.acquirePermits(LARGE_REQUEST_PERMIT, permitCount);
-    }
-    try {
-      byte[] body = permitCount == 0 ? prefix : readRemainder(prefix, input);
+    try (RequestBuffer buffer = new RequestBuffer()) {
+      byte[] body = buffer.readBody(call.openRequestBody());
       if (body.length > MAX_CONCURRENT_ACTION_BYTES) {
         return action.apply(converter.apply(parseJson(body, type)));
       }
@@ -78,22 +64,10 @@ final class JsonBodies {
           ACTION_HEAP.reserveValue(
               () -> converter.apply(parseJson(body, type)),
               value -> ACTION_COPY_COUNT * byteEstimator.applyAsLong(value));
-    } finally {
-      LARGE_REQUEST_PERMIT.release(permitCount);
     }
     try (reservation) {
       return action.apply(reservation.value());
     }
-  }
-
-  private static byte[] readRemainder(byte[] prefix, InputStream input) throws IOException {
-    byte[] remainder = input.readNBytes(MAX_REQUEST_BYTES - prefix.length);
-    if (input.read() >= 0) {
-      throw new WinnowException(
-          ErrorCode.INPUT_LIMIT_EXCEEDED,
-          "The request body exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
-    }
-    return ByteBuffer.allocate(prefix.length + remainder.length).put(prefix).put(remainder).array();
   }
 
   /** Like {@link #readBody}, but rejects a member that {@code type} does not have. */
