@@ -7,6 +7,8 @@ import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobEvent;
 import com.bilwater.winnow.protocol.api.ReplicatedSettings;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
+import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.BlockSlice;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -236,6 +238,20 @@ public final class Catalog {
     if (!addedIds.isEmpty()) {
       requestRepairs(addedIds, true);
     }
+  }
+
+  /** Returns whether {@code request} repeats a submission, and stores no larger offer. */
+  public boolean isPlainRepetition(SubmitRequest request) {
+    JobEntry job = findJobByRequestId(request.requestId());
+    return job != null
+        && getOfferBytes(
+                InputTransitions.applyOffer(job, request.upload(), job.submission().time()))
+            <= getOfferBytes(job);
+  }
+
+  private static long getOfferBytes(JobEntry job) {
+    UploadOffer offer = job.execution().upload();
+    return offer == null ? 0 : offer.getListingBytes();
   }
 
   private void submitJob(CatalogRecord.SubmitJob submit, LogTime time) {

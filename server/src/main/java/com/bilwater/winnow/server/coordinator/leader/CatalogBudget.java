@@ -65,8 +65,7 @@ final class CatalogBudget {
    * have finished. It must fit twice, so large requests leave room for small ones.
    */
   void requireRoom(SubmitRequest request) {
-    JobEntry existing = catalog.findJobByRequestId(request.requestId());
-    if (existing != null && (!existing.isWaitingForInput() || request.upload() == null)) {
+    if (catalog.isPlainRepetition(request)) {
       // A repetition takes heap only until it is applied.
       if (pendingBytes > marginBytes) {
         throw createQueueFull(pendingBytes);

@@ -15,7 +15,6 @@ import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
 import com.bilwater.winnow.server.coordinator.catalog.BatchTable;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
-import com.bilwater.winnow.server.coordinator.catalog.JobEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +51,7 @@ final class SubmissionChecks {
         "The number of files in upload",
         fileCount,
         "at most " + MAX_OFFERED_FILES);
-    JobEntry existing = catalog.findJobByRequestId(request.requestId());
-    if (existing != null && (!existing.isWaitingForInput() || fileCount == 0)) {
+    if (catalog.isPlainRepetition(request)) {
       return;
     }
     if (request.upload() != null) {

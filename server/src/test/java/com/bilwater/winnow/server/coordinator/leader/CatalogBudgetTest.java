@@ -20,6 +20,7 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogHeap;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -65,6 +66,38 @@ class CatalogBudgetTest {
     assertThat(rejection.getCode()).isEqualTo(ErrorCode.CLUSTER_UNAVAILABLE);
     assertThat(getCatalogBytes()).isBetween(MAX_BYTES / 2, MAX_BYTES);
     assertThat(cluster.getStatus(cluster.submitJob("")).state()).isEqualTo(JobState.LOADING);
+  }
+
+  @Test
+  void chargesAnOfferThatReplacesTheSideFilesOfAReleasedJob() {
+    JobSpec spec = SPEC.toBuilder().waitForInput(Duration.ofHours(1)).build();
+    var sideOffer = new UploadOffer(List.of(), List.of(new InputFile("side", 1, "1")), false);
+    for (int jobId = 1; jobId <= 60; jobId++) {
+      cluster.leader.submitJob(new SubmitRequest("job-" + jobId, spec, sideOffer), _ -> {});
+      cluster.advanceTime(100);
+      cluster.commitRecord(new CatalogRecord.ReleaseJob(jobId, "a"));
+    }
+    assertThat(cluster.catalog.getJobs())
+        .noneMatch(job -> job.isFinished() || job.isWaitingForInput());
+    var offer =
+        new UploadOffer(
+            IntStream.range(0, 100)
+                .mapToObj(index -> new InputFile("x".repeat(1_000) + index, 1, "1"))
+                .toList(),
+            List.of(new InputFile("side", 1, "2")),
+            false);
+    var jobIds = IntStream.rangeClosed(1, 60).iterator();
+
+    WinnowException rejection =
+        submitUntilRejected(
+            () -> {
+              cluster.leader.submitJob(
+                  new SubmitRequest("job-" + jobIds.next(), spec, offer), _ -> {});
+              cluster.advanceTime(100);
+            });
+
+    assertThat(rejection.getCode()).isEqualTo(ErrorCode.CLUSTER_UNAVAILABLE);
+    assertThat(getCatalogBytes()).isBetween(MAX_BYTES / 2, MAX_BYTES);
   }
 
   @Test
