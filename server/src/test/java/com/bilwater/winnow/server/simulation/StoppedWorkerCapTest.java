@@ -57,6 +57,29 @@ class StoppedWorkerCapTest extends ScriptedScenario {
   }
 
   @Test
+  void successorsKeepTheLoggedCountUntilTheWorkerReturns() {
+    startJob(SimulatedInput.Location.SHARED, 0.99, 35_000);
+    waitForAcceptance();
+    SimulatedWorker worker = findFullestWorker();
+    worker.killProcess();
+    loop.advanceTime(3000);
+    SimulatedWorker host = getDriverHost();
+    host.killProcess();
+    cluster.restartWorker(host);
+    loop.advanceTime(5000);
+
+    assertThat(getEntry().driver().epoch()).isEqualTo(2);
+    assertThat(getEntry().driver().stoppedWorkers())
+        .singleElement()
+        .satisfies(
+            stopped -> assertThat(countRecords(worker)).isBetween(1L, stopped.recordCount()));
+
+    cluster.restartWorker(worker);
+    waitUntil("the count is removed", () -> getEntry().driver().stoppedWorkers().isEmpty());
+    waitForSuccess();
+  }
+
+  @Test
   void chargesTheChunksOfAnUpload() {
     startJob(SimulatedInput.Location.CLIENT, 0.86, 35_000);
     waitForAcceptance();

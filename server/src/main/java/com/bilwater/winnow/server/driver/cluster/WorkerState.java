@@ -64,8 +64,11 @@ public final class WorkerState {
   /** Whether the driver has yet to learn what earlier drivers left on the worker. */
   private boolean firstInventoryMissing;
 
-  /** The count that an earlier driver has logged, which is charged until the first inventory. */
+  /** The count that an earlier driver has logged, until the first inventory replaces it. */
   private OptionalLong loggedRecords = OptionalLong.empty();
+
+  /** The part of {@link #loggedRecords} that is no longer charged to the machine. */
+  private long releasedRecords;
 
   WorkerState(
       int index,
@@ -130,21 +133,19 @@ public final class WorkerState {
 
   /** Removes the charge for the logged count, and returns whether there was one. */
   public boolean releaseLoggedRecords() {
-    long recordCount = loggedRecords.orElse(0);
-    if (recordCount > 0) {
-      loggedRecords = OptionalLong.empty();
-      addReservedRecords(-recordCount);
-    }
+    long recordCount = loggedRecords.orElse(0) - releasedRecords;
+    releasedRecords += recordCount;
+    addReservedRecords(-recordCount);
     return recordCount > 0;
   }
 
-  /** Returns whether {@link #getChargedRecords} includes what earlier drivers left on it. */
+  /** Returns whether {@link #getRecordCount} includes what earlier drivers left on it. */
   public boolean isRecordCountKnown() {
     return !firstInventoryMissing || loggedRecords.isPresent();
   }
 
-  public long getChargedRecords() {
-    return storedRecords + reservedRecords;
+  public long getRecordCount() {
+    return storedRecords + reservedRecords + releasedRecords;
   }
 
   public void addStoredRecords(long recordCount) {
@@ -313,6 +314,8 @@ public final class WorkerState {
     if (firstInventoryMissing) {
       firstInventoryMissing = false;
       var _ = releaseLoggedRecords();
+      loggedRecords = OptionalLong.empty();
+      releasedRecords = 0;
       machine.removeUnaccountedWorker(this);
     }
   }

@@ -85,9 +85,7 @@ public final class StoppedWorkerLog {
         .map(
             worker ->
                 new StoppedWorker(
-                    worker.getInfo().id(),
-                    worker.getInfo().incarnation(),
-                    worker.getChargedRecords()))
+                    worker.getInfo().id(), worker.getInfo().incarnation(), worker.getRecordCount()))
         .toList();
   }
 }
