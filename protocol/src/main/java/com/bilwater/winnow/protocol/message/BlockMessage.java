@@ -101,8 +101,10 @@ public sealed interface BlockMessage extends Message {
    * Appends the pages in the body to a block.
    *
    * @param finalKind if set, completes the block; the reply is then a {@link BlockList} of it
+   * @param capped whether the pages count against the input-fraction cap
    */
-  record WritePages(JobLease lease, long blockId, long firstRecord, @Nullable BlockKind finalKind)
+  record WritePages(
+      JobLease lease, long blockId, long firstRecord, @Nullable BlockKind finalKind, boolean capped)
       implements BlockMessage {}
 
   /**

@@ -25,8 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,10 +59,7 @@ public final class BlockDirectory {
   private final long sharedDeviceId;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong lastSequenceNumber = new AtomicLong();
-  private final Map<Path, UndeletedFile> undeletedFiles = new ConcurrentHashMap<>();
-
-  /** A file whose unlink has failed. {@code block} is null if the file is incomplete. */
-  private record UndeletedFile(long reservedBytes, @Nullable StoredBlock block) {}
+  private final Map<Path, StoredBlock> undeletedFiles = new ConcurrentHashMap<>();
 
   /** A complete block file. */
   public record BlockFile(Path path, long jobId, BlockInfo info) {}
@@ -188,26 +183,20 @@ public final class BlockDirectory {
     }
   }
 
-  /**
-   * Deletes {@code file} and releases its reservation, or leaves that to {@link #retryDeletions}.
-   */
-  void deleteFile(Path file, long reservedBytes) {
-    unlinkOrDefer(file, new UndeletedFile(reservedBytes, null));
-  }
-
-  private void unlinkOrDefer(Path file, UndeletedFile entry) {
+  /** Deletes a file and releases its reservation, or leaves that to {@link #retryDeletions}. */
+  void deleteFile(StoredBlock block) {
+    Path file = getFilePath(block);
     try {
-      unlinkFile(file, entry.reservedBytes());
+      unlinkFile(file, block.getInfo().byteCount());
     } catch (IOException e) {
       LOG.warn("Cannot delete {}, which will be retried: {}", file, e.toString());
-      undeletedFiles.put(file, entry);
+      undeletedFiles.put(file, block);
     }
   }
 
-  /** Returns the job's complete files whose unlink has failed. */
+  /** Returns the job's files whose unlink has failed. */
   List<StoredBlock> listUndeletedBlocks(long jobId) {
     return undeletedFiles.values().stream()
-        .flatMap(entry -> Stream.ofNullable(entry.block()))
         .filter(block -> block.getKey().jobId() == jobId)
         .toList();
   }
@@ -215,9 +204,9 @@ public final class BlockDirectory {
   /** Repeats the deletions that have failed. Only one thread may call it. */
   void retryDeletions(Runnable onDeleted) {
     undeletedFiles.forEach(
-        (file, entry) -> {
+        (file, block) -> {
           try {
-            unlinkFile(file, entry.reservedBytes());
+            unlinkFile(file, block.getInfo().byteCount());
             undeletedFiles.remove(file);
             onDeleted.run();
           } catch (IOException e) {
@@ -239,10 +228,6 @@ public final class BlockDirectory {
       }
       usedBytes.addAndGet(-reservedBytes);
     }
-  }
-
-  void deleteFile(StoredBlock block) {
-    unlinkOrDefer(getFilePath(block), new UndeletedFile(block.getInfo().byteCount(), block));
   }
 
   /** Frees the page cache of a large, fsynced block. A small one is not worth a later disk read. */

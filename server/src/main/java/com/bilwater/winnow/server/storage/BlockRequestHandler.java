@@ -233,6 +233,7 @@ final class BlockRequestHandler {
     BlockKind finalKind = request.finalKind();
     BlockWriter writer = store.getOrCreateWriter(request.lease(), key.blockId(), false);
     if (writer != null) {
+      writer.setCapped(request.capped());
       try (BufferPool.Buffer buffer = buffers.acquireBuffer()) {
         PageStreams.transferPages(
             key, request.firstRecord(), body, buffer.segment(), writer::appendPages);

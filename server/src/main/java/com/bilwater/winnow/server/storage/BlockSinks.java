@@ -48,23 +48,26 @@ final class BlockSinks {
           && !address.equals(quotas.getFirst().target().address())
           && !rpcClient.hasIdleConnection(address)
           && !connectionsByAddress.containsKey(address)) {
-        WritePages request = new WritePages(lease, quota.firstBlockId(), 0, null);
+        WritePages request = new WritePages(lease, quota.firstBlockId(), 0, null, false);
         connectionsByAddress.put(
             address, rpcClient.callAsync(address, request, CONNECT_TIMEOUT).handle((_, _) -> true));
       }
     }
   }
 
-  BlockSink openSink(AttemptQuotas.Allocation allocation) {
+  BlockSink openSink(AttemptQuotas.Allocation allocation, boolean capped) {
     if (allocation.address().equals(localAddress)) {
-      return store.createWriter(lease, allocation.blockId());
+      BlockWriter writer = store.createWriter(lease, allocation.blockId());
+      writer.setCapped(capped);
+      return writer;
     }
     Future<?> connection = connectionsByAddress.remove(allocation.address());
     if (connection != null) {
       // An earlier write would open a second connection.
       var _ = Waits.awaitCompletion(connection, CONNECT_TIMEOUT);
     }
-    return new RemoteBlockSink(replicaClient, lease, allocation.blockId(), allocation.address());
+    return new RemoteBlockSink(
+        replicaClient, lease, allocation.blockId(), allocation.address(), capped);
   }
 
   /** Returns the remote blocks that could not be written. */

@@ -308,7 +308,6 @@ final class BlockStore {
     List<BlockWriter> staleWriters;
     List<StoredBlock> replicas;
     Set<Long> unreadableIds;
-    Map<Long, Long> unusableRecords;
     synchronized (this) {
       JobBlocks job = getJob(lease.jobId());
       job.listedEpoch = Math.max(job.listedEpoch, lease.epoch());
@@ -320,10 +319,9 @@ final class BlockStore {
               .filter(block -> block.getInfo().byteCount() > 0)
               .map(block -> block.getKey().blockId())
               .collect(Collectors.toSet());
-      unusableRecords = countUnusableRecords(lease.jobId(), _ -> true);
     }
     staleWriters.forEach(BlockWriter::close);
-    return describeBlocks(replicas, unreadableIds, unusableRecords);
+    return describeBlocks(replicas, unreadableIds, countUnusableRecords(lease.jobId(), _ -> true));
   }
 
   /** Returns {@link BlockMessage.BlockList#unusableRecordsByBlockId} for {@code blockIds}. */

@@ -42,6 +42,7 @@ final class BlockWriter implements BlockSink {
   private long recordCount;
   private long byteCount;
   private boolean aborted;
+  private boolean capped;
 
   BlockWriter(BlockStore store, JobLease lease, long blockId, boolean cacheOnly) {
     this.store = store;
@@ -59,6 +60,11 @@ final class BlockWriter implements BlockSink {
 
   int getEpoch() {
     return epoch;
+  }
+
+  /** Declares whether a task writes capped records. The driver knows the size of a copy itself. */
+  synchronized void setCapped(boolean capped) {
+    this.capped = capped;
   }
 
   /** Returns the only copy into this writer, which {@code startCopy} starts on the first call. */
@@ -97,8 +103,9 @@ final class BlockWriter implements BlockSink {
       }
     }
     if (record > recordCount) {
-      writeBytes(pages.asSlice(repeatedBytes));
+      // A write that fails may leave some of its records in the file.
       recordCount = record;
+      writeBytes(pages.asSlice(repeatedBytes));
     }
   }
 
@@ -145,7 +152,8 @@ final class BlockWriter implements BlockSink {
     } catch (IOException e) {
       LOG.debug("Cannot close the abandoned file of {}", key, e);
     }
-    directory.deleteFile(directory.getFilePath(key, fileNumber), byteCount);
+    var info = new BlockInfo(key.blockId(), capped ? recordCount : 0, byteCount, capped);
+    directory.deleteFile(new StoredBlock(key.jobId(), info, fileNumber, true, cacheOnly));
     store.removeWriter(this);
   }
 

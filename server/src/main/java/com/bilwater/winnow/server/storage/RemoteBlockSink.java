@@ -21,11 +21,14 @@ final class RemoteBlockSink implements BlockSink {
   private final JobLease lease;
   private final BlockKey key;
   private final String address;
+  private final boolean capped;
 
-  RemoteBlockSink(ReplicaClient client, JobLease lease, long blockId, String address) {
+  RemoteBlockSink(
+      ReplicaClient client, JobLease lease, long blockId, String address, boolean capped) {
     this.client = client;
     this.lease = lease;
     this.address = address;
+    this.capped = capped;
     key = new BlockKey(lease.jobId(), blockId);
   }
 
@@ -49,7 +52,7 @@ final class RemoteBlockSink implements BlockSink {
   public void close() {}
 
   private Message sendPages(long firstRecord, MemorySegment pages, @Nullable BlockKind finalKind) {
-    WritePages request = new WritePages(lease, key.blockId(), firstRecord, finalKind);
+    WritePages request = new WritePages(lease, key.blockId(), firstRecord, finalKind, capped);
     try {
       return client.callReplicas(
           key,

@@ -123,7 +123,7 @@ final class StreamWriter implements AutoCloseable {
 
     OpenBlock(AttemptQuotas.Allocation allocation) {
       this.allocation = allocation;
-      sink = output.getSinks().openSink(allocation);
+      sink = output.getSinks().openSink(allocation, kind.isCapped());
       key = sink.getKey();
     }
 

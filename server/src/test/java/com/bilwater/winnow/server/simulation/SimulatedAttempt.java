@@ -265,7 +265,7 @@ final class SimulatedAttempt {
     } else {
       worker.callNode(
           allocation.address(),
-          new BlockMessage.WritePages(lease, info.blockId(), 0, null),
+          new BlockMessage.WritePages(lease, info.blockId(), 0, null, info.capped()),
           SimulatedStorage.READ_TIMEOUT_MILLIS,
           reply -> {
             if (!(reply instanceof Message.Ack)) {

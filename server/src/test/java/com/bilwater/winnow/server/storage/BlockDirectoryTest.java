@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.protocol.message.BlockInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ class BlockDirectoryTest {
     createBlockDirectory();
     Path file = Files.createFile(directory.getFilePath(new BlockKey(1, 1), 1));
 
-    directory.deleteFile(file, 0);
+    directory.deleteFile(new StoredBlock(1, new BlockInfo(1, 0, 0, false), 1, true, false));
     directory.retryDeletions(() -> {});
 
     assertThat(file).exists();

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.round.OutputKind;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
+import com.bilwater.winnow.protocol.message.JobLease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Errors of the operating system, which say nothing about a file's content. */
@@ -156,6 +160,34 @@ class FileErrorTest extends StorageFixture {
     assertThat(holder.sendRequest(listing))
         .hasFieldOrPropertyWithValue("unusableRecordsByBlockId", Map.of());
     assertThat(holder.getStorage().getDamageCount()).isEqualTo(damageCount + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ROUND_RECORDS, false",
+    "ROUND_RECORDS, true",
+    "ROUND_STATE, false",
+    "ROUND_STATE, true"
+  })
+  void reportsTheCappedRecordsOfAnIncompleteFileThatCannotBeDeleted(OutputKind kind, boolean remote)
+      throws IOException {
+    TestNode target = startNode();
+    int recordCount = 190_000;
+    try (TaskOutputWriter output = openOutput(remote ? holder : target, target)) {
+      writeRecords(output.startRun(kind, 0), 0, recordCount, 4096);
+      Path incompleteFile = target.listFiles().getFirst();
+      Files.delete(incompleteFile);
+      Files.createDirectories(incompleteFile.resolve("entry"));
+
+      // The listing of a successor driver aborts the writer.
+      var request = new BlockMessage.ListBlocks(new JobLease(LEASE.jobId(), LEASE.epoch() + 1));
+      var listing = (BlockMessage.BlockList) target.sendRequest(request);
+
+      assertThat(listing.blocks()).isEmpty();
+      assertThat(listing.unusableRecordsByBlockId().values())
+          .singleElement(InstanceOfAssertFactories.LONG)
+          .isBetween(kind.isCapped() ? recordCount / 2L : 0, kind.isCapped() ? recordCount : 0L);
+    }
   }
 
   @Test

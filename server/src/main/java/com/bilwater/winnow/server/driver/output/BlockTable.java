@@ -295,12 +295,18 @@ public final class BlockTable {
             queue.blocks().removeAll(batch);
             queue.reservations().subList(0, revoked.size()).clear();
             revoked.forEach(this::releaseReservation);
+            Map<Long, Long> recordsByBlockId =
+                batch.stream()
+                    .collect(Collectors.toMap(Block::getId, Block::getCappedRecords, Math::max));
             batch.forEach(block -> removeReplica(block, worker));
             if (reply instanceof BlockMessage.BlockList keptBlocks) {
               restoreReplicas(worker, batch, keptBlocks);
               keptBlocks
                   .unusableRecordsByBlockId()
-                  .forEach((id, count) -> unusableFiles.chargeFiles(worker, id, count));
+                  .forEach(
+                      (id, count) ->
+                          unusableFiles.chargeFiles(
+                              worker, id, Math.max(count, recordsByBlockId.getOrDefault(id, 0L))));
             }
           } else {
             context.scheduleAction(DriverContext.TICK_MILLIS, () -> deletingWorkers.remove(worker));

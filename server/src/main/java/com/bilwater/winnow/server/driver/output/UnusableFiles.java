@@ -28,13 +28,14 @@ final class UnusableFiles {
   /** Sets the charge for a block's files. A {@code recordCount} of 0 stands for the block's own. */
   void chargeFiles(WorkerState worker, long blockId, long recordCount) {
     Block block = blocksById.get(blockId);
-    Charge charge =
-        new Charge(
-            Math.max(recordCount, block == null ? 0 : block.getCappedRecords()),
-            context.createId());
-    Charge previous =
-        chargesByWorker.computeIfAbsent(worker, _ -> new HashMap<>()).put(blockId, charge);
-    worker.addStoredRecords(charge.recordCount() - (previous == null ? 0 : previous.recordCount()));
+    Map<Long, Charge> charges = chargesByWorker.computeIfAbsent(worker, _ -> new HashMap<>());
+    long previousCount = charges.getOrDefault(blockId, new Charge(0, 0)).recordCount();
+    long chargedCount =
+        Math.max(
+            recordCount == 0 ? previousCount : recordCount,
+            block == null ? 0 : block.getCappedRecords());
+    charges.put(blockId, new Charge(chargedCount, context.createId()));
+    worker.addStoredRecords(chargedCount - previousCount);
     context.recordHeldRecords(worker.getMachine());
   }
 

@@ -103,6 +103,24 @@ class BlockTableTest {
     assertThat(worker.getMachine().getChargedRecords()).isEqualTo(5);
   }
 
+  @Test
+  void chargesAnIncompleteCopyTheSizeOfItsRetiredBlock() {
+    DriverContext context = createContext();
+    BlockTable blocks = new BlockTable(context);
+    WorkerState worker = createWorker();
+    Block block = blocks.registerBlock(new BlockInfo(1, 5, 8, true));
+    blocks.addReplica(block, worker, Replica.State.WRITING);
+    var listing = new BlockMessage.BlockList(List.of(), Set.of(), Set.of(), Map.of(1L, 0L));
+
+    blocks.retireBlock(block);
+    blocks.sendDeletions();
+    replyConsumer.accept(listing);
+    blocks.unusableFiles.applyListing(worker, listing, context.createId());
+
+    assertThat(blocks.getBlocks()).isEmpty();
+    assertThat(worker.getMachine().getChargedRecords()).isEqualTo(5);
+  }
+
   private static WorkerState createWorker() {
     return WorkerFixtures.createWorker(
         new WorkerInfo("a", 1, "a:1", "", "a", "", 1, 1, 1, WorkerInfo.State.UP));
