@@ -8,7 +8,7 @@
 
 **Fix.** These files are reported and charged like those of [bug 187](bug-187-uncharged-unreadable-files.md).
 
-**Limits.** The incomplete file of an aborted writer is not charged if its unlink fails.
+**Limits.** The incomplete file of an aborted writer was still not charged; see [bug 255](bug-255-incomplete-files.md).
 
 **Test.** `FileErrorTest.reportsTheRecordsThatADeletionLeavesUntilTheFileIsGone` failed with the fix disabled.
 

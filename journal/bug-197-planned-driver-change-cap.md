@@ -1,23 +1,35 @@
-# Bug 197: a planned change of driver forgets the files of a stopped worker
+# Bug 197: a later driver forgets the files of a stopped worker
 
 **Found by** a model tester who checked recorded histories against the promises.
 
 **Symptom.** A worker was killed after acceptance. During the export, its machine held up to 390,008 records against a cap of 231,000.
+The simulator showed the same under a new plan, after a driver failover and after an upload.
 
-**Cause.** A new driver cannot list a worker that is down, and counts it as empty after 30 s. That also applied to the driver of an export, and to that of a new plan.
+**Cause.** A new driver cannot list a worker that is down, and counted it as empty after 30 s. A repair counted only the result, and no driver counted the worker's uploaded chunks.
 
-**Fix.** These two drivers copy a capped block to such a machine only if the block has a single holder left. A first attempt covered the export alone, and the script
-still failed, because its job is also planned again.
+**Fix.**
 
-**Still open.** That machine can still exceed the cap through a second replica, or through new blocks under a new plan. Repairs of a finished result assume after 30 s that
-a silent worker holds nothing but the result.
+- A driver logs the record count of up to 16 stopped workers that share a machine, with an estimate for their uploaded chunks. Later drivers and repairs charge it.
+- A driver leaves out the machine of a stopped worker without such a count, until the job has waited 3 s.
+- The driver of an export or a new plan copies a capped block to a stopped worker's machine only if the block has a single holder left.
 
-**Failed attempt.** Keeping all capped records off that machine held the cap in the simulator. But an accepted job at fraction 0.77 then failed with `INSUFFICIENT_WORKERS`
-after the loss of one worker, and a block of an export got no second replica. Not tried: storing each stopped worker's record count in the log for the next driver.
+**Still open.**
 
-**Test.** `ExportReplicaTest.usesTheMachineOfAStoppedWorkerOnlyForASecondReplica` failed before the fix.
-The two cases of `PlannedDriverCapTest` are expected to fail: a machine reaches 234,758 records against a cap of 231,000 under a new plan, and 281,702 against 270,000 in an export.
+- A plan has no reserve for files that cannot be deleted. After 15 s at the cap, a driver stops charging logged counts and chunks, because the job would fail otherwise.
+- A worker that stops together with the driver, or restarts and stops again before it is listed, has no count. A stalled job, an export's second replica and a repair can then exceed the cap.
 
-**Script.** A copy with a longer wait for the export exits with 0, at the fractions 0.77 and 0.87. A later run of the original also exited with 0, at 202,112 records.
+**Failed attempts.** Excluding the machine, and charging the logged count without exception, both held the cap in the simulator. But jobs that succeeded before then failed with
+`INSUFFICIENT_WORKERS`: for the second attempt 11 of 192 cases, all with a result as large as the input and a fraction within about 7% of the smallest.
+Not tried: lending the share of task buffers to blocks, which would take it from downloads.
 
-**Cost.** If no other machine has room, a block keeps 2 replicas until the export ends or the worker returns.
+**Tests.** `PlannedDriverCapTest.Export` failed before the fix, as did the cases of `StoppedWorkerCapTest` for a successor's capacity, the stopped driver's machine and an upload.
+`RepairCapTest.chargesAMachineForTheUncollectedInputOfItsStoppedWorker` covers repairs. `PlannedDriverCapTest.NewPlan` is expected to fail: its job plans 1,500,000 of 1,617,000 records, and the stopped worker is charged 88,424.
+`ExportReplicaTest.usesTheMachineOfAStoppedWorkerOnlyForASecondReplica` now stops an empty worker, because the former one filled its machine's share.
+
+**Campaigns.** 5,000 seeds each of the mixed, full-disk, degraded and fault-free scenarios gave the same outcome counts before and after. On both sides, three degraded seeds
+(1273, 3885, 4466) publish on 2 machines where the checker expects 3, and three fault-free seeds waste one attempt.
+
+**Script.** It exits with 0, at 202,112 records.
+
+**Cost.** One log entry per job and change, at most one per second. In the simulator, jobs near their smallest fraction took up to 44 s longer after such a fault.
+If no other machine has room, a result block lacks replicas until the worker returns or, for a finished job, is removed.

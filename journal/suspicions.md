@@ -55,8 +55,8 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | tester of the replica fixes | an export never deletes surplus replicas | not tried | read: true (ExportPhase.hasReplicaTargets is false). At a tight cap it can keep a replacement replica from fitting; the export does not wait for that, the check exits with 1, and the leader deletes the surplus afterwards. Unchanged |
 | tester of the replica fixes | the test for "Too many open files" depends on the locale | shown and fixed as bug 138 | run by hand: a Java program under de_DE.UTF-8, with and without LANGUAGE=C; no automated test, no real worker |
 | bug 187 | Successor drivers and repairs miss unreadable files | shown and fixed as bug 187 | RepairCapTest and BlockTableTest, run; no real cluster for these two paths |
-| bug 197 | A repair of a finished result ignores a stopped worker's uncollected input after 30 s | not tried | Read (`assumingCollected`); one run was confounded by bug 197 |
-| bug 196 | An aborted writer's incomplete file is not charged if its unlink fails | not tried | Read |
+| bug 197 | A repair of a finished result ignores a stopped worker's uncollected input after 30 s | fixed with bug 197, if the driver saw the worker stop | Run in the leader harness only: `RepairCapTest` |
+| bug 196 | An aborted writer's incomplete file is not charged if its unlink fails | shown and fixed as bug 255 | Run in the storage tests only |
 | bug 184 | `unreadableIds` includes files that are confirmed absent, so a deleted last replica may block its worker's drain | not tried | Read |
 | fix of 184 | A deleted last replica blocks a drain and is never RESULT_LOST | drain shown and fixed as bug 223; missing RESULT_LOST refuted | Run on real processes: DRAINING after 100 s if the worker holds another result; RESULT_LOST appeared after 30 s |
 | fix of 188 | "absent or corrupt" for intact files after a coordinator restart | shown and fixed as bug 219 | Run on real processes; it also occurred without the restart |
@@ -90,7 +90,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | W45 | A worker's file with the client's size and mtime is read | shown and fixed as bug 128, including rewrites during a load or upload | run: both scripts of bug 128, unit tests |
 | W41 | S3 KEY and KEY/ both exist | shown and fixed as bug 129 | run: S3ListingFaultTest only |
 | cause 7 | Short S3 pages in single lookups | shown and fixed as bug 27 | run: script and S3ListingFaultTest |
-| cause 7 | SubmissionChecks skips the byte check of a repeated offer | not tried | read: SubmissionChecks now checks every offer's bytes, but CatalogBudget skips a repetition for a job that no longer waits, whose offer can still be replaced |
+| cause 7 | SubmissionChecks and CatalogBudget skip a repeated offer | shown and fixed as bug 256 | Run in the leader harness only |
 | review of OfferLister | With --wait-for-input and no --upload, workers that have an older complete export at the client's path release the job on their files | shown and fixed as bugs 140 and 179 | run: their scripts |
 | review of upload.py | Python leaves an input of over 50,000 files to the workers without any comparison | shown and fixed as bug 199 | run on clusters: 5 rows in place of 50,001 on 2.0.0; refused now, and 50,001 shared parts succeed |
 | review of bug 72 | Centers written between the client's last poll and the marker are not offered | shown and fixed as bugs 142 and 163 | run: their scripts |
@@ -152,14 +152,15 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | bug 174 | concurrent GET /v1/jobs | shown and fixed as bug 215 | run: 250 paused lists of 4,000 jobs crashed the leader; now 200 or 503 |
 | bug 171 | loads with many parts block other jobs while S3 hangs | shown and fixed as bug 171 | run: Parquet loads held task memory; one delay of about 60 s remains |
 | bug 171 | exports with many parts | not tried | read: the S3 thread limit covers them |
-| fix of 174 | 16 recovering drivers read manifests with 1 MiB of names before they reserve | not tried | read |
+| fix of 174 | 16 recovering drivers read manifests with 1 MiB of names before they reserve | shown and fixed as bug 253 | Run on real processes |
 | fix of 171 | a task with more splits than cores + 1 still waits for blocked S3 tasks | not tried | read: TaskScheduler.hasHeapFor |
 | stress leads | 150,000 Parquet row groups are refused as malformed | shown and fixed as bug 48 | run: InputHeapTest.inspectsAFooterWithManyRowGroups failed before |
 | stress leads; cause 5 (Catalog:120) | health events lose their shared strings in a snapshot | shown and fixed as bug 45 | run: CatalogHeapTest HEALTH_CHANGES failed before |
 | security leads | options with many short `columns` take heap outside the limit | shown and fixed as bug 45 | run: CatalogHeapTest SELECTED_COLUMNS failed before |
 | security 10 | two column names of 120,000 characters are retained | fixed with bug 45 | only read: such a list is packed and charged |
 | cause 5 (DriverContext:253) | a driver retries an oversized log entry | fixed with bug 45 | run for the catalog's INPUT_LIMIT_EXCEEDED (FullCatalogTest); the log's own rejection has the same code, only read |
-| security leads | a trickled body holds the only permit for large requests | not tried | only read: still so |
+| security leads | A trickled body holds the only permit for large requests | shown and fixed as bug 254 | Run on real processes |
+| K23 | A DRAINED worker briefly shows DRAINING during `worker://` jobs | shown; the status is correct, and the manual now lists the case | Run on real processes: 12 of 84 samples. The worker lists and loads its own parts then, and the input would be incomplete without them |
 | stress leads | The Parquet footer of a wide result takes about 200 bytes per column and row group | shown and fixed as bug 49 | scripts of 49 and 50, run |
 | answers 8 | Forests have the same problem of splits as matchings | covered by the fix of bug 51; not tried before it | copy of the script with msf passes, run |
 | stress 7 | Only drivers hold per-column state | refuted: queued attempts hold as much; fixed with bug 52 | heap dump, run |
