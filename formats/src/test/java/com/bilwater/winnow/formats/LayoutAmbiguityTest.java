@@ -168,12 +168,27 @@ class LayoutAmbiguityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"i * 7919 % 5003", "18 + i // 2", "3 * (i % 150)", "3 * i - 500"})
+  @ValueSource(
+      strings = {
+        "i * 7919 % 5003",
+        "18 + i // 2",
+        "3 * (i % 150)",
+        "3 * i - 500",
+        "333 * (i % 4)",
+        "if(i = 1, 999, i % 500)"
+      })
   void readsOrdinaryIntegerCoordinatesInBothFormats(String value, @TempDir Path directory)
       throws Exception {
     for (MemoryInput input : exportBothFormats(directory, value + " AS height, i / 7 AS dose")) {
       assertThat(input.readRows()).hasSize(1000).allMatch(row -> row.size() == 2);
     }
+  }
+
+  @Test
+  void refusesShuffledRowNumbersInParquet(@TempDir Path directory) throws Exception {
+    exportBothFormats(directory, "i * 7919 % 1000 AS patient, i / 7 AS dose")
+        .getFirst()
+        .assertRefused(INPUT_AMBIGUOUS, "--columns patient,dose or --columns dose");
   }
 
   @Test

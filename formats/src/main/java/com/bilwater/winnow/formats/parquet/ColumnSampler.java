@@ -27,8 +27,19 @@ record ColumnSampler(
     ParquetFooter footer,
     ParquetFooter.RowGroupMetadata firstGroup,
     Supplier<MemorySegment> workspace) {
+  /** Uniform integers below 2^20 have a duplicate in this many rows with probability 0.9996. */
+  private static final int MAX_DISTINCT_SAMPLE_ROWS = 4096;
+
   /** The number of ascending values so far, and the last one, or none. */
   private record AscendingRun(int valueCount, List<String> tail) {}
+
+  /** Returns whether the first values of {@code field} in the first row group have no duplicate. */
+  boolean hasDistinctValues(int field) {
+    List<String> values =
+        readValues(
+            firstGroup, field, (int) Math.min(firstGroup.rowCount(), MAX_DISTINCT_SAMPLE_ROWS));
+    return values.stream().distinct().count() == values.size();
+  }
 
   /**
    * Returns the first of {@code fields} whose sample satisfies {@link

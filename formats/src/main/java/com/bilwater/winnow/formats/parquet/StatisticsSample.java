@@ -63,7 +63,7 @@ final class StatisticsSample implements RoleChecks.ValueSample {
     return !columns.get(field).isFloatingPoint() && columns.get(field).getScale() == 0;
   }
 
-  /** A range that has one integer for each row shows row numbers in any order. */
+  /** Distinct values whose range has one integer for each row are row numbers in any order. */
   @Override
   public Optional<Integer> findRowNumbers(List<Integer> fields) {
     List<Integer> candidates = new ArrayList<>();
@@ -71,7 +71,9 @@ final class StatisticsSample implements RoleChecks.ValueSample {
       List<Long> range = bounds.get(field);
       // It is negative if the bounds are unknown or their difference overflows.
       long difference = range.isEmpty() ? -1 : range.getLast() - range.getFirst();
-      if (rowCount >= RoleChecks.MIN_NUMBERED_ROWS && difference == rowCount - 1) {
+      if (rowCount >= RoleChecks.MIN_NUMBERED_ROWS
+          && difference == rowCount - 1
+          && sampler.hasDistinctValues(field)) {
         return Optional.of(field);
       }
       boolean hasFewValues =
