@@ -17,4 +17,6 @@ That happened with and without a coordinator restart. The result returned once t
 
 **Script.** It exited with 1 before the fix and with 0 after it.
 
-**Open.** A model tester saw the wrong reason once more, after the holders had stopped and the leader had changed. `ResultRepairTest.newLeaderDoesNotCallTheFilesOfStoppedHoldersAbsent` is expected to fail. No fix was tried; it would keep such holders in the manifest.
+**Second fix.** A model tester saw the wrong reason once more, after the holders had stopped and the leader had changed. The leader cannot know what a silent worker has,
+so the reason now says that no worker that answers has an intact replica, and to restore the workers that are down. The manifest still omits such holders, because their files must not count as replicas.
+`ResultRepairTest.newLeaderDoesNotCallTheFilesOfStoppedHoldersAbsent` failed before, and also checks that this remedy works.

@@ -418,11 +418,12 @@ final class RepairSupervisor {
         });
   }
 
+  /** A manifest omits a holder after a read error, so a silent worker may have any block. */
   private static Reason describeLoss(ResultManifest.Replicas block) {
     return new Reason(
         ErrorCode.RESULT_LOST,
         block.workerIds().isEmpty()
-            ? "Every replica of result block %x is absent or corrupt; submit the job again"
+            ? "No worker that answers has an intact replica of result block %x; restore any workers that are down, or submit the job again"
                 .formatted(block.block().blockId())
             : "Result block %x is only on the workers %s, which do not answer or cannot read it; restore one of them, or submit the job again"
                 .formatted(block.block().blockId(), block.workerIds()));

@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultRepairTest {
   private final LeaderHarness cluster = new LeaderHarness("a", "b", "c", "d");
@@ -127,7 +126,6 @@ class ResultRepairTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void newLeaderDoesNotCallTheFilesOfStoppedHoldersAbsent() throws IOException {
     List.of("a", "b", "c").forEach(workerId -> getStore(workerId).failingJobIds.add(jobId));
     cluster.leader.getAudit().startCheck();
@@ -139,6 +137,12 @@ class ResultRepairTest {
 
     String message = cluster.getStatus(jobId).reason().message();
     assertFalse(message.contains("absent or corrupt"), message);
+    assertTrue(message.contains("restore any workers that are down"), message);
+
+    getStore("a").restoreUnreadableBlocks();
+    cluster.startWorker("a");
+    cluster.advanceTime(2 * RepairSupervisor.LOSS_TIMEOUT_MILLIS);
+    assertNull(cluster.getStatus(jobId).reason());
   }
 
   @Test
