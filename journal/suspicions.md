@@ -117,7 +117,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | clients leads | A seed above 2^63 - 1 is clamped | shown and fixed as bug 158 | run, before and after |
 | clients leads | Python's parameter= discards parameters= | shown and fixed as bug 154 | run: 49 edges instead of 0 before |
 | clients leads | S3 400 throttling and 409 OperationAborted are not retried | shown and fixed as bug 155 | run: proxy before MinIO. A HEAD with 400 has no error code and is still not retried |
-| clients leads | RESULT_LOST during an export may not abort its upload | not tried | minor: billed parts |
+| clients leads | RESULT_LOST during an export may not abort its upload | shown and fixed as bug 264 | Run in the simulation |
 | clients leads | An output inside an input directory | shown and fixed as bugs 97 and 151 | run: script of 151, LocalOutputTest |
 | clients leads | A resumed upload cuts a grown file, or ignores new parts | refuted on the present code | run: Java and Python, grown file, new part and live change: all 6 REFUSED with INPUT_CHANGED |
 | clients leads | .winnow-*.tmp files of killed clients stay | not tried | minor; read only: still so |

@@ -2,23 +2,31 @@ package com.bilwater.winnow.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
 import com.bilwater.winnow.protocol.message.Attempt;
+import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import com.bilwater.winnow.protocol.message.TaskWork;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the holders of a result whose export takes a minute or more. */
 class ExportReplicaTest extends ScriptedScenario {
-  private void startExport(int machineCount, long partMillis) {
+  private void submitExport(int machineCount, long partMillis) {
     startCluster(machineCount, 1, LARGE_DISK_BYTES);
     cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? partMillis : 0;
     submitJob(new JobShape(1, 4, 4, 10, false, 8), 300_000, 1);
     job.spec = job.spec.toBuilder().output("s3://bucket/result.csv").build();
+  }
+
+  private void startExport(int machineCount, long partMillis) {
+    submitExport(machineCount, partMillis);
     waitUntil(
         "a part is written",
         () -> getStartedAttempts().stream().anyMatch(ExportReplicaTest::isPartWrite));
@@ -113,6 +121,34 @@ class ExportReplicaTest extends ScriptedScenario {
 
     killMachine(machineIds.get(1));
     assertThat(getHolders(block)).anyMatch(isNeighbor);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortsTheUploadOfALostResult(boolean driverReplaced) {
+    submitExport(5, 0);
+    cluster.attemptDelayMillis =
+        attempt -> attempt.work() instanceof TaskWork.WriteObject ? 5000 : 0;
+    waitForAcceptance();
+    waitUntil("the export starts", () -> getEntry().getState() == JobState.EXPORTING);
+    loop.advanceTime(1000);
+    for (SimulatedBlock block : job.essentialBlocks) {
+      getHolders(block).forEach(holder -> block.corruptReplica(holder.disk));
+    }
+    cluster.coordinator.leader.getAudit().startCheck();
+    loop.advanceTime(10_000);
+    assertThat(getMessages(CatalogMessage.RecordUpload.class)).isNotEmpty();
+    if (driverReplaced) {
+      getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+    }
+    cluster.loop.runUntil(() -> getEntry().isFinished(), 600_000);
+
+    assertThat(getEntry().getReason().code()).isEqualTo(ErrorCode.RESULT_LOST);
+    assertThat(getStartedAttempts())
+        .anyMatch(
+            attempt ->
+                attempt.work() instanceof TaskWork.WriteObject write
+                    && write.operation() instanceof ObjectOperation.AbortUpload);
   }
 
   private void killMachine(String machineId) {

@@ -12,9 +12,11 @@ import com.bilwater.winnow.protocol.message.JobLease;
 import com.bilwater.winnow.protocol.message.Message;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +52,8 @@ public final class DriverContext {
   private final Runnable advanceAction;
   private final long originMillis;
   private final Set<String> rerunWorkerIds = new LinkedHashSet<>();
+  private Function<WinnowException, Optional<Reason>> failureHandler =
+      exception -> Optional.of(exception.getReason());
   private long peakHeldRecords;
   private long inputBytes;
   private long lastSequence;
@@ -189,11 +193,19 @@ public final class DriverContext {
     try {
       action.run();
     } catch (WinnowException exception) {
-      failJob(exception.getReason());
+      failureHandler.apply(exception).ifPresent(this::failJob);
     } catch (RuntimeException exception) {
       LOG.error("job={} epoch={} driver failed", lease.jobId(), lease.epoch(), exception);
       failJob(new Reason(ErrorCode.INTERNAL_ERROR, "The driver failed: " + exception));
     }
+  }
+
+  /**
+   * Lets a phase clean up before the job fails. {@code handler} returns the reason with which the
+   * job ends now, or nothing if the phase throws it again later.
+   */
+  public void setFailureHandler(Function<WinnowException, Optional<Reason>> handler) {
+    failureHandler = handler;
   }
 
   private void failJob(Reason reason) {

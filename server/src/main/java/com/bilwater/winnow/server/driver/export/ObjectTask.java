@@ -59,10 +59,6 @@ public final class ObjectTask extends Task {
         .stage;
   }
 
-  static void reportMissingBlock(DriverContext context, long blockId) {
-    context.reportWait(ErrorCode.RESULT_LOST, "a replica of result block " + blockId);
-  }
-
   @Override
   protected Resources getResources(RecordCap cap) {
     return new Resources(
@@ -85,7 +81,8 @@ public final class ObjectTask extends Task {
   protected boolean prepareInputs() {
     for (BlockRange range : rows) {
       if (!range.block().isAvailable()) {
-        reportMissingBlock(context, range.block().getId());
+        context.reportWait(
+            ErrorCode.RESULT_LOST, "a replica of result block " + range.block().getId());
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.export;
 
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputSelection;
 import com.bilwater.winnow.core.job.JobSpec;
@@ -63,6 +64,11 @@ public final class ResultExport {
 
   /** Returns whether all objects are complete. A failure is thrown after the cleanup. */
   public boolean advanceExport() {
+    if (exports.isEmpty()) {
+      tables.forEach(
+          table -> exports.add(TableExport.startExport(context, scheduler, blocks, table)));
+      context.setFailureHandler(this::handleFailure);
+    }
     for (TableExport export : exports) {
       export.advanceExport();
       failure = failure == null ? export.getFailure() : failure;
@@ -71,7 +77,7 @@ public final class ResultExport {
       abortExport(failure);
       return false;
     }
-    if (!startTables() || !exports.stream().allMatch(TableExport::isIdle)) {
+    if (!exports.stream().allMatch(TableExport::isIdle)) {
       return false;
     }
     Optional<TableExport> nextExport =
@@ -80,16 +86,15 @@ public final class ResultExport {
     return nextExport.isEmpty();
   }
 
-  private boolean startTables() {
-    while (exports.size() < tables.size()) {
-      TableExport export =
-          TableExport.startExport(context, scheduler, blocks, tables.get(exports.size()));
-      if (export == null) {
-        return false;
-      }
-      exports.add(export);
+  /** Defers the driver's first failure until the uploads are aborted. A second one ends the job. */
+  private Optional<Reason> handleFailure(WinnowException exception) {
+    if (failure != null) {
+      return Optional.of(failure.getReason());
     }
-    return true;
+    failure = exception;
+    context.restartWaitTimeout();
+    context.requestAdvance();
+    return Optional.empty();
   }
 
   private void completeTable(TableExport export) {
@@ -116,7 +121,7 @@ public final class ResultExport {
   }
 
   private void abortExport(WinnowException cause) {
-    exports.forEach(export -> export.abortIfUploaded(cause));
+    exports.forEach(export -> export.abortIfOpen(cause));
     if (!exports.stream().allMatch(TableExport::isIdle)) {
       return;
     }

@@ -81,19 +81,15 @@ public final class TableExport {
     openUpload();
   }
 
-  /** Starts the export, or returns null while one of the table's blocks is unavailable. */
-  public static @Nullable TableExport startExport(
+  /** Starts the export. Only the parts wait for unavailable blocks. */
+  public static TableExport startExport(
       DriverContext context,
       TaskScheduler scheduler,
       BlockTable blocks,
       ResultManifest.Table table) {
     List<BlockRange> rows = new ArrayList<>();
     for (BlockSlice slice : table.slices()) {
-      Block block = blocks.findBlock(slice.blockId());
-      if (block == null || !block.isAvailable()) {
-        ObjectTask.reportMissingBlock(context, slice.blockId());
-        return null;
-      }
+      Block block = requireNonNull(blocks.findBlock(slice.blockId()));
       rows.add(new BlockRange(block, slice.firstRecord(), slice.recordCount()));
     }
     return new TableExport(context, scheduler, table, rows);
@@ -129,8 +125,10 @@ public final class TableExport {
     return requireNonNull(upload).uploadId();
   }
 
-  void abortIfUploaded(WinnowException cause) {
-    if (step == Step.UPLOADED) {
+  /** Cancels the part tasks and aborts the upload, unless another operation on it is pending. */
+  void abortIfOpen(WinnowException cause) {
+    if (step == Step.WRITE_PARTS || step == Step.UPLOADED) {
+      stage.tasks.forEach(scheduler::withdrawTask);
       abortUpload(cause);
     }
   }
