@@ -16,7 +16,7 @@ W numbers are its weakened promises, and a cause is one that several bugs shared
 | durability leads; cause 3 (`JobDriver:156`) | Recovery deletes unreadable manifest replicas | shown and fixed as bug 10 | run: leads/recovery_deletes_manifest exits with 0 |
 | durability leads; cause 2, 3 (`BlockTable:194`, `:197`) | A driver deletes an intact input replica that a reader misses at a reused address | refuted on the present code (bugs 3 and 10) | run: 9 address rotations of 3 real workers under a running driver, source deleted; same digest |
 | cause 2 | `ResultRepair:392` and `IdentityGuard:55` identify workers by address | fixed as bug 3 | run: both address_reuse scripts, 0 of 24 results lost, all workers UP |
-| durability leads; leads "Not shown" | A `PublishResult` over 1 MB is retried until DRIVER_FAILED | not tried | only read: since bug 45 the job fails at once with INPUT_LIMIT_EXCEEDED. The limit of 1 MB, compressed, remains and is not checked at admission |
+| durability leads; leads "Not shown" | A `PublishResult` over 1 MB is retried until DRIVER_FAILED | shown and fixed as bug 265 | Modelled manifests were encoded; no job of that size was run |
 | durability leads | On over 120 workers a bad sector in a shuffle block fails the job without a drain | refuted on the present code (bug 60) | run: 126 real workers, no drain, 2 injected errors, 1 rerun, SUCCEEDED |
 | durability leads; K1 | Random corruption of block files under load; a late report deletes the new copy | refuted | run: 65 new files corrupted on one real worker with 200 ms fsyncs while the others were paused at random; 24 of 24 jobs had the right digest and survived the loss of 2 of 4 workers. K1's exact order of messages was not confirmed |
 | K10; durability leads | The leader can send to no worker | fixed as bug 57 | run: its script exits with 0 |

@@ -353,6 +353,19 @@ class StorageShortageTest extends ScriptedScenario {
   }
 
   @Test
+  void refusesAJobWhoseResultManifestExceedsALogEntry() {
+    startCluster(4, 1, 1L << 44);
+    delayTasks(_ -> true, 60_000);
+    // The plan has a result of 2.4 TB.
+    submitJob(new JobShape(1, 4, 2, 100_000_000, false, 8), 300_000, 1);
+    job.allowedRefusals.add(ErrorCode.INPUT_LIMIT_EXCEEDED);
+    loop.advanceTime(1000);
+
+    assertEquals(JobState.REFUSED, getEntry().getState());
+    assertThat(getEntry().getReason().message()).contains("manifest");
+  }
+
+  @Test
   void movesInputOffTheThirdDiskToPublishThreeReplicas() {
     startCluster(3, 1, LARGE_DISK_BYTES);
     delayTasks(_ -> true, 500);

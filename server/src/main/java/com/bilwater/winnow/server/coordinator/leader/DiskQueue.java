@@ -131,6 +131,8 @@ final class DiskQueue {
     if (resultBytes == 0) {
       return true;
     }
+    ResultManifestLimit.checkResultSize(
+        resultBytes, catalog.getWorkers().getEntries().stream().map(WorkerEntry::getId).toList());
     long competingBytes = resultBytesByJobId.values().stream().mapToLong(Long::longValue).sum();
     for (Map.Entry<Long, Waiter> waiter : waitersByJobId.entrySet()) {
       JobEntry other = catalog.findJob(waiter.getKey());

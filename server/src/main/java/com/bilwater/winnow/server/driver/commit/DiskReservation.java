@@ -61,6 +61,9 @@ public final class DiskReservation {
       context.recordProgress();
       context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject + " that other jobs have reserved");
     } else if (lastReply instanceof Message.Failure(Reason reason)) {
+      if (reason.code() == ErrorCode.INPUT_LIMIT_EXCEEDED) {
+        throw new WinnowException(reason);
+      }
       context.reportWait(ErrorCode.INSUFFICIENT_DISK, subject + ": " + reason.message());
     }
     if (context.getTimeMillis() >= nextRequestMillis) {

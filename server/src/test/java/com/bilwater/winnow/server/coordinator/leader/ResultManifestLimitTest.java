@@ -1,0 +1,32 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ResultManifestLimitTest {
+  private static final long ROW_COUNT = 2_000_000_000L;
+  private static final List<String> WORKER_IDS =
+      new SplittableRandom(1)
+          .ints(2000, 0, 1 << 24)
+          .mapToObj(
+              address ->
+                  "ip-10-%d-%d-%d.eu-west-1.compute.internal"
+                      .formatted(address >> 16, (address >> 8) & 255, address & 255))
+          .toList();
+
+  @Test
+  void acceptsTwoBillionAssignmentsWithUuids() {
+    assertThatCode(() -> ResultManifestLimit.checkResultSize(64 * ROW_COUNT, WORKER_IDS))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesTwoBillionAssignmentsOf200Bytes() {
+    assertThatThrownBy(() -> ResultManifestLimit.checkResultSize(200 * ROW_COUNT, WORKER_IDS))
+        .hasMessageContaining("shorter ids");
+  }
+}
