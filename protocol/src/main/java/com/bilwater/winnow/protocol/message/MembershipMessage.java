@@ -27,6 +27,8 @@ public sealed interface MembershipMessage extends Message {
    * @param highestJobId the highest id of a job with blocks on the worker, or 0
    * @param catalogId the catalog that issued the ids of those jobs
    * @param catalogVersion the highest {@link HeartbeatReply#catalogVersion} from that catalog
+   * @param directoryId distinguishes the data directories of one worker; 0 before release 3.0.0
+   * @param legacyFiles a sample of the files that earlier releases wrote; null in the catalog
    */
   record RegisterWorker(
       WorkerInfo worker,
@@ -36,8 +38,46 @@ public sealed interface MembershipMessage extends Message {
       String dataDirectory,
       long highestJobId,
       long catalogId,
-      long catalogVersion)
-      implements MembershipMessage {}
+      long catalogVersion,
+      long directoryId,
+      @Nullable List<BlockFileSample> legacyFiles)
+      implements MembershipMessage {
+    public RegisterWorker(
+        WorkerInfo worker,
+        String version,
+        long memoryBytes,
+        long pid,
+        String dataDirectory,
+        long highestJobId,
+        long catalogId,
+        long catalogVersion) {
+      this(
+          worker,
+          version,
+          memoryBytes,
+          pid,
+          dataDirectory,
+          highestJobId,
+          catalogId,
+          catalogVersion,
+          0,
+          null);
+    }
+
+    public RegisterWorker withoutLegacyFiles() {
+      return new RegisterWorker(
+          worker,
+          version,
+          memoryBytes,
+          pid,
+          dataDirectory,
+          highestJobId,
+          catalogId,
+          catalogVersion,
+          directoryId,
+          null);
+    }
+  }
 
   /**
    * The reply to a registration with another catalog id, if the worker has no blocks or an operator

@@ -62,6 +62,11 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns a value that tells an open {@code directory} from others with the same identity. */
+  public static long readDirectoryId(Path directory) throws IOException {
+    return Files.getLastModifiedTime(directory.resolve(IDENTITY_FILE_NAME)).toMillis();
+  }
+
   @Override
   public void close() throws IOException {
     lockFile.close();

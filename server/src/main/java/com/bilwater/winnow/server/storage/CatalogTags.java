@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.storage;
 
+import com.bilwater.winnow.protocol.message.BlockFileSample;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import java.nio.file.Path;
 import java.util.Set;
@@ -12,6 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * MembershipMessage.HeartbeatReply#upgradeId}.
  */
 final class CatalogTags {
+  static final long LEGACY_TAG = 0;
+
   private static final long SEQUENCE_LIMIT = 1_000_000_000_000L;
 
   /** The tag under a catalog with an id, which rejects the workers of all others. */
@@ -19,11 +22,6 @@ final class CatalogTags {
 
   /** A prime that keeps file numbers within 18 digits. */
   private static final long UPGRADE_TAG_COUNT = 999_983;
-
-  private static final long CLOCK_TOLERANCE_MILLIS = 1_000;
-
-  /** Another catalog may have run during the earlier part of a long job. */
-  private static final long MAX_RESULT_AGE_MILLIS = 300_000;
 
   private final Set<Long> confirmedTags = ConcurrentHashMap.newKeySet();
   private volatile long currentTag = DEFAULT_TAG;
@@ -68,11 +66,8 @@ final class CatalogTags {
     if (hasCurrentTag(block) || isOwned(block)) {
       return;
     }
-    long modifiedMillis = file.toFile().lastModified();
-    long startMillis =
-        Math.max(job.submittedMillis(), job.finishedMillis() - MAX_RESULT_AGE_MILLIS);
-    if (modifiedMillis >= startMillis - CLOCK_TOLERANCE_MILLIS
-        && modifiedMillis <= job.finishedMillis() + CLOCK_TOLERANCE_MILLIS) {
+    var sample = new BlockFileSample(job.jobId(), block.getInfo(), file.toFile().lastModified());
+    if (sample.isWrittenAtJobEnd(job.submittedMillis(), job.finishedMillis())) {
       confirmedTags.add(getTag(block));
     }
   }

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.storage;
 
 import com.bilwater.winnow.core.hash.Hashing;
 import com.bilwater.winnow.core.page.PageFormat;
+import com.bilwater.winnow.protocol.message.BlockFileSample;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.BlockQuota;
 import com.bilwater.winnow.protocol.message.JobLease;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StorageService implements AutoCloseable {
   private static final int REQUEST_BUFFER_COUNT = 8;
+  private static final int MAX_SAMPLED_JOBS = 256;
   private static final int UPLOAD_BUFFER_COUNT = 15;
 
   private final StorageEnvironment environment;
@@ -164,6 +167,25 @@ public final class StorageService implements AutoCloseable {
             store.getDirectory().getQuarantine().streamJobIds())
         .max()
         .orElse(0);
+  }
+
+  /** Returns the last block of each of the latest jobs with files of a release before 3.0.0. */
+  public List<BlockFileSample> sampleLegacyFiles() {
+    TreeMap<Long, StoredBlock> blocksByJobId = new TreeMap<>();
+    for (StoredBlock block : store.getBlocks()) {
+      if (CatalogTags.getTag(block) == CatalogTags.LEGACY_TAG) {
+        blocksByJobId.put(block.getKey().jobId(), block);
+      }
+    }
+    return blocksByJobId.reversed().values().stream()
+        .limit(MAX_SAMPLED_JOBS)
+        .map(
+            block ->
+                new BlockFileSample(
+                    block.getKey().jobId(),
+                    block.getInfo(),
+                    store.getDirectory().getFilePath(block).toFile().lastModified()))
+        .toList();
   }
 
   /** Confirms the {@link CatalogTags} of the files that {@code job} has evidently written. */

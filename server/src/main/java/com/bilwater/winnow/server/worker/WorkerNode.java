@@ -7,6 +7,7 @@ import com.bilwater.winnow.core.round.AlgorithmRegistry;
 import com.bilwater.winnow.formats.source.InputStore;
 import com.bilwater.winnow.formats.source.InputStores;
 import com.bilwater.winnow.formats.source.S3OutputStore;
+import com.bilwater.winnow.protocol.message.BlockFileSample;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.DispatchMessage;
 import com.bilwater.winnow.protocol.message.DriverMessage;
@@ -49,6 +50,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -84,6 +86,8 @@ public final class WorkerNode implements AutoCloseable {
   private final MarkerChecker markerChecker;
   private final WorkerReporter reporter;
   private final CatalogPositionFile catalogPosition;
+  private final long directoryId;
+  private final List<BlockFileSample> legacyFiles;
 
   private WorkerNode(
       WorkerConfiguration configuration,
@@ -176,6 +180,8 @@ public final class WorkerNode implements AutoCloseable {
                 workerInfo, algorithms, settings, dispatch, coordinators, membership, fences));
     fences.addListener(tasks::cancelStaleAttempts);
     fences.addListener(drivers::stopStaleDrivers);
+    directoryId = DataDirectory.readDirectoryId(directory);
+    legacyFiles = storage.sampleLegacyFiles();
     JobCollector collector = resources.add(new JobCollector(fences, storage));
     reporter =
         new WorkerReporter(
@@ -319,8 +325,17 @@ public final class WorkerNode implements AutoCloseable {
                 configuration.dataDirectory().toAbsolutePath().toString(),
                 storage.getHighestJobId(),
                 catalogPosition.getCatalogId(),
-                catalogPosition.getVersion()),
+                catalogPosition.getVersion(),
+                directoryId,
+                getUnboundFiles()),
         reporter);
+  }
+
+  /** Returns the sampled files of earlier releases, until the directory is bound to a catalog. */
+  private List<BlockFileSample> getUnboundFiles() {
+    return catalogPosition.getCatalogId() == 0 && catalogPosition.getVersion() == 0
+        ? legacyFiles
+        : List.of();
   }
 
   private HttpEndpoint.Handler guardAgainstRejection(HttpEndpoint.Handler handler) {
@@ -368,6 +383,12 @@ public final class WorkerNode implements AutoCloseable {
           // The ids of a rejected worker's blocks may name other contents in the caller's catalog.
           if (membership.findRejection().isPresent()) {
             throw new IOException("The leader has rejected worker " + workerInfo.id());
+          }
+          if ((message instanceof BlockMessage.ReadPages
+                  || message instanceof BlockMessage.GetRawBlock)
+              && !membership.hasRegistered()
+              && !getUnboundFiles().isEmpty()) {
+            throw new IOException("No leader has checked the blocks of worker " + workerInfo.id());
           }
           yield storage.handleRequest(message, body);
         }

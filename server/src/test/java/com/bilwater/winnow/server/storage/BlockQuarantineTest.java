@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.protocol.message.BlockFileSample;
 import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
@@ -92,6 +93,15 @@ class BlockQuarantineTest extends StorageFixture {
 
     holder.restartStorage(Long.MAX_VALUE);
     assertThat(holder.listBlocks()).isEqualTo(newBlocks);
+  }
+
+  @Test
+  void samplesOnlyTheFilesOfEarlierReleases() throws IOException {
+    holder.restartStorage(Long.MAX_VALUE);
+    writeBlocks(holder, 500);
+
+    assertThat(holder.getStorage().sampleLegacyFiles())
+        .containsExactly(new BlockFileSample(LEASE.jobId(), block, WRITE_MILLIS));
   }
 
   @Test

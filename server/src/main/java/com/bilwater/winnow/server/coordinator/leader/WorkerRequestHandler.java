@@ -69,11 +69,13 @@ final class WorkerRequestHandler {
       }
       case MembershipMessage.RegisterWorker registration -> {
         validateRegistration(registration);
+        LegacyDirectoryCheck.requireOwnDirectory(catalog, registration);
         identities.checkRegistration(
             registration.worker(),
             () ->
                 registrations.registerWorker(
-                    registration, rejection -> onReply.accept(createReply(rejection))),
+                    registration.withoutLegacyFiles(),
+                    rejection -> onReply.accept(createReply(rejection))),
             conflict -> onReply.accept(new Message.Failure(conflict)));
       }
       case CatalogMessage.ReserveDisk reservation -> diskQueue.reserveDisk(reservation, onReply);

@@ -1,0 +1,87 @@
+package com.bilwater.winnow.server.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.protocol.message.BlockFileSample;
+import com.bilwater.winnow.protocol.message.BlockInfo;
+import com.bilwater.winnow.protocol.message.MembershipMessage.RegisterWorker;
+import com.bilwater.winnow.protocol.message.Message;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Worker a registers with a file of an earlier release that has the ids of a result's block. */
+class LegacyDirectoryCheckTest {
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private final LeaderHarness cluster = new LeaderHarness("a", "b", "c");
+  private long jobId;
+
+  @BeforeEach
+  void runJob() {
+    cluster.wallClockOffsetMillis = 100 * DAY_MILLIS;
+    jobId = cluster.runJob("a", "b", "c");
+  }
+
+  @Test
+  void rejectsASecondDirectoryUnlessTheJobWroteItsFile() {
+    assertThat(registerDirectory(1, DAY_MILLIS, 0)).isInstanceOf(Message.Ack.class);
+    assertThat(registerDirectory(1, DAY_MILLIS, 0)).isInstanceOf(Message.Ack.class);
+
+    assertThat(registerDirectory(2, DAY_MILLIS, 0))
+        .asString()
+        .contains("has used another directory");
+
+    assertThat(registerDirectory(3, 0, 0)).isInstanceOf(Message.Ack.class);
+    assertThat(cluster.catalog.getWorkers().findWorker("a").registration().legacyFiles()).isNull();
+  }
+
+  @Test
+  void rejectsAFileThatIsOlderThanItsJob() {
+    assertThat(registerDirectory(1, -DAY_MILLIS, 0)).asString().contains("older than that job");
+    assertThat(registerDirectory(1, -60_000, 0)).isInstanceOf(Message.Ack.class);
+  }
+
+  @Test
+  void rejectsAFileOfAnotherSize() {
+    assertThat(registerDirectory(1, DAY_MILLIS, 1)).asString().contains("has another size");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A later file of another catalog with equal ids and sizes looks like a repaired replica")
+  void rejectsALaterForeignFileOfEqualSizeAtTheFirstUpgradedStart() {
+    assertThat(registerDirectory(1, DAY_MILLIS, 0)).isInstanceOf(Message.Failure.class);
+  }
+
+  private Message registerDirectory(long directoryId, long timeOffsetMillis, long extraBytes) {
+    BlockInfo block = cluster.catalog.getResult(jobId).decodeManifest().blocks().getFirst().block();
+    var file =
+        new BlockFileSample(
+            jobId,
+            new BlockInfo(
+                block.blockId(),
+                block.recordCount(),
+                block.byteCount() + extraBytes,
+                block.capped()),
+            cluster.catalog.getJob(jobId).outcome().time().wallMillis() + timeOffsetMillis);
+    RegisterWorker previous = cluster.catalog.getWorkers().findWorker("a").registration();
+    RegisterWorker restarted =
+        CoordinatorFixtures.createRegistration(
+            "a", previous.worker().incarnation() + 1, previous.worker().address());
+    return cluster.sendRequest(
+        new RegisterWorker(
+            restarted.worker(),
+            restarted.version(),
+            1,
+            1,
+            previous.dataDirectory(),
+            jobId,
+            0,
+            0,
+            directoryId,
+            List.of(file)));
+  }
+}
