@@ -82,7 +82,7 @@ final class ProbeFile {
 
   /**
    * Extends the file to {@code fileBytes}, overwrites and fsyncs its first page, and reads that
-   * page or the whole file.
+   * page or the whole file. It then creates and deletes a file among the blocks.
    *
    * @param onCallReturned runs after each read, write and fsync
    * @return the error, or null if the disk works or is merely full
@@ -97,6 +97,11 @@ final class ProbeFile {
         alignBuffer();
       }
       writeAndReadFile(fileBytes, fullRead, onCallReturned);
+      if (blockDirectoryExpected) {
+        // A corrupt or unwritable directory rejects new files, although existing ones work.
+        Files.deleteIfExists(Files.write(blockDirectory.resolve(FILE_NAME), new byte[0]));
+        onCallReturned.run();
+      }
       return null;
     } catch (IOException e) {
       LOG.debug("The disk probe failed", e);

@@ -91,6 +91,19 @@ class ProbeFileTest {
     assertThat(file.probeDisk(FILE_BYTES, false, () -> {})).isNull();
   }
 
+  @Test
+  void reportsABlockDirectoryThatAcceptsNoFile() throws IOException {
+    Path blockDirectory = Files.createDirectory(directory.resolve("blocks"));
+    var file = new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, Long.MAX_VALUE));
+    assertThat(file.probeDisk(FILE_BYTES, false, () -> {})).isNull();
+    assertThat(blockDirectory).isEmptyDirectory();
+
+    Files.delete(blockDirectory);
+    Files.createFile(blockDirectory);
+
+    assertThat(file.probeDisk(FILE_BYTES, false, () -> {})).contains(blockDirectory.toString());
+  }
+
   private String probeDisk(long usableBytes) {
     return new ProbeFile(directory, MEMORY_BYTES, new FixedFileSystem(4096, usableBytes))
         .probeDisk(FILE_BYTES, false, () -> {});
