@@ -26,7 +26,8 @@ record NodeDisk(Path directory) {
   /** Lists the block files, including incomplete and damaged ones. */
   List<Path> listBlockPaths() throws IOException {
     try (Stream<Path> paths = Files.list(getBlockDirectory())) {
-      return paths.sorted().toList();
+      // Each disk probe creates and deletes an empty file here.
+      return paths.filter(path -> !path.endsWith("disk-probe")).sorted().toList();
     } catch (NoSuchFileException erased) {
       return List.of();
     }
