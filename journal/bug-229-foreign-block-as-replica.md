@@ -1,6 +1,6 @@
 # Bug 229: a block of another earlier catalog passes for a replica
 
-**Found by** a model tester of upgrades and recovery.
+**Found by** a model tester.
 
 **Symptom.** One worker restarted on a directory of another 2.0.0 catalog. Its block was served as the real result, passed
 `cluster check`, and replaced every true replica in a rolling reinstall.

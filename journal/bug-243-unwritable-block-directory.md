@@ -1,6 +1,6 @@
 # Bug 243: a worker that can create no block stays UP
 
-**Found by** a model tester of disk faults.
+**Found by** a model tester.
 
 **Symptom.** With an error on each new file in `blocks` on one of three workers, a job of 50 edges ended with `JOB_TIMEOUT`.
 
