@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import os
 import pickle
 import tempfile
 import threading
@@ -220,6 +221,16 @@ class ClientTest(unittest.TestCase):
         (export / "_SUCCESS").touch()
         with self.assertRaisesRegex(WinnowError, "INPUT_NOT_FOUND"):
             Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", export)
+
+    def test_syncs_the_directory_after_renaming_a_download(self) -> None:
+        job = Job.from_json(json.loads(encode_job("SUCCEEDED", result={"tables": [TABLE]})))
+        for method_name in ("download_result", "download_tables"):
+            output_file = self.directory / f"{method_name}.csv"
+            syncs: list[tuple[int, bool]] = []
+            client = Client(self.start_server((200, RESULT)), self.directory)
+            with mock.patch("os.fsync", lambda descriptor: syncs.append((os.fstat(descriptor).st_ino, output_file.exists()))):
+                getattr(client, method_name)(job, output_file)
+            self.assertEqual(syncs[-1], (self.directory.stat().st_ino, True))
 
     def test_uploads_other_chunks_after_one_fails(self) -> None:
         input_file = self.directory / "input.csv"

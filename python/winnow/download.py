@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 import hashlib
 import http.client
 import os
@@ -38,6 +39,19 @@ def resolve_target(output_file: str | Path) -> Path:
     return target
 
 
+def sync_directory(directory: Path) -> None:
+    """Makes the renames in directory durable, unless its platform, file system or permissions do not allow that."""
+    try:
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EACCES, errno.EINVAL, errno.ENOTSUP):
+            raise
+
+
 def download_table(transport: Transport, job_path: str, table_name: str, table: Table, output_file: str | Path) -> None:
     target = resolve_target(output_file)
     is_parquet = str(output_file).lower().endswith(".parquet")
@@ -64,6 +78,7 @@ def download_table(transport: Transport, job_path: str, table_name: str, table: 
             file.flush()
             os.fsync(file.fileno())
         temporary_file.replace(target)
+        sync_directory(target.parent)
     finally:
         temporary_file.unlink(missing_ok=True)
 

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from .download import resolve_target
+from .download import resolve_target, sync_directory
 from .model import Job, WinnowError
 from .selection import InputMatcher, list_aliases
 
@@ -56,6 +56,8 @@ def replace_tables(job: Job, primary_file: Path, download_table: Callable[[Path,
             saved_files = [_save_file(target) for target in reversed(targets) if len(names) > 1 and is_movable(target)]
             for staged_file, target in zip(staged_files, targets):
                 staged_file.replace(target)
+            for directory in {target.parent for target in targets}:
+                sync_directory(directory)
             for saved_file in saved_files:
                 saved_file.unlink()
                 with suppress(OSError):
