@@ -37,13 +37,14 @@ class NamePattern:
     def __init__(self, text: str) -> None:
         self._matches_hidden_names = is_hidden(text)
         self._elements = list(ELEMENT.finditer(text))
+        self._literal_prefix = GLOB_CHARACTER.split(text)[0]
 
     @property
     def matches_any_ending(self) -> bool:
         return self._elements[-1][0] == "*"
 
     def matches_name(self, name: str) -> bool:
-        if is_hidden(name) and not self._matches_hidden_names:
+        if not name.startswith(self._literal_prefix) or (is_hidden(name) and not self._matches_hidden_names):
             return False
         offsets = {0}
         for element in self._elements:

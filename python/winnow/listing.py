@@ -127,7 +127,7 @@ def _find_parts(location: str, list_directory: Callable[[Path, GlobState], list[
 
 def list_links(location: str, report_progress: Callable[[], None]) -> list[Path]:
     """Returns the symbolic links that a listing of location encounters before it ends or fails."""
-    listing = _Listing(location, report_progress)
+    listing = _Listing(location, report_progress, links_only=True)
     with suppress(OSError, WinnowError):
         _find_parts(location, listing.scan_parts)
     return listing.links
@@ -136,8 +136,9 @@ def list_links(location: str, report_progress: Callable[[], None]) -> list[Path]
 class _Listing:
     """Lists a file that symbolic links give several paths once, under a path without links if there is one."""
 
-    def __init__(self, location: str, report_progress: Callable[[], None] = lambda: None) -> None:
+    def __init__(self, location: str, report_progress: Callable[[], None] = lambda: None, links_only: bool = False) -> None:
         self._location = location
+        self._links_only = links_only
         self._report_progress = report_progress
         self._parts_by_real_path: dict[Path, Path] = {}
         # The non-empty files whose extension the glob does not state.
@@ -234,7 +235,9 @@ class _Listing:
 
     def _visit_directory(self, directory: Path, real_directory: Path, state: GlobState) -> None:
         self._probe_directory(directory, state)
-        for entry in directory.iterdir():
+        with os.scandir(directory) as entries:
+            names = [entry.name for entry in entries if not (self._links_only and entry.is_file(follow_symlinks=False))]
+        for entry in map(directory.joinpath, names):
             selected = any(pattern.matches_name(entry.name) for pattern in state.list_file_patterns())
             if not selected and not state.enter_directory(entry.name).segments:
                 continue

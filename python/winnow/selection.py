@@ -75,6 +75,8 @@ class InputMatcher:
                 with suppress(WinnowError):
                     if GLOB_CHARACTER.search(segment[0]):
                         self._states.append((alias[: segment.start()], GlobState.parse_glob(alias[segment.start() :])))
+        # A batch compares thousands of outputs with each input, and few share its literal start.
+        self._literal_prefixes = tuple(GLOB_CHARACTER.split(alias)[0].rstrip("/.") for alias in self._input_aliases)
 
     def can_select(self, aliases: set[str]) -> bool:
         """aliases are those of one location. Raises for an existing file to which an unknown link of the input may lead."""
@@ -96,6 +98,8 @@ class InputMatcher:
         )
 
     def _matches_name(self, location: str) -> bool:
+        if not location.startswith(self._literal_prefixes):
+            return False
         for directory, state in self._states:
             if location.startswith(directory):
                 *directory_names, file_name = re.split("/+", location.removeprefix(directory))

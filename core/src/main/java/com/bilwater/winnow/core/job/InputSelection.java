@@ -16,6 +16,8 @@ public final class InputSelection {
   /** A batch asks for thousands of files in one directory, and parsing a glob is slow. */
   private final Map<String, GlobState> statesByDirectory = new ConcurrentHashMap<>();
 
+  private final Map<String, GlobState> statesByGlob = new ConcurrentHashMap<>();
+
   /** {@code input} is a file, directory or glob. */
   public InputSelection(String input) {
     this.input = input;
@@ -51,14 +53,17 @@ public final class InputSelection {
     return new GlobState(segments);
   }
 
-  private static Set<GlobState.Segment> findSegments(String glob, String relativeDirectory) {
-    GlobState state;
+  private static GlobState parseGlob(String glob) {
     try {
-      state = new InputPattern("/", glob, Long.MAX_VALUE).getBaseState();
+      return new InputPattern("/", glob, Long.MAX_VALUE).getBaseState();
     } catch (WinnowException _) {
       // A job with an invalid glob is refused, and reads nothing.
-      return Set.of();
+      return new GlobState(Set.of());
     }
+  }
+
+  private Set<GlobState.Segment> findSegments(String glob, String relativeDirectory) {
+    GlobState state = statesByGlob.computeIfAbsent(glob, InputSelection::parseGlob);
     String[] names = relativeDirectory.split("/+", -1);
     for (int index = 0; index < names.length - 1; index++) {
       state = state.enterDirectory(names[index]);
