@@ -57,7 +57,12 @@ public final class InputMatcher {
     }
   }
 
-  /** Returns a matcher for a download, which must not depend on the input's file system. */
+  /** Returns a matcher that compares only names, which suffices for S3 objects. */
+  public static InputMatcher createUnresolved(String input) {
+    return new InputMatcher(input, false);
+  }
+
+  /** Returns an unresolved matcher if the input's file system does not respond. */
   public static InputMatcher createWithTimeout(String input) {
     return createWithTimeout(input, STALL_TIMEOUT, () -> new InputMatcher(input));
   }
@@ -76,7 +81,7 @@ public final class InputMatcher {
         return result.get(stallTimeout.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         if (lookupCount.get() == previousCount) {
-          return new InputMatcher(input, false);
+          return createUnresolved(input);
         }
       } catch (ExecutionException e) {
         throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
@@ -103,7 +108,7 @@ public final class InputMatcher {
    * INPUT_UNRESPONSIVE} for an existing file to which an unknown link of the input may lead.
    */
   public boolean canSelect(Set<String> aliases) {
-    if (aliases.stream().anyMatch(alias -> matchesName(alias) || matchesLink(alias))) {
+    if (matchesAliases(aliases)) {
       return true;
     }
     for (String alias : aliases) {
@@ -115,6 +120,15 @@ public final class InputMatcher {
       }
     }
     return false;
+  }
+
+  public boolean isResolved() {
+    return resolved;
+  }
+
+  /** As {@link #canSelect}, but ignores unknown links. */
+  public boolean matchesAliases(Set<String> aliases) {
+    return aliases.stream().anyMatch(alias -> matchesName(alias) || matchesLink(alias));
   }
 
   private boolean matchesLink(String location) {

@@ -252,6 +252,19 @@ class S3ReplacementIT {
 
     assertThat(readObject("forest.parquet")).isNotEmpty();
     assertThat(readObject(PRIMARY)).isEmpty();
+
+    assertThat(runBatch(1, "first", "csv", Map.of())).contains("OUTPUT_CHANGED");
+    assertThat(readObject("forest.parquet")).isNotEmpty();
+  }
+
+  @Test
+  void batchDeletesAResultInAnotherFormatThatAFailedBatchLeft() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    runBatch(3, "absent", "parquet", Map.of());
+    assertThat(readObject(PRIMARY)).isNotEmpty();
+
+    runBatch(0, "second", "parquet", Map.of());
+    assertThat(readObject(PRIMARY)).isEmpty();
   }
 
   @Test

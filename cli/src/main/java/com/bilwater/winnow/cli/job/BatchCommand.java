@@ -8,6 +8,7 @@ import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.cli.console.TextTable;
 import com.bilwater.winnow.cli.console.Units;
 import com.bilwater.winnow.cli.console.UsageException;
+import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -98,7 +99,8 @@ public final class BatchCommand implements Callable<Integer> {
                 LocalPathConverter.parsePath("--output", outputLocation),
                 outputFormat,
                 BatchManifest.readJobs(manifestFile),
-                objects)) {
+                objects,
+                InputMatcher::createWithTimeout)) {
       return runBatch(destination);
     }
   }
@@ -198,6 +200,7 @@ public final class BatchCommand implements Callable<Integer> {
             .andThen(lastStatus::set)
             .andThen(job -> endedEarlier.compareAndSet(true, job.state().isTerminal()));
     try {
+      destination.checkInputs(spec);
       JobStatus status = client.submitBatchJob(run, spec, submission.isUploadForced(), recorder);
       if (!status.state().isTerminal()) {
         status = client.waitForJob(status.id(), null, recorder);

@@ -1,9 +1,12 @@
 package com.bilwater.winnow.cli.job;
 
 import com.bilwater.winnow.client.AtomicFile;
+import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.result.DigestSink;
 import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobStatus;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,22 +43,39 @@ final class BatchDirectory implements BatchOutput {
   private @Nullable OutputLock lock;
 
   /** Throws if two jobs would write one file, or if a job would replace an input. */
-  BatchDirectory(Path path, ResultFormat format, List<JobSpec> jobs, ExportedObjects objects) {
+  BatchDirectory(
+      Path path,
+      ResultFormat format,
+      List<JobSpec> jobs,
+      ExportedObjects objects,
+      Function<String, InputMatcher> matcherFactory) {
     this.path = path;
     this.format = format;
     this.jobs = jobs;
     this.objects = objects;
     manifestFile = path.resolve(OutputManifest.FILE_NAME);
-    inputs = new JobInputs(jobs);
+    inputs = new JobInputs(jobs, matcherFactory);
     previous = new PreviousDirectory(path);
     writtenFiles = new WrittenFiles(path);
+    requireSeparateOutputs(inputs);
+  }
+
+  /** Waits for an input that did not respond at the start, and then follows its links. */
+  @Override
+  public void checkInputs(JobSpec job) {
+    if (!inputs.isResolved(job)) {
+      requireSeparateOutputs(new JobInputs(List.of(job), InputMatcher::new));
+    }
+  }
+
+  private void requireSeparateOutputs(JobInputs checkedInputs) {
     ResultFiles.requireSeparateLocations(
         jobs,
-        inputs,
+        checkedInputs,
         job -> Objects.requireNonNullElse(job.output(), getResultFile(job).toString()));
     for (JobSpec job : jobs) {
       for (Path file : listFiles(job)) {
-        inputs.requireUnread(previous.getSavedFile(file).toString(), job);
+        checkedInputs.requireUnread(previous.getSavedFile(file).toString(), job);
       }
     }
   }
@@ -102,6 +123,10 @@ final class BatchDirectory implements BatchOutput {
           && startsFromOwnResult(job)) {
         Files.move(getRenamedCentersFile(job), getResultFile(job));
       }
+      if (Files.exists(getResultFile(job))) {
+        versionsByFile.put(
+            BatchOutput.formatFileName(job, format), WrittenFiles.readVersion(getResultFile(job)));
+      }
     }
   }
 
@@ -114,6 +139,10 @@ final class BatchDirectory implements BatchOutput {
           || job.name().equals(writtenFiles.findJobName(path.resolve(name)))) {
         files.add(path.resolve(name));
       }
+    }
+    if (Files.exists(getResultFile(job))) {
+      ResultFiles.listLocationsOfAllTypes(getResultFile(job).toString())
+          .forEach(location -> files.add(Path.of(location)));
     }
     return inputs.excludeInputs(files);
   }
@@ -145,11 +174,53 @@ final class BatchDirectory implements BatchOutput {
   @Override
   public List<JobOutcome> finishBatch(String requestId, List<JobOutcome> jobOutcomes)
       throws IOException {
-    List<JobOutcome> outcomes =
+    List<JobOutcome> objectOutcomes =
         objects.verifyOutcomes(
             jobOutcomes,
             JobOutcome::endedEarlier,
             (_, code) -> code == ErrorCode.OUTPUT_NOT_ALLOWED);
+    try (OutputLock _ = OutputLock.lockRenames(path)) {
+      List<JobOutcome> outcomes = new ArrayList<>();
+      for (JobOutcome outcome : objectOutcomes) {
+        outcomes.add(verifyFiles(outcome));
+      }
+      writeManifest(requestId, outcomes);
+      return outcomes;
+    }
+  }
+
+  /** Adds an error if another program has replaced a table since its download. */
+  private JobOutcome verifyFiles(JobOutcome outcome) throws IOException {
+    JobStatus.Result result = outcome.findDeliveredResult();
+    if (result == null || outcome.spec().output() != null) {
+      return outcome;
+    }
+    for (JobStatus.Table table : result.tables()) {
+      Path file = ResultFiles.getTableFile(getResultFile(outcome.spec()), table.name());
+      if (isReplaced(file) && !computeDigest(file).equals(table.digest())) {
+        return outcome.withError(
+            new Reason(
+                ErrorCode.OUTPUT_CHANGED,
+                "%s was replaced after this batch wrote it; repeat the batch with its request id to download it again"
+                    .formatted(file)));
+      }
+    }
+    return outcome;
+  }
+
+  private boolean isReplaced(Path file) throws IOException {
+    return Files.exists(file)
+        && !WrittenFiles.readVersion(file)
+            .equals(versionsByFile.get(String.valueOf(file.getFileName())));
+  }
+
+  private static String computeDigest(Path file) throws IOException {
+    DigestSink digest = new DigestSink();
+    Files.copy(file, digest);
+    return digest.finishDigest();
+  }
+
+  private void writeManifest(String requestId, List<JobOutcome> outcomes) throws IOException {
     Set<String> deliveredJobNames = new HashSet<>();
     for (JobOutcome outcome : outcomes) {
       JobSpec job = outcome.spec();
@@ -157,7 +228,8 @@ final class BatchDirectory implements BatchOutput {
         deliveredJobNames.add(job.name());
       } else if (!outcome.hasClientError()
           && startsFromOwnResult(job)
-          && Files.exists(getResultFile(job))) {
+          && Files.exists(getResultFile(job))
+          && !isReplaced(getResultFile(job))) {
         // After a client error the job may be active, and still need the file.
         previous.saveFiles(List.of(getRenamedCentersFile(job)));
         Files.move(getResultFile(job), getRenamedCentersFile(job));
@@ -169,11 +241,11 @@ final class BatchDirectory implements BatchOutput {
             outcomes,
             job ->
                 Objects.requireNonNullElse(job.output(), BatchOutput.formatFileName(job, format)),
-            versionsByFile);
+            versionsByFile,
+            OutputManifest.EMPTY);
     AtomicFile.writeString(manifestFile, manifestText);
     deleteReplacedFiles(deliveredJobNames);
     writtenFiles.compactLog(OutputManifest.parseManifest(manifestText), previous.listEntries());
-    return outcomes;
   }
 
   private void deleteReplacedFiles(Set<String> deliveredJobNames) throws IOException {

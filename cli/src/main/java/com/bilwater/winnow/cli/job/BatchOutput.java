@@ -18,6 +18,9 @@ sealed interface BatchOutput extends Closeable permits BatchDirectory, BatchPref
   /** Keeps an earlier run's output from passing for this one's. */
   void startBatch() throws IOException;
 
+  /** Throws before the submission of {@code job} if it would read an output. Thread-safe. */
+  default void checkInputs(JobSpec job) {}
+
   /** Downloads the result of a succeeded job, unless the workers have written it. Thread-safe. */
   default void downloadResult(WinnowClient client, JobSpec job, JobStatus status)
       throws IOException, InterruptedException {}

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.cli.job;
 
+import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
@@ -39,7 +40,7 @@ final class BatchPrefix implements BatchOutput {
     this.objects = objects;
     manifestWriter = objects.openObject(prefix + OutputManifest.FILE_NAME);
     jobs = specs.stream().map(job -> assignOutput(job, prefix, format)).toList();
-    inputs = new JobInputs(jobs);
+    inputs = new JobInputs(jobs, InputMatcher::createUnresolved);
     ResultFiles.requireSeparateLocations(jobs, inputs, BatchPrefix::getLocation);
   }
 
@@ -113,7 +114,9 @@ final class BatchPrefix implements BatchOutput {
             .getDigestsByFile()
             .keySet();
     List<JobOutcome> outcomes =
-        jobOutcomes.stream().map(outcome -> deleteOtherFormat(outcome, otherBatchFiles)).toList();
+        verifyOutcomes(jobOutcomes).stream()
+            .map(outcome -> deleteOtherFormat(outcome, otherBatchFiles))
+            .toList();
     Set<String> sentTexts = new HashSet<>();
     String writtenText = "";
     // An object can change while a request for the manifest is under way. Errors only accumulate.
@@ -158,7 +161,7 @@ final class BatchPrefix implements BatchOutput {
 
   private String formatManifest(String requestId, List<JobOutcome> outcomes) {
     return OutputManifest.formatManifest(
-        requestId, outcomes, this::formatRelativeLocation, Map.of());
+        requestId, outcomes, this::formatRelativeLocation, Map.of(), earlierManifest);
   }
 
   /** Deletes the objects that the earlier batch wrote for a succeeded job in another format. */
@@ -170,7 +173,7 @@ final class BatchPrefix implements BatchOutput {
     try {
       earlierManifest.jobs().stream()
           .filter(entry -> entry.name().equals(outcome.spec().name()))
-          .flatMap(entry -> entry.listTables().stream())
+          .flatMap(entry -> entry.listLastTables().stream())
           .filter(table -> ResultFormat.fromLocation(table.file()) != format)
           .filter(table -> fileNames.contains(table.file()) && !isUsed(prefix + table.file()))
           .filter(table -> !otherBatchFiles.contains(table.file()))

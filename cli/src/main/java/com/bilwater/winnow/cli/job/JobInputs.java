@@ -9,31 +9,52 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which output locations the jobs of one command read, or would read once they exist. */
 final class JobInputs {
-  private final Map<String, InputMatcher> matchersByLocation = new HashMap<>();
-  private final Function<String, InputMatcher> matcherFactory;
+  private static final int MAX_CONCURRENT_LISTINGS = 8;
+
   private final List<Reader> readers = new ArrayList<>();
+  private final BiPredicate<InputMatcher, Set<String>> selector;
 
   private record Reader(JobSpec job, boolean sideInput, InputMatcher matcher) {}
 
-  JobInputs(List<JobSpec> jobs) {
-    this(jobs, InputMatcher::new);
+  /** An input that {@code matcherFactory} leaves unresolved is compared by its name alone. */
+  JobInputs(List<JobSpec> jobs, Function<String, InputMatcher> matcherFactory) {
+    this(jobs, matcherFactory, InputMatcher::matchesAliases);
   }
 
-  private JobInputs(List<JobSpec> jobs, Function<String, InputMatcher> matcherFactory) {
-    this.matcherFactory = matcherFactory;
+  private JobInputs(
+      List<JobSpec> jobs,
+      Function<String, InputMatcher> matcherFactory,
+      BiPredicate<InputMatcher, Set<String>> selector) {
+    this.selector = selector;
+    Map<String, InputMatcher> matchersByLocation =
+        jobs.stream()
+            .flatMap(
+                job -> Stream.concat(Stream.of(job.input()), Stream.ofNullable(job.sideInput())))
+            .distinct()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_LISTINGS,
+                    location -> Map.entry(location, matcherFactory.apply(location))))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     for (JobSpec job : jobs) {
-      readers.add(new Reader(job, false, getMatcher(job.input())));
+      readers.add(
+          new Reader(job, false, Objects.requireNonNull(matchersByLocation.get(job.input()))));
       if (job.sideInput() != null) {
-        readers.add(new Reader(job, true, getMatcher(job.sideInput())));
+        readers.add(
+            new Reader(job, true, Objects.requireNonNull(matchersByLocation.get(job.sideInput()))));
       }
     }
   }
@@ -49,16 +70,18 @@ final class JobInputs {
                     .name(job.name())
                     .sideInput(job.sideInputLocation())
                     .build()),
-        InputMatcher::createWithTimeout);
+        InputMatcher::createWithTimeout,
+        InputMatcher::canSelect);
   }
 
-  private InputMatcher getMatcher(String location) {
-    return matchersByLocation.computeIfAbsent(location, matcherFactory);
+  boolean isResolved(JobSpec job) {
+    return readers.stream()
+        .allMatch(reader -> reader.matcher().isResolved() || !reader.job().equals(job));
   }
 
   private List<Reader> listReaders(String location) {
     Set<String> aliases = InputMatcher.listAliases(location);
-    return readers.stream().filter(reader -> reader.matcher().canSelect(aliases)).toList();
+    return readers.stream().filter(reader -> selector.test(reader.matcher(), aliases)).toList();
   }
 
   boolean containsLocation(String location) {

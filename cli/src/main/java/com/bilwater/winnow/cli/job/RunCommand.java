@@ -5,6 +5,7 @@ import com.bilwater.winnow.cli.console.ExitStatus;
 import com.bilwater.winnow.cli.console.LocalPathConverter;
 import com.bilwater.winnow.cli.console.OutputOptions;
 import com.bilwater.winnow.client.AtomicFile;
+import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.client.WinnowClient;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.JobState;
@@ -44,7 +45,7 @@ public final class RunCommand implements Callable<Integer> {
     } else {
       outputFile = LocalPathConverter.parsePath("--output", outputLocation);
     }
-    JobInputs inputs = new JobInputs(List.of(spec));
+    JobInputs inputs = new JobInputs(List.of(spec), InputMatcher::new);
     inputs.requireSeparateOutput(spec, outputFile == null ? outputLocation : outputFile.toString());
     if (outputFile != null) {
       AtomicFile.resolveTarget(outputFile);

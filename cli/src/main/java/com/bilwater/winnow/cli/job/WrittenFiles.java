@@ -35,7 +35,7 @@ final class WrittenFiles {
     logFile = directory.resolve(LOG_NAME);
   }
 
-  private static String readVersion(Path file) throws IOException {
+  static String readVersion(Path file) throws IOException {
     BasicFileAttributes attributes =
         Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
     return attributes.size() + "@" + attributes.lastModifiedTime();

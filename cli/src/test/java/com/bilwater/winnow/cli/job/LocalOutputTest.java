@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.cli.console.ExitStatus;
+import com.bilwater.winnow.client.InputMatcher;
 import com.bilwater.winnow.client.WinnowClient;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.formats.result.ResultFormat;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -256,6 +262,79 @@ class LocalOutputTest {
     assertThat(listFiles())
         .contains("_previous/forest.components.csv", "_previous/_MANIFEST.json")
         .doesNotContain("forest.components.csv", "_MANIFEST.json");
+  }
+
+  @Test
+  void batchMovesTheExtraTableThatRunWroteForAnotherType() throws IOException {
+    assertThat(cluster.runCommand(RUN + " --list-components --request-id 1")).isZero();
+    assertThat(runBatch("2", FOREST.replace("msf", "matching"))).isZero();
+
+    assertThat(getFile("forest.components.csv")).doesNotExist();
+    assertThat(getFile("_previous/forest.components.csv")).hasContent("components of 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"result of another job, 1", "result of 1/forest, 0"})
+  void reportsAResultThatIsReplacedBeforeTheBatchEnds(String text, int expectedStatus)
+      throws IOException {
+    cluster.requestHook =
+        request -> {
+          if (request.startsWith("GET /v1/jobs/" + findJobId("1/caches") + "/parts")) {
+            while (Files.notExists(getFile("forest.csv"))) {
+              LockSupport.parkNanos(1_000_000);
+            }
+            Files.setLastModifiedTime(
+                Files.writeString(getFile("forest.csv"), text), FileTime.fromMillis(0));
+          }
+        };
+
+    assertThat(runBatch("1", FOREST, CACHES)).isEqualTo(expectedStatus);
+    assertThat(Files.getLastModifiedTime(getFile("forest.csv")).toMillis()).isZero();
+    assertThat(Files.readString(getFile("_MANIFEST.json")).contains("OUTPUT_CHANGED"))
+        .isEqualTo(expectedStatus != 0);
+  }
+
+  @Test
+  void checksAnUnresponsiveInputOnlyBeforeItsOwnJob() throws IOException {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("link"), Files.createFile(getFile("forest.csv")));
+    JobSpec forest = JobSpec.builder("msf", directory + "/links.csv").name("forest").build();
+    JobSpec reader = JobSpec.builder("msf", link.toString()).name("reader").build();
+
+    try (var output =
+        new BatchDirectory(
+            outputDirectory,
+            ResultFormat.CSV,
+            List.of(forest, reader),
+            new ExportedObjects(Map.of()),
+            InputMatcher::createUnresolved)) {
+      output.startBatch();
+      output.checkInputs(forest);
+      assertThatThrownBy(() -> output.checkInputs(reader))
+          .hasMessageContaining("is an input of job 'reader'");
+    }
+  }
+
+  private String findJobId(String requestId) {
+    return cluster.jobsByRequestId.containsKey(requestId)
+        ? cluster.jobsByRequestId.get(requestId).get("id").getAsString()
+        : "";
+  }
+
+  @Test
+  void leavesCentersThatReplacedThoseOfARefusedJob() throws IOException {
+    Files.writeString(getFile("caches.csv"), "centers");
+    cluster.submissionState = JobState.REFUSED;
+    cluster.requestHook =
+        request -> {
+          if (request.startsWith("POST /v1/jobs")) {
+            Files.writeString(getFile("caches.csv"), "new centers");
+          }
+        };
+
+    assertThat(runBatch("1", WARM_START)).isEqualTo(ExitStatus.REFUSED);
+    assertThat(getFile("caches.csv")).hasContent("new centers");
   }
 
   @Test
