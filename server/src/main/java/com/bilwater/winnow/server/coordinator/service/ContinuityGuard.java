@@ -41,12 +41,15 @@ final class ContinuityGuard {
    * one's.
    *
    * @param catalogIds the catalogs of those workers
+   * @param generationId the {@link CatalogHistory#getGenerationId} that they were checked against,
+   *     which a recovery changes
    */
   private record Evidence(
       String message,
       long highestJobId,
       long highestVersion,
       Set<Long> catalogIds,
+      long generationId,
       long receivedNanos) {}
 
   private final Catalog catalog;
@@ -168,7 +171,7 @@ final class ContinuityGuard {
                   + " the worker that has the wrong data directory, stop it instead")
               .formatted(catalogId, catalog.getHistory().catalogId());
     }
-    Evidence previous = findEvidence().orElse(new Evidence("", 0, 0, Set.of(), 0));
+    Evidence previous = findEvidence().orElse(new Evidence("", 0, 0, Set.of(), 0, 0));
     Set<Long> catalogIds = new HashSet<>(previous.catalogIds());
     catalogIds.add(catalogId);
     evidence =
@@ -177,6 +180,7 @@ final class ContinuityGuard {
             Math.max(jobId, previous.highestJobId()),
             Math.max(version, previous.highestVersion()),
             catalogIds,
+            catalog.getHistory().getGenerationId(),
             System.nanoTime());
     return new Message.Failure(new Reason(ErrorCode.CLUSTER_UNAVAILABLE, message));
   }
@@ -232,6 +236,7 @@ final class ContinuityGuard {
 
   private Optional<Evidence> findEvidence() {
     return Optional.ofNullable(evidence)
+        .filter(latest -> latest.generationId() == catalog.getHistory().getGenerationId())
         .filter(latest -> System.nanoTime() - latest.receivedNanos() < EVIDENCE_LIFETIME.toNanos());
   }
 

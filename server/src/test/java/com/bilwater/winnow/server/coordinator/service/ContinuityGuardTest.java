@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.coordinator.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
@@ -26,6 +28,31 @@ class ContinuityGuardTest {
     assertThat(guard.isRolledBack()).isTrue();
     assertThatThrownBy(guard::requireNoLoss).hasMessageContaining("remedy");
     assertThatThrownBy(guard::acceptLoss).hasMessageContaining("remedy");
+  }
+
+  @Test
+  void forgetsALossThatAWorkerShowsAgainWhileItsRecoveryCommits() {
+    resumeCatalog(1, 0);
+    ContinuityGuard guard = createGuard(1, 0);
+    var registration =
+        new MembershipMessage.RegisterWorker(
+            CoordinatorFixtures.createRegistration("a", 1, "a:1").worker(),
+            "",
+            0,
+            0,
+            "",
+            9,
+            catalog.getHistory().catalogId(),
+            0);
+    assertThat(guard.checkRequest(registration)).isPresent();
+    var recovery = guard.acceptLoss().orElseThrow();
+    assertThat(guard.checkRequest(registration)).isPresent();
+    assertThat(guard.isLossDetected()).isTrue();
+
+    assertThat(catalog.applyRecord(recovery, new LogTime(1_000, 1_000))).isNull();
+
+    assertThat(guard.isLossDetected()).isFalse();
+    assertThat(guard.checkRequest(registration)).isEmpty();
   }
 
   @Test
