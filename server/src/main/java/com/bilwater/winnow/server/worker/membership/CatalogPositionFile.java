@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.worker.membership;
 import com.bilwater.winnow.core.io.DurableFiles;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,9 +38,13 @@ public final class CatalogPositionFile implements AutoCloseable {
     file = directory.resolve(FILE_NAME);
     guard = new DirectoryGuard(directory);
     try {
-      String[] fields = Files.readString(file).strip().split(" ", 2);
+      String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+      String[] fields = content.split(" ", 3);
       catalogId = Long.parseLong(fields[0], 16);
-      version = Long.parseLong(fields.length == 2 ? fields[1] : "");
+      version = Long.parseLong(fields.length == 3 ? fields[1] : "");
+      if (!content.equals(formatContent(catalogId, version))) {
+        throw new NumberFormatException("The checksum does not match the id and version");
+      }
     } catch (NoSuchFileException _) {
       catalogId = 0;
     } catch (NumberFormatException exception) {
@@ -110,11 +116,19 @@ public final class CatalogPositionFile implements AutoCloseable {
   /** Creates no directory, because the data directory may be absent during a remount. */
   private void writeFile(long storedCatalogId, long storedVersion) throws IOException {
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
-    Files.writeString(temporaryFile, "%x %d\n".formatted(storedCatalogId, storedVersion));
+    Files.writeString(temporaryFile, formatContent(storedCatalogId, storedVersion));
     DurableFiles.syncPath(temporaryFile);
     guard.requireSameDirectory();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(file.resolveSibling("."));
+  }
+
+  /** Appends a checksum, because the leader takes a wrong id or version for a loss of its data. */
+  private static String formatContent(long catalogId, long version) {
+    String position = Long.toHexString(catalogId) + " " + version;
+    CRC32C checksum = new CRC32C();
+    checksum.update(position.getBytes(StandardCharsets.US_ASCII));
+    return "%s %08x\n".formatted(position, checksum.getValue());
   }
 
   /** Waits briefly for a write in progress, so that none follows the release of the directory. */

@@ -1,15 +1,40 @@
 package com.bilwater.winnow.server.worker.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogPositionFileTest {
   @TempDir Path directory;
+
+  @Test
+  void readsNoOtherPositionFromAFileWithAFlippedBit() throws IOException {
+    try (var position = new CatalogPositionFile(directory)) {
+      position.writeCatalogId(0x12ab);
+    }
+    Path file = directory.resolve("catalog-id");
+    byte[] content = Files.readAllBytes(file);
+
+    for (int bitIndex = 0; bitIndex < Byte.SIZE * content.length; bitIndex++) {
+      byte[] corruptContent = content.clone();
+      corruptContent[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      Files.write(file, corruptContent);
+      assertThatThrownBy(() -> new CatalogPositionFile(directory).close())
+          .hasMessageContaining("is corrupt; copy it from another worker");
+    }
+
+    Files.write(file, content);
+    try (var position = new CatalogPositionFile(directory)) {
+      assertThat(position.getCatalogId()).isEqualTo(0x12ab);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"7, false, 0", "7, true, 7", "8, false, 8"})
