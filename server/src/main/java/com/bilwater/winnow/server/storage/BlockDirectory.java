@@ -17,14 +17,17 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +56,7 @@ public final class BlockDirectory {
   private final CatalogTags tags = new CatalogTags();
   private final BlockQuarantine quarantine;
   private final DirectoryGuard guard;
+  private final @Nullable Object initialFileKey;
   private final FileStore fileStore;
   private final long maxBytes;
   private final long headroomBytes;
@@ -71,6 +75,7 @@ public final class BlockDirectory {
     Files.createDirectories(path);
     DurableFiles.syncPath(requireNonNull(this.path.getParent()));
     quarantine = new BlockQuarantine(this.path, guard, tags);
+    initialFileKey = readFileKey(path);
     fileStore = Files.getFileStore(path);
     headroomBytes = Math.min(MAX_HEADROOM_BYTES, fileStore.getTotalSpace() / HEADROOM_DIVISOR);
     sharedDeviceId = maxBytes == Long.MAX_VALUE ? (long) Files.getAttribute(path, "unix:dev") : 0;
@@ -131,8 +136,19 @@ public final class BlockDirectory {
     usedBytes.addAndGet(byteCount);
   }
 
-  boolean exists() {
-    return Files.isDirectory(path);
+  /**
+   * Returns false while the path is absent or leads to another directory, such as a mount point.
+   */
+  boolean isAttached() {
+    try {
+      return Objects.equals(initialFileKey, readFileKey(path));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static @Nullable Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   CatalogTags getTags() {
@@ -220,7 +236,7 @@ public final class BlockDirectory {
       guard.requireSameDirectory();
       if (!Files.deleteIfExists(file)) {
         // During a remount the file is absent with its directory, and both return.
-        if (!exists()) {
+        if (!isAttached()) {
           throw new NoSuchFileException(path.toString());
         }
         guard.requireSameDirectory();

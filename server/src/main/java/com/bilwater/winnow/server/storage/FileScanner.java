@@ -54,7 +54,7 @@ final class FileScanner {
     } catch (CorruptBlockException e) {
       store.deleteUnreadableBlock(block);
     } catch (NoSuchFileException e) {
-      if (store.getDirectory().exists()) {
+      if (store.getDirectory().isAttached()) {
         store.releaseAbsentFile(block);
       }
     } catch (IOException | WinnowException e) {

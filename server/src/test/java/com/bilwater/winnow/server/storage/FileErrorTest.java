@@ -230,6 +230,18 @@ class FileErrorTest extends StorageFixture {
   }
 
   @Test
+  void listsAFileAsUnreadableWhileAnotherDirectoryHidesIt() throws IOException {
+    Files.move(holder.directory, directory.resolve("detached"));
+    Files.createDirectory(holder.directory);
+    holder.getStorage().scanFiles();
+    holder.getStorage().scanFiles();
+
+    assertThat(holder.listBlocks()).isEmpty();
+    assertThat(holder.sendRequest(new BlockMessage.ListBlocks(LEASE)))
+        .hasFieldOrPropertyWithValue("unreadableIds", Set.of(block.blockId()));
+  }
+
+  @Test
   void chargesNoSpaceForAnAbsentFileUntilItReturns() throws IOException {
     Path movedFile = Files.move(file, otherDirectory.resolve("block"));
     holder.getStorage().scanFiles();
