@@ -340,6 +340,11 @@ final class DriverSupervisor {
         : "a worker that accepts requests from the leading coordinator";
   }
 
+  /** A new leader assumes that workers are reachable, but this requires an answer from one. */
+  boolean hasReachableHost() {
+    return detector.hasReachableHost();
+  }
+
   boolean isDriverHost(WorkerProcess process) {
     return statesByHost.containsKey(process);
   }

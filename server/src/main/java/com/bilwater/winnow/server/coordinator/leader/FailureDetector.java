@@ -63,6 +63,7 @@ final class FailureDetector {
     long nextProbeMillis = Long.MIN_VALUE;
     long nextHostProbeMillis = Long.MIN_VALUE;
     int failedHostProbeCount;
+    boolean hostProbeAnswered;
     boolean probing;
     boolean unresponsive;
     boolean declaringDown;
@@ -261,9 +262,17 @@ final class FailureDetector {
         workerTimeoutMillis.getAsLong() / MAX_FAILED_HOST_PROBES,
         reply -> {
           liveness.nextHostProbeMillis = nextProbeMillis;
+          liveness.hostProbeAnswered = !(reply instanceof Message.Unreachable);
           liveness.failedHostProbeCount =
-              reply instanceof Message.Unreachable ? liveness.failedHostProbeCount + 1 : 0;
+              liveness.hostProbeAnswered ? 0 : liveness.failedHostProbeCount + 1;
         });
+  }
+
+  /**
+   * Returns whether a live worker has answered this leader's last probe of it as a driver's host.
+   */
+  boolean hasReachableHost() {
+    return livenessByProcess.values().stream().anyMatch(liveness -> liveness.hostProbeAnswered);
   }
 
   /** Returns whether a live worker has answered no probe for about the worker timeout. */

@@ -92,7 +92,9 @@ final class JobExpiry {
 
   /** Logs an outage that delays a job, so that the next leader continues its timeout. */
   private void trackWorkerOutage(long nowMillis) {
-    boolean available = supervisor.describeMissingHost() == null;
+    boolean available =
+        supervisor.describeMissingHost() == null
+            && (catalog.getWorkerOutageStartMillis() == null || supervisor.hasReachableHost());
     if (available) {
       workerAvailableMillis = nowMillis;
     }
@@ -172,7 +174,8 @@ final class JobExpiry {
             ? LOADING_NO_WORKER_TIMEOUT_MILLIS
             : ACCEPTED_NO_WORKER_TIMEOUT_MILLIS;
     if (!supervisor.hasDriver(job)
-        && Math.min(ageMillis, nowMillis - workerAvailableMillis) >= limitMillis) {
+        && Math.min(ageMillis, nowMillis - workerAvailableMillis) >= limitMillis
+        && supervisor.describeMissingHost() != null) {
       return new Reason(
           ErrorCode.INSUFFICIENT_WORKERS,
           "Waited %d s for %s; start or undrain workers, check their ports, and submit the job again"

@@ -247,6 +247,30 @@ class MembershipTest {
     assertEquals(ErrorCode.INSUFFICIENT_WORKERS, emptyCluster.getStatus(jobId).reason().code());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesTheTimeoutOfUnreachableWorkersUntilOneAnswers(boolean answering)
+      throws IOException {
+    LeaderHarness isolatedCluster = new LeaderHarness("a");
+    isolatedCluster.workers.get("a").unreachable = true;
+    long jobId = isolatedCluster.submitJob("");
+
+    for (int term = 0; term < 5; term++) {
+      isolatedCluster.workers.get("a").unreachable = true;
+      isolatedCluster.advanceTime(57_000);
+      isolatedCluster.failOver();
+      isolatedCluster.workers.get("a").unreachable = !answering;
+      isolatedCluster.advanceTime(3_000);
+    }
+
+    assertEquals(
+        answering ? JobState.LOADING : JobState.REFUSED, isolatedCluster.getStatus(jobId).state());
+    if (!answering) {
+      assertEquals(
+          ErrorCode.INSUFFICIENT_WORKERS, isolatedCluster.getStatus(jobId).reason().code());
+    }
+  }
+
   @Test
   void forgetsAnAbsenceOfWorkersThatEndedBeforeAFailover() throws IOException {
     LeaderHarness lateCluster = new LeaderHarness();
