@@ -53,6 +53,8 @@ final class OfferLister {
       } else if (files.isEmpty() && hasEmptyExport()) {
         files = LocalInputFiles.listFiles(spec.input());
       }
+      // Only the workers can read more files, and changeTimeSum shows whether they see these.
+      boolean offered = forced || files.size() + sideFiles.size() <= UploadOffer.MAX_FILE_COUNT;
       return files.isEmpty()
               && sideFiles.isEmpty()
               && unfinishedExport == null
@@ -60,7 +62,7 @@ final class OfferLister {
               && !(waiting && spec.sideInput() != null && isLocal(spec.sideInput()))
           ? null
           : new UploadOffer(
-              files,
+              offered ? files : List.of(),
               sideFiles,
               forced,
               null,

@@ -35,6 +35,22 @@ class OfferListerTest {
   }
 
   @Test
+  void offersOnlyTheChangeTimesOfTooManyFiles() throws IOException {
+    for (int index = 0; index < 50_000; index++) {
+      Files.createFile(directory.resolve(index + ".csv"));
+    }
+    JobSpecBuilder job = JobSpec.builder("kmeans", directory.toString());
+    UploadOffer fullOffer = findOffer(job, false);
+    assertThat(fullOffer.files().size()).isEqualTo(50_000);
+
+    UploadOffer offer = findOffer(job.sideInput(directory + "/0.csv"), false);
+
+    assertThat(offer.files().size()).isZero();
+    assertThat(offer.sideFiles()).hasSize(1);
+    assertThat(offer.changeTimeSum()).isNotZero().isEqualTo(fullOffer.changeTimeSum());
+  }
+
+  @Test
   void offersTheSideInputBeforeTheMarkerExists() throws IOException {
     String path = Files.writeString(directory.resolve("a.csv"), "1,2\n").toString();
 

@@ -27,6 +27,9 @@ public record UploadOffer(
     @Nullable Long changeTimeSum,
     @Nullable Long sideChangeTimeSum,
     @Nullable UnfinishedExport unfinishedExport) {
+  /** The limit on {@code files} and {@code sideFiles} together. */
+  public static final int MAX_FILE_COUNT = 50_000;
+
   public static final UploadOffer EMPTY = new UploadOffer(List.of(), List.of(), false);
 
   public UploadOffer(List<InputFile> files, List<InputFile> sideFiles, boolean forced) {

@@ -26,7 +26,6 @@ final class SubmissionChecks {
   private static final int MAX_NAME_LENGTH = 512;
   private static final int MAX_RUN_ID_LENGTH = 64;
   private static final int MAX_SPEC_BYTES = 64 * 1024;
-  private static final int MAX_OFFERED_FILES = 50_000;
 
   private SubmissionChecks() {}
 
@@ -47,10 +46,10 @@ final class SubmissionChecks {
         "at most " + MAX_SPEC_BYTES);
     int fileCount = countFiles(request.upload());
     requireValid(
-        fileCount <= MAX_OFFERED_FILES,
+        fileCount <= UploadOffer.MAX_FILE_COUNT,
         "The number of files in upload",
         fileCount,
-        "at most " + MAX_OFFERED_FILES);
+        "at most " + UploadOffer.MAX_FILE_COUNT);
     if (catalog.isPlainRepetition(request)) {
       return;
     }
