@@ -156,7 +156,7 @@ final class OfferLister {
   }
 
   private List<InputFile> listMarkedFiles() {
-    if (!hasMarker(0)) {
+    if (!hasMarker(0) || (SuccessMarker.requiresParts(spec.input()) && !hasParts())) {
       return List.of();
     }
     List<InputFile> files;
@@ -176,6 +176,15 @@ final class OfferLister {
       }
     }
     return hasMarker(Long.MAX_VALUE) ? files : List.of();
+  }
+
+  /** Any other failure is left to the full listing. */
+  private boolean hasParts() {
+    try {
+      return !LocalInputFiles.listFiles(spec.input(), 0, _ -> {}).isEmpty();
+    } catch (WinnowException failure) {
+      return failure.getCode() != ErrorCode.INPUT_NOT_FOUND;
+    }
   }
 
   /** While the job waits for its main input, the side input may not have been written either. */

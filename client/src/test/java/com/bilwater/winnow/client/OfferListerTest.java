@@ -160,6 +160,17 @@ class OfferListerTest {
   }
 
   @Test
+  void waitsForThePartsOfAGlobBesideAMarker() throws IOException {
+    Files.createFile(directory.resolve("_SUCCESS"));
+    JobSpecBuilder job =
+        JobSpec.builder("msf", directory + "/day9-*.csv").waitForInput(Duration.ofHours(1));
+    assertThat(findOffer(job, true).failure()).isNull();
+
+    Files.writeString(directory.resolve("day9-0.csv"), "1,2\n");
+    assertThat(findOffer(job, true).files()).hasSize(1);
+  }
+
+  @Test
   void announcesASideInputThatDoesNotExistYet() {
     JobSpecBuilder job =
         JobSpec.builder("kmeans", "worker:///a")

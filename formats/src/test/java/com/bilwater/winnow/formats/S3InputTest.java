@@ -97,6 +97,22 @@ class S3InputTest {
   }
 
   @Test
+  void reportsAGlobWithAMarkerButNoPartsAsNotReady() {
+    InputStore store = createStore("s3://bucket/dated", SECRET_KEY);
+    SERVER.putObject("dated/_SUCCESS", "");
+    String glob = "s3://bucket/dated/day9-*.csv";
+    MemoryInput.assertRefused(
+        () -> store.listFiles(glob, Long.MAX_VALUE, true), ErrorCode.INPUT_NOT_READY, glob);
+    MemoryInput.assertRefused(
+        () -> store.listFiles("s3://bucket/dated", Long.MAX_VALUE, true),
+        ErrorCode.INPUT_NOT_FOUND,
+        "no files");
+
+    SERVER.putObject("dated/day9-0.csv", "1,2\n");
+    assertThat(store.listFiles(glob, Long.MAX_VALUE, true)).hasSize(1);
+  }
+
+  @Test
   void listsEveryPage() {
     List<String> keys =
         IntStream.range(0, 1100).mapToObj("many/day=1 a+b~*/%05d.csv"::formatted).toList();

@@ -74,6 +74,20 @@ public record SuccessMarker(String location, Instant modificationTime, Duration 
         + location.substring(nameStart).replaceAll("^.|" + GLOB_CHARACTER, "\\\\$0");
   }
 
+  /**
+   * Returns whether {@code location} is not ready until it has a part, because the marker of a glob
+   * may be that of an export with other names. One worker may lack {@code worker://} parts.
+   */
+  public static boolean requiresParts(String location) {
+    return !location.startsWith(WorkerPartMode.SCHEME) && GLOB_CHARACTER.matcher(location).find();
+  }
+
+  /** Returns the failure for a {@code location} that {@link #requiresParts} and has none. */
+  public static WinnowException createMissingParts(String location) {
+    return createNotReady(
+        "a part of %s, whose %s may be an earlier export's".formatted(location, NAME));
+  }
+
   /** Returns the failure that reports an absent marker. Its message is the marker's location. */
   public static WinnowException createNotReady(String markerLocation) {
     return new WinnowException(ErrorCode.INPUT_NOT_READY, markerLocation);

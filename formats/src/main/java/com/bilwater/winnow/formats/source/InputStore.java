@@ -34,7 +34,9 @@ public interface InputStore extends ByteSourceOpener {
     } catch (WinnowException failure) {
       // An export that appends leaves the marker of the previous one.
       requireMarker(location, failure.getCode() == ErrorCode.INPUT_INCOMPLETE ? Long.MAX_VALUE : 0);
-      throw failure;
+      throw failure.getCode() == ErrorCode.INPUT_NOT_FOUND && SuccessMarker.requiresParts(location)
+          ? SuccessMarker.createMissingParts(location)
+          : failure;
     }
     requireMarker(location, Long.MAX_VALUE);
     return files;

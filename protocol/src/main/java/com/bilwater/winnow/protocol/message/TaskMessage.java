@@ -70,6 +70,9 @@ public sealed interface TaskMessage extends Message {
     public enum Content {
       FILE,
       PARTS,
+      /** A file of 0 bytes, which may be a placeholder for the next export. */
+      EMPTY_FILE,
+      EMPTY_PARTS,
       NO_PARTS,
       /** The marker is beside the path, which suffices only if that is a file on some worker. */
       NO_PATH

@@ -14,7 +14,9 @@ import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Answers the leader's repeated checks. Each job has one check at a time. */
 final class MarkerChecker {
@@ -23,6 +25,9 @@ final class MarkerChecker {
 
   /** Well below the leader's timeout, on a slow mount too. */
   private static final long MAX_SCAN_NANOS = 2_000_000_000;
+
+  /** Ends the search for parts after about 20. */
+  private static final long MAX_LISTING_BYTES = 2048;
 
   private final InputStore inputs;
   private final InputCallExecutor calls;
@@ -38,20 +43,44 @@ final class MarkerChecker {
       return new Message.Unreachable(true);
     }
     try {
-      return calls.runCall(
-          request.location(),
-          () -> {
-            if (request.location().startsWith(WorkerPartMode.SCHEME)) {
-              return checkWorkerMarker(request.location());
-            }
-            requireCurrentMarker(request.location());
-            if (request.clientExport() != null && request.location().startsWith("/")) {
-              request.clientExport().requireLaterMarker(Path.of(request.location()));
-            }
-            return new Message.Ack();
-          });
+      String location = request.location();
+      return location.startsWith(WorkerPartMode.SCHEME)
+          ? calls.runCall(location, () -> checkWorkerMarker(location))
+          : checkSharedMarker(request);
     } finally {
       pendingJobIds.remove(request.jobId());
+    }
+  }
+
+  private Message checkSharedMarker(TaskMessage.CheckMarker request) {
+    String location = request.location();
+    Message reply =
+        calls.runCall(
+            location,
+            () -> {
+              requireCurrentMarker(location);
+              if (request.clientExport() != null && location.startsWith("/")) {
+                request.clientExport().requireLaterMarker(Path.of(location));
+              }
+              return new Message.Ack();
+            });
+    if (SuccessMarker.requiresParts(location)) {
+      requireParts(location);
+    }
+    return reply;
+  }
+
+  /** Leaves a search that exceeds {@link #MAX_SCAN_NANOS} to the driver's listing. */
+  private void requireParts(String location) {
+    Content content =
+        CompletableFuture.supplyAsync(
+                () -> calls.runCall(location, () -> classifyParts(location)),
+                Thread::startVirtualThread)
+            .orTimeout(MAX_SCAN_NANOS, TimeUnit.NANOSECONDS)
+            .exceptionally(_ -> Content.PARTS)
+            .join();
+    if (content == Content.NO_PARTS) {
+      throw SuccessMarker.createMissingParts(location);
     }
   }
 
@@ -67,11 +96,11 @@ final class MarkerChecker {
       }
       throw failure;
     }
-    return describeMarker(
-        Files.isRegularFile(Path.of(path))
-            ? Content.FILE
-            : hasParts(location) ? Content.PARTS : Content.NO_PARTS,
-        path);
+    Content content = classifyParts(location);
+    if (Files.isRegularFile(Path.of(path))) {
+      content = content == Content.EMPTY_PARTS ? Content.EMPTY_FILE : Content.FILE;
+    }
+    return describeMarker(content, path);
   }
 
   private static Message describeMarker(Content content, String path) {
@@ -79,12 +108,15 @@ final class MarkerChecker {
         content, SuccessMarker.resolvePath(Path.of(path)).toFile().lastModified());
   }
 
-  private boolean hasParts(String location) {
+  private Content classifyParts(String location) {
     try {
-      return !inputs.listFiles(location, 0).isEmpty();
+      return inputs.listFiles(location, MAX_LISTING_BYTES).stream()
+              .anyMatch(file -> file.sizeBytes() > 0)
+          ? Content.PARTS
+          : Content.EMPTY_PARTS;
     } catch (WinnowException failure) {
-      // The first part exceeds the limit of this listing.
-      return failure.getCode() != ErrorCode.INPUT_NOT_FOUND;
+      // Otherwise the parts exceed MAX_LISTING_BYTES, or the driver's listing reports the failure.
+      return failure.getCode() == ErrorCode.INPUT_NOT_FOUND ? Content.NO_PARTS : Content.PARTS;
     }
   }
 

@@ -97,6 +97,47 @@ class MergedListingTest {
   }
 
   @Test
+  void waitsAgainIfEmptyPartsChangeBeforeTheirMarkerIsCompared() {
+    input.emptyPartAddresses.add(cluster.addresses.getFirst());
+    input.inputWait = Duration.ofHours(1);
+    input.setHolders(1, cluster.addresses.subList(1, cluster.addresses.size()));
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.ListInput work && work.minMarkerMillis() != null) {
+            input.emptyPartAddresses.clear();
+          }
+        };
+    cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
+
+    assertThat(loop.runUntil(this::hasResumedWait, 60_000)).isTrue();
+    assertThat(awaitJob().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsAgainIfAWorkerDiesDuringTheListing(boolean restarted) {
+    input.inputWait = Duration.ofMinutes(10);
+    SimulatedWorker worker = cluster.getWorker(cluster.addresses.getFirst());
+    cluster.launchListener =
+        (_, _) -> {
+          cluster.launchListener = (_, _) -> {};
+          loop.scheduleAction(0, worker::killProcess);
+        };
+    cluster
+        .submitJob(SHAPE, input, 1, 0)
+        .allowedRefusals
+        .addAll(List.of(ErrorCode.INPUT_NOT_READY, ErrorCode.INPUT_INCOMPLETE));
+
+    assertThat(loop.runUntil(this::hasResumedWait, 500_000)).isTrue();
+    if (restarted) {
+      cluster.restartWorker(worker);
+      assertThat(awaitJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    } else {
+      assertThat(awaitJob().getReason().message()).contains("600 s", worker.address, "remove it");
+    }
+  }
+
+  @Test
   void passesTheClientsChangeTimesToTheListing() {
     input = new SimulatedInput(cluster, SimulatedInput.Location.CLIENT, 1000, 1);
     Set<Long> sums = new LinkedHashSet<>();
@@ -114,6 +155,15 @@ class MergedListingTest {
 
   private JobEntry runJob() {
     cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_AMBIGUOUS);
+    return awaitJob();
+  }
+
+  private boolean hasResumedWait() {
+    return cluster.catalog.getJobs().stream()
+        .anyMatch(job -> job.isWaitingForInput() && job.driver().epoch() > 0);
+  }
+
+  private JobEntry awaitJob() {
     assertThat(
             loop.runUntil(
                 () -> cluster.catalog.getJobs().stream().anyMatch(JobEntry::isFinished), 600_000))

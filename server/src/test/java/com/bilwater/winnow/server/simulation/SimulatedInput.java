@@ -48,6 +48,9 @@ final class SimulatedInput {
   /** The workers whose listings find no marker. */
   final Set<String> unmarkedAddresses = new HashSet<>();
 
+  /** The workers whose listings find only a part of 0 bytes. */
+  final Set<String> emptyPartAddresses = new HashSet<>();
+
   long minRecords;
   Duration inputWait;
   String workerPartMode;
@@ -146,6 +149,9 @@ final class SimulatedInput {
   List<InputFile> listVisibleFiles(String address) {
     if (unmarkedAddresses.contains(address)) {
       throw SuccessMarker.createNotReady(getUri() + "/_SUCCESS");
+    }
+    if (emptyPartAddresses.contains(address)) {
+      return List.of(new InputFile("/input/empty", 0, getListedVersion(address)));
     }
     List<InputFile> files =
         parts.values().stream().filter(part -> isVisible(part, address)).map(Part::file).toList();

@@ -56,9 +56,30 @@ class MarkerCheckerTest {
     Files.createFile(directory.resolve(name));
     Files.createFile(directory.resolve("e1a.csv"));
     assertThat(checker.checkMarker(request))
+        .isEqualTo(new WorkerMarker(Content.EMPTY_FILE, markerMillis));
+    assertThat(checker.checkMarker(new TaskMessage.CheckMarker(1, "worker://" + directory, null)))
+        .isEqualTo(new WorkerMarker(Content.EMPTY_PARTS, markerMillis));
+
+    Files.writeString(directory.resolve(name), "1,2\n");
+    assertThat(checker.checkMarker(request))
         .isEqualTo(new WorkerMarker(Content.FILE, markerMillis));
     assertThat(stores.listFiles(SuccessMarker.toFileGlob(request.location())))
         .isEqualTo(stores.listFiles(request.location()));
+  }
+
+  @Test
+  void ignoresTheMarkerOfASharedGlobWithoutParts() throws IOException {
+    var checker =
+        new MarkerChecker(
+            new InputStores(List.of(directory.toString()), List.of(), Map.of()), calls);
+    var request = new TaskMessage.CheckMarker(1, directory + "/day9-*.csv", null);
+    Files.writeString(directory.resolve("day8-0.csv"), "1,2\n");
+    Files.createFile(directory.resolve("_SUCCESS"));
+    assertThatThrownBy(() -> checker.checkMarker(request))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_NOT_READY);
+
+    Files.writeString(directory.resolve("day9-0.csv"), "1,2\n");
+    assertThat(checker.checkMarker(request)).isEqualTo(new Message.Ack());
   }
 
   @Test

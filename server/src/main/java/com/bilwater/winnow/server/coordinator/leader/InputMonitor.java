@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class InputMonitor {
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
   private static final long PROBE_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_CONCURRENT_PROBES = 32;
+  private static final int MAX_REFUSED_PROBES = 5;
 
   /** A location that this many workers reject, or a marker that they miss, is itself at fault. */
   private static final int MAX_TRIED_WORKERS = 8;
@@ -47,6 +49,7 @@ final class InputMonitor {
     final Set<String> checkedWorkerIds = new HashSet<>();
 
     final Map<String, WorkerMarker> markersByWorkerId = new TreeMap<>();
+    final Map<String, Integer> refusedProbeCountsByWorkerId = new HashMap<>();
 
     String subject;
     long nextProbeMillis = Long.MIN_VALUE;
@@ -114,7 +117,7 @@ final class InputMonitor {
                       .formatted(
                           SuccessMarker.NAME,
                           job.submission().spec().input(),
-                          isUploadForced(job) ? " at the client" : ""),
+                          isUploadForced(job) ? " at the client" : describeLastListing(job)),
                   new SideInputProbe(environment, appender));
           if (job.driver().epoch() > 0) {
             // A driver has returned the job. The delay bounds the log entries if that repeats.
@@ -122,6 +125,14 @@ final class InputMonitor {
           }
           return state;
         });
+  }
+
+  private static String describeLastListing(JobEntry job) {
+    return job.events().reversed().stream()
+        .filter(event -> event.type().equals(ErrorCode.INPUT_NOT_READY.name()))
+        .map(event -> " (%s)".formatted(event.message()))
+        .findFirst()
+        .orElse("");
   }
 
   private static boolean isUploadForced(JobEntry job) {
@@ -132,9 +143,7 @@ final class InputMonitor {
   private void checkInput(JobEntry job) {
     MarkerState state = getState(job);
     long limitSeconds = Objects.requireNonNull(job.submission().spec().waitForInputSeconds());
-    boolean expired =
-        (appender.getClusterMillis() - job.submission().time().clusterMillis()) / 1_000
-            >= limitSeconds;
+    boolean expired = isExpired(job);
     boolean probeDue =
         state.pendingCount == 0 && environment.getTimeMillis() >= state.nextProbeMillis;
     if (state.observer != null) {
@@ -189,19 +198,22 @@ final class InputMonitor {
 
   private void finishProbes(JobEntry job, MarkerState state) {
     Map<String, WorkerMarker> markers = state.markersByWorkerId;
-    boolean singleFile =
-        markers.values().stream().anyMatch(marker -> marker.content() == Content.FILE);
-    boolean hasParts =
-        singleFile
-            || markers.values().stream().anyMatch(marker -> marker.content() == Content.PARTS);
+    Set<Content> contents =
+        markers.values().stream().map(WorkerMarker::content).collect(Collectors.toSet());
+    boolean singleFile = contents.contains(Content.FILE) || contents.contains(Content.EMPTY_FILE);
+    boolean hasData = contents.stream().anyMatch(InputMonitor::hasData);
+    boolean hasParts = singleFile || hasData || contents.contains(Content.EMPTY_PARTS);
+    // If all parts are empty, only the time of the submission can show that all markers are old.
     long newestMillis =
-        markers.values().stream().mapToLong(WorkerMarker::markerMillis).max().orElse(0);
+        markers.values().stream()
+            .mapToLong(WorkerMarker::markerMillis)
+            .reduce(hasData ? 0 : job.submission().time().wallMillis(), Math::max);
     for (Map.Entry<String, WorkerMarker> entry : List.copyOf(markers.entrySet())) {
       Content content = entry.getValue().content();
       // The path may be a directory that this worker has not created yet.
       boolean lacksPath = content == Content.NO_PATH && !singleFile;
       boolean stale =
-          (content == Content.NO_PATH || content == Content.NO_PARTS)
+          !hasData(content)
               && (!hasParts
                   || entry.getValue().markerMillis()
                       < newestMillis - SuccessMarker.MAX_WORKER_SPREAD_MILLIS);
@@ -214,15 +226,38 @@ final class InputMonitor {
                     entry.getKey(),
                     lacksPath
                         ? "lacks that path"
-                        : "has no parts, and its marker may be an earlier export's");
+                        : "has no parts with data, and its marker may be an earlier export's");
         state.missing = true;
         state.checkedWorkerIds.remove(entry.getKey());
       }
     }
     markers.keySet().retainAll(state.checkedWorkerIds);
     if (!state.missing) {
-      releaseJob(job, state, "the workers");
+      catalog.getWorkers().getEntries().stream()
+          .filter(worker -> worker.getState() == WorkerInfo.State.DOWN && awaitsDownWorkers(job))
+          .findFirst()
+          .ifPresentOrElse(
+              worker ->
+                  state.subject =
+                      "the %s of %s on every worker; %s is down, so restart or remove it"
+                          .formatted(
+                              SuccessMarker.NAME, job.submission().spec().input(), worker.getId()),
+              () -> releaseJob(job, state, "the workers"));
     }
+  }
+
+  private static boolean hasData(Content content) {
+    return content == Content.FILE || content == Content.PARTS;
+  }
+
+  /** Otherwise the listing decides: it may skip such a worker, or waits for its own timeout. */
+  private boolean awaitsDownWorkers(JobEntry job) {
+    return job.submission().spec().minRecords() == 0 && !isExpired(job);
+  }
+
+  private boolean isExpired(JobEntry job) {
+    return (appender.getClusterMillis() - job.submission().time().clusterMillis()) / 1_000
+        >= Objects.requireNonNull(job.submission().spec().waitForInputSeconds());
   }
 
   private static boolean isOnEveryWorker(JobEntry job) {
@@ -241,12 +276,24 @@ final class InputMonitor {
         PROBE_TIMEOUT_MILLIS,
         reply -> {
           state.pendingCount--;
-          if (isOnEveryWorker(job)) {
-            handlePartReply(state, worker, reply);
-          } else {
+          if (!isOnEveryWorker(job)) {
             handleSharedReply(job, state, worker, reply);
+          } else if (!retryRefusedProbe(job, state, worker, reply)) {
+            handlePartReply(state, worker, reply);
           }
         });
+  }
+
+  /** A dead worker refuses connections before the failure detector declares it down. */
+  private boolean retryRefusedProbe(
+      JobEntry job, MarkerState state, WorkerInfo worker, Message reply) {
+    if (!reply.equals(new Message.Unreachable(false))) {
+      state.refusedProbeCountsByWorkerId.remove(worker.id());
+      return false;
+    }
+    return awaitsDownWorkers(job)
+        && state.refusedProbeCountsByWorkerId.merge(worker.id(), 1, Integer::sum)
+            < MAX_REFUSED_PROBES;
   }
 
   /** The listing decides about a worker that does not answer or that rejects the location. */

@@ -46,8 +46,11 @@ final class WorkerPartCollector {
   private final Set<WorkerState> calledWorkers = new LinkedHashSet<>();
   private final Set<WorkerState> relistedWorkers = new LinkedHashSet<>();
 
-  /** The last request to each worker that has listed no parts so far. */
+  /** The last request to each worker that has listed no parts, or only empty ones. */
   private final Map<WorkerState, TaskWork.ListInput> requestsByEmptyWorker = new LinkedHashMap<>();
+
+  private final Map<WorkerState, List<InputFile>> emptyPartsByWorker = new LinkedHashMap<>();
+  private boolean emptyPartsChanged;
 
   /** Null unless a marker is required and a part has been listed. */
   private @Nullable Long minMarkerMillis;
@@ -96,9 +99,18 @@ final class WorkerPartCollector {
   }
 
   private void addFiles(WorkerState worker, List<InputFile> files) {
+    List<InputFile> emptyParts = emptyPartsByWorker.get(worker);
+    if (emptyParts != null) {
+      emptyPartsChanged |= !emptyParts.equals(files);
+      return;
+    }
     table.addFiles(worker, files);
     if (work.markerRequired() && !files.isEmpty()) {
-      requestsByEmptyWorker.remove(worker);
+      if (files.stream().allMatch(file -> file.sizeBytes() == 0)) {
+        emptyPartsByWorker.put(worker, files);
+      } else {
+        requestsByEmptyWorker.remove(worker);
+      }
       long millis =
           files.stream().mapToLong(LocalInputFiles::getModificationMillis).max().orElseThrow()
               - SuccessMarker.MAX_WORKER_SPREAD_MILLIS;
@@ -106,7 +118,7 @@ final class WorkerPartCollector {
     }
   }
 
-  /** Has the workers without parts list again, and compare their markers with the newest part. */
+  /** Has the workers without data list again, and compare their markers with the newest part. */
   private void requireCurrentMarkers() {
     Set<WorkerState> pendingWorkers =
         pendingTasks.stream().map(CopyComparison::getHolder).collect(Collectors.toSet());
@@ -148,6 +160,9 @@ final class WorkerPartCollector {
   /** Returns the tasks of the workers that have no list yet, or null while a call is pending. */
   @Nullable List<Task> findPendingTasks() {
     table.checkLists();
+    if (emptyPartsChanged) {
+      throw SuccessMarker.createNotReady("the same parts of %s twice".formatted(work.location()));
+    }
     boolean stalled =
         context.getTimeMillis() - startMillis > STALLED_CALL_MILLIS
             && 2 * calledWorkers.size() < workers.getRing().size();

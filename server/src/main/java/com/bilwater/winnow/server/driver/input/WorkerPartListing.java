@@ -3,6 +3,7 @@ package com.bilwater.winnow.server.driver.input;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputPattern;
+import com.bilwater.winnow.core.job.SuccessMarker;
 import com.bilwater.winnow.core.job.WorkerPartMode;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.ListingDigest;
@@ -50,6 +51,7 @@ final class WorkerPartListing {
   private final TaskScheduler scheduler;
   private final Stage stage;
   private final String location;
+  private final boolean markerRequired;
   private final ListingPurpose purpose;
   private final WorkerPartMode mode;
   private final WorkerPartTable table;
@@ -80,6 +82,7 @@ final class WorkerPartListing {
     this.scheduler = scheduler;
     this.stage = stage;
     location = work.location();
+    markerRequired = work.markerRequired();
     this.purpose = purpose;
     mode = WorkerPartMode.parseMode(context.assignment.spec().inputOptions());
     loggedDigest = context.assignment.listingsByLocation().get(location);
@@ -210,10 +213,20 @@ final class WorkerPartListing {
       throw new WinnowException(task.getFailure());
     }
     if (!worker.isResponsive() || worker.isDegraded()) {
-      context.reportWait(
-          ErrorCode.INPUT_INCOMPLETE,
-          "worker %s to list its parts of %s; restart or remove it, or set --min-records to the exact record count to load without it"
-              .formatted(worker.getInfo().id(), location));
+      String workerId = worker.getInfo().id();
+      String remedy =
+          "restart or remove it, or set --min-records to the exact record count to load without it";
+      try {
+        context.reportWait(
+            ErrorCode.INPUT_INCOMPLETE,
+            "worker %s to list its parts of %s; %s".formatted(workerId, location, remedy));
+      } catch (WinnowException timeout) {
+        // The job returns to its wait for input, whose deadline may be later.
+        throw markerRequired
+            ? SuccessMarker.createNotReady(
+                "the marker of worker %s, which does not answer; %s".formatted(workerId, remedy))
+            : timeout;
+      }
     }
   }
 

@@ -208,7 +208,7 @@ class InputMonitorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FILE, NO_PATH", "PARTS, NO_PARTS"})
+  @CsvSource({"FILE, NO_PATH", "PARTS, NO_PARTS", "FILE, EMPTY_FILE", "PARTS, EMPTY_PARTS"})
   void ignoresTheOldMarkerOfAWorkerWithoutParts(Content finished, Content unfinished) {
     long dayMillis = Duration.ofDays(1).toMillis();
     long jobId = submitJob("worker:///input", null);
@@ -223,6 +223,58 @@ class InputMonitorTest {
 
     harness.workers.get("c").markerReply = new WorkerMarker(unfinished, dayMillis - 600_000);
     harness.advanceTime(3_500);
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EMPTY_FILE", "EMPTY_PARTS"})
+  void acceptsOnlyARecentMarkerIfAllPartsAreEmpty(Content content) {
+    harness.wallClockOffsetMillis = Duration.ofDays(1).toMillis();
+    long jobId = submitJob("worker:///input", null);
+    harness.workers.values().forEach(worker -> worker.markerReply = new WorkerMarker(content, 0));
+    createMarker("a", "b", "c");
+    assertThat(harness.getStatus(jobId).isWaitingForInput()).isTrue();
+
+    var marker = new WorkerMarker(content, harness.wallClockOffsetMillis - 600_000);
+    harness.workers.values().forEach(worker -> worker.markerReply = marker);
+    harness.advanceTime(5_000);
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "300", "600", "900"})
+  void waitsForADownWorkerWithoutStartingTheJobsTimeout(long killDelayMillis) {
+    long jobId = submitJob("worker:///input", null);
+    createMarker("a", "b");
+    harness.advanceTime(killDelayMillis);
+    harness.workers.get("c").state = LeaderHarness.ProcessState.KILLED;
+    harness.advanceTime(40_000);
+    assertThat(harness.assignments).isEmpty();
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("c is down");
+
+    harness.startWorker("c");
+    harness.advanceTime(3_500);
+    assertThat(harness.assignments).isEmpty();
+    createMarker("c");
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 3600", "0, 5"})
+  void leavesADownWorkerToTheListingWithMinRecordsOrAfterTheDeadline(
+      long minRecords, long waitSeconds) {
+    harness.workers.get("c").state = LeaderHarness.ProcessState.KILLED;
+    JobSpec spec =
+        JobSpec.builder("test", "worker:///input")
+            .minRecords(minRecords)
+            .waitForInput(Duration.ofSeconds(waitSeconds))
+            .build();
+    harness.leader.submitJob(
+        new SubmitRequest("id", spec, null), reason -> assertThat(reason).isNull());
+    createMarker("a", "b");
+    harness.advanceTime(3_500);
+
+    assertThat(harness.getWorkerStates()).containsExactly("UP", "UP", "DOWN");
     assertThat(harness.assignments).hasSize(1);
   }
 
