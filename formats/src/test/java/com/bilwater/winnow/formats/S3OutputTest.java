@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +89,7 @@ class S3OutputTest {
     writer.putObject("application/json", text);
 
     assertThat(writer.findText().orElseThrow().text().length()).isEqualTo(text.length());
-    assertThat(writer.containsAnyText(List.of("other", "digest"))).isTrue();
-    assertThat(writer.containsAnyText(List.of("other"))).isFalse();
+    assertThat(writer.containsMatch(Pattern.compile("other|digest"))).isTrue();
+    assertThat(writer.containsMatch(Pattern.compile("other"))).isFalse();
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One S3 bucket in memory, with injected faults. It does not verify signatures. */
@@ -79,7 +80,7 @@ public final class MockS3Server implements AutoCloseable {
   }
 
   private record Upload(
-      Map<String, List<String>> metadata, NavigableMap<Integer, S3Object> parts) {}
+      String key, Map<String, List<String>> metadata, NavigableMap<Integer, S3Object> parts) {}
 
   private record Response(int status, String body) {
     static Response createError(int status, String code) {
@@ -164,7 +165,11 @@ public final class MockS3Server implements AutoCloseable {
           Response.createError(fault.status, fault.errorCode).body().getBytes(UTF_8),
           fault);
     } else if (key.isEmpty()) {
-      sendResponse(exchange, 200, listObjects(exchange).getBytes(UTF_8), fault);
+      String listing =
+          getParameter(exchange, "list-type").isEmpty()
+              ? listUploads(exchange)
+              : listObjects(exchange);
+      sendResponse(exchange, 200, listing.getBytes(UTF_8), fault);
     } else if (exchange.getRequestHeaders().containsKey("Range")) {
       sendRange(exchange, key, fault);
     } else {
@@ -226,7 +231,7 @@ public final class MockS3Server implements AutoCloseable {
         if (fault == Fault.OMITTED_RESULT_DIGESTS) {
           metadata.remove(METADATA_PREFIX + "winnow-result-digests");
         }
-        uploads.put(uploadId, new Upload(metadata, new TreeMap<>()));
+        uploads.put(uploadId, new Upload(key, metadata, new TreeMap<>()));
         return new Response(
             200,
             "<InitiateMultipartUploadResult><UploadId>%s</UploadId></InitiateMultipartUploadResult>"
@@ -319,6 +324,18 @@ public final class MockS3Server implements AutoCloseable {
         200,
         " \n<CompleteMultipartUploadResult><Key>%s</Key></CompleteMultipartUploadResult>"
             .formatted(key));
+  }
+
+  private String listUploads(HttpExchange exchange) {
+    return uploads.entrySet().stream()
+        .filter(entry -> entry.getValue().key().startsWith(getParameter(exchange, "prefix")))
+        .map(
+            entry ->
+                "<Upload><Key>%s</Key><UploadId>%s</UploadId></Upload>"
+                    .formatted(entry.getValue().key(), entry.getKey()))
+        .collect(
+            Collectors.joining(
+                "", "<ListMultipartUploadsResult>", "</ListMultipartUploadsResult>"));
   }
 
   private String listObjects(HttpExchange exchange) {

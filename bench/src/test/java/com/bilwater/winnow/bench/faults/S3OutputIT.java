@@ -37,7 +37,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -48,6 +50,8 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs whose workers write to S3 while the server and the nodes fail. */
@@ -303,6 +307,76 @@ class S3OutputIT {
     runJob("unconditional", createJob("small", "unconditional.csv"));
 
     assertThat(saveObject("s3://bucket/results/unconditional.csv")).hasBinaryContent(OTHER_CONTENT);
+  }
+
+  /** The loser runs up to one of its completions while the winner's last one is in flight. */
+  @ParameterizedTest
+  @CsvSource({"deleted, false, .csv", "replaced, true, .csv", "late, true, .components.csv"})
+  void winnerOfThePrimaryTableKeepsItsExtraTable(
+      String name, boolean loserHasExtraTable, String delayedSuffix) throws Exception {
+    Files.writeString(directory.resolve("other"), "source,target,weight\n7,8,9\n");
+    JobSpec loser =
+        createJob("other", name + ".csv").parameter("list_components", loserHasExtraTable).build();
+    CompletableFuture<String> winnerUploadId = new CompletableFuture<>();
+    CompletableFuture<Boolean> loserDelayed = new CompletableFuture<>();
+    CompletableFuture<JobStatus> winner = new CompletableFuture<>();
+    setHook(
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          String uploadId = MockS3Server.getParameter(exchange, "uploadId");
+          if (isCompletion(exchange)
+              && path.endsWith(name + ".csv")
+              && winnerUploadId.complete(uploadId)) {
+            var _ = client.submitJob(name + "-loser", loser, false, _ -> {});
+          }
+          if (isCompletion(exchange) && winnerUploadId.isDone()) {
+            if (uploadId.equals(winnerUploadId.join())) {
+              loserDelayed.get(2, TimeUnit.MINUTES);
+            } else if (path.endsWith(name + delayedSuffix)) {
+              loserDelayed.complete(true);
+              winner.get(2, TimeUnit.MINUTES);
+            }
+          }
+          return Fault.NONE;
+        });
+
+    winner.complete(
+        runJob(
+            name + "-winner",
+            createJob("small", name + ".csv").parameter("list_components", true)));
+    JobStatus loserStatus =
+        client.waitForJob(
+            client.listJobs(name + "-loser").getFirst().id(), Polling.TIMEOUT, _ -> {});
+
+    assertThat(loserDelayed).isCompleted();
+    assertThat(loserStatus.reason().code()).isEqualTo(ErrorCode.OUTPUT_CHANGED);
+    assertExported(winner.join());
+    assertThat(server.getOpenUploadIds()).isEmpty();
+  }
+
+  @Test
+  void deletesAManifestThatAppearsDuringItsCompletion() throws Exception {
+    String manifest = "{\"jobs\": [{\"file\": \"forest.csv\", \"digest\": \"0a\"}]}";
+    setHook(
+        exchange -> {
+          if (isCompletion(exchange) && observations.isEmpty()) {
+            observations.add("manifest written");
+            server.putObject(
+                "results/batch/_MANIFEST.json", manifest.getBytes(StandardCharsets.UTF_8));
+          }
+          return Fault.NONE;
+        });
+
+    assertExported(runJob("manifest", createJob("small", "batch/forest.csv")));
+    assertThat(observations).containsOnly("manifest written");
+    assertThat(server.findObject("results/batch/_MANIFEST.json")).isEmpty();
+  }
+
+  private void assertExported(JobStatus job) throws IOException {
+    assertThat(job.state()).as("%s", job.reason()).isEqualTo(JobState.SUCCEEDED);
+    for (JobStatus.Table table : job.result().tables()) {
+      assertThat(saveObject(table.location())).hasDigest("SHA-256", table.digest());
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.server.worker.result.ObjectExporter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -33,16 +34,35 @@ class StaleExportTest {
     assertNoLateDeletion("DELETE", MockS3Server.Fault.NONE);
   }
 
+  @Test
+  void attemptWithAnOpenUploadSparesATableThatWasReplacedDuringItsPause() throws IOException {
+    try (MockS3Server server = new MockS3Server()) {
+      Function<String, S3ObjectWriter> opener = createOpener(server);
+      writeResult(opener, "old");
+      String uploadId = opener.apply(PRIMARY).createUpload("text/csv", "own", "own");
+      AtomicBoolean replaced = new AtomicBoolean();
+      server.setFaultSelector(
+          exchange -> {
+            if (MockS3Server.getParameter(exchange, "uploadId").equals(uploadId)
+                && !replaced.getAndSet(true)) {
+              writeResult(opener, "later");
+            }
+            return MockS3Server.Fault.IGNORED_PRECONDITION;
+          });
+
+      prepareCompletion(opener, uploadId, getEntityTag(opener.apply(PRIMARY)));
+
+      assertThat(replaced).isTrue();
+      assertThat(opener.apply(COMPONENTS).findObject()).isPresent();
+    }
+  }
+
   private static void assertNoLateDeletion(String method, MockS3Server.Fault fault)
       throws IOException {
     try (MockS3Server server = new MockS3Server()) {
-      S3OutputStore store = new S3OutputStore(List.of("s3://"), server.getEnvironment());
-      Function<String, S3ObjectWriter> opener = location -> store.openObject(location, () -> {});
-      S3ObjectWriter components = opener.apply(COMPONENTS);
-      String componentsId = components.createUpload("text/csv", "extra", "other,extra");
-      components.uploadPart(
-          componentsId, 1, Payload.measureContent(sink -> sink.write(new byte[1])));
-      components.completeUpload(componentsId, new long[] {1}, "");
+      Function<String, S3ObjectWriter> opener = createOpener(server);
+      writeResult(opener, "old");
+      String entityTag = getEntityTag(opener.apply(PRIMARY));
       String uploadId = opener.apply(PRIMARY).createUpload("text/csv", "own", "own");
       AtomicBoolean uploadEnded = new AtomicBoolean();
       server.setFaultSelector(
@@ -54,18 +74,46 @@ class StaleExportTest {
             return MockS3Server.Fault.NONE;
           });
 
-      new ObjectExporter(PRIMARY, opener, null, null, 0)
-          .executeOperation(
-              new ObjectOperation.PrepareCompletion(
-                  PRIMARY,
-                  uploadId,
-                  "own",
-                  "",
-                  false,
-                  List.of(new ObjectOperation.ExtraTable(COMPONENTS, null, false))));
+      prepareCompletion(opener, uploadId, entityTag);
 
       assertThat(uploadEnded.get()).isEqualTo(!method.equals("none"));
-      assertThat(components.findObject().isPresent()).isEqualTo(uploadEnded.get());
+      assertThat(opener.apply(COMPONENTS).findObject().isPresent()).isEqualTo(uploadEnded.get());
     }
+  }
+
+  private static Function<String, S3ObjectWriter> createOpener(MockS3Server server) {
+    S3OutputStore store = new S3OutputStore(List.of("s3://"), server.getEnvironment());
+    return location -> store.openObject(location, () -> {});
+  }
+
+  /** Every result has an equal extra table. */
+  private static void writeResult(Function<String, S3ObjectWriter> opener, String primaryDigest) {
+    for (String location : List.of(COMPONENTS, PRIMARY)) {
+      S3ObjectWriter writer = opener.apply(location);
+      String digest = location.equals(PRIMARY) ? primaryDigest : "extra";
+      String uploadId = writer.createUpload("text/csv", digest, primaryDigest + ",extra");
+      writer.uploadPart(
+          uploadId,
+          1,
+          Payload.measureContent(sink -> sink.write(digest.getBytes(StandardCharsets.UTF_8))));
+      writer.completeUpload(uploadId, new long[] {digest.length()}, getEntityTag(writer));
+    }
+  }
+
+  private static String getEntityTag(S3ObjectWriter writer) {
+    return writer.findObject().map(S3ObjectWriter.StoredObject::entityTag).orElse("");
+  }
+
+  private static void prepareCompletion(
+      Function<String, S3ObjectWriter> opener, String uploadId, String previousEntityTag) {
+    new ObjectExporter(PRIMARY, opener, null, null, 0)
+        .executeOperation(
+            new ObjectOperation.PrepareCompletion(
+                PRIMARY,
+                uploadId,
+                "own",
+                previousEntityTag,
+                false,
+                List.of(new ObjectOperation.ExtraTable(COMPONENTS, null, false))));
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class S3ObjectWriter {
   private static final String RESULT_DIGESTS_HEADER = "x-amz-meta-winnow-result-digests";
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
   private static final int SEARCH_BLOCK_BYTES = 64 << 10;
+  private static final int MAX_MATCH_BYTES = 8 << 10;
   private static final int NOT_FOUND = HttpURLConnection.HTTP_NOT_FOUND;
   private static final int NOT_IMPLEMENTED = HttpURLConnection.HTTP_NOT_IMPLEMENTED;
   private static final Set<Integer> CHANGE_STATUSES =
@@ -232,6 +234,22 @@ public final class S3ObjectWriter {
         expectedStatuses);
   }
 
+  /** Returns up to 1,000 open uploads of this key, or none if the server cannot list them. */
+  public List<String> listUploadIds() {
+    S3Request request =
+        new S3Request("GET", "", Map.of("uploads", "", "prefix", location.key()), Map.of(), null);
+    return runWithRetries(
+        client -> {
+          Response response = sendRequest(client, request, Set.of(NOT_IMPLEMENTED));
+          return response.status() == NOT_IMPLEMENTED
+              ? List.of()
+              : response.parseBody().childrenWithName("Upload").stream()
+                  .filter(upload -> upload.content("Key").equals(location.key()))
+                  .map(upload -> upload.content("UploadId"))
+                  .toList();
+        });
+  }
+
   /** Deletes the parts of an upload, unless it has already ended. */
   public void abortUpload(String uploadId) {
     runWithRetries(
@@ -318,7 +336,7 @@ public final class S3ObjectWriter {
                 : NOT_FOUND);
   }
 
-  /** Holds the whole object on the heap, so workers use {@link #containsAnyText}. */
+  /** Holds the whole object on the heap, so workers use {@link #containsMatch}. */
   public Optional<StoredText> findText() {
     return findContent(
         response ->
@@ -327,19 +345,21 @@ public final class S3ObjectWriter {
                 new String(response.readAllBytes(), StandardCharsets.UTF_8)));
   }
 
-  /** Searches the object for the ASCII {@code texts}, in memory that is independent of its size. */
-  public boolean containsAnyText(List<String> texts) {
-    int overlapLength = texts.stream().mapToInt(String::length).max().orElse(0);
+  /**
+   * Searches the object, decoded as ISO 8859-1, in memory that is independent of its size. It may
+   * miss a match of more than {@link #MAX_MATCH_BYTES}.
+   */
+  public boolean containsMatch(Pattern pattern) {
     return findContent(
             response -> {
               String window = "";
-              while (texts.stream().noneMatch(window::contains)) {
+              while (!pattern.matcher(window).find()) {
                 byte[] block = response.readNBytes(SEARCH_BLOCK_BYTES);
                 if (block.length == 0) {
                   return false;
                 }
                 window =
-                    window.substring(Math.max(0, window.length() - overlapLength))
+                    window.substring(Math.max(0, window.length() - MAX_MATCH_BYTES))
                         + new String(block, StandardCharsets.ISO_8859_1);
               }
               return true;
@@ -395,8 +415,13 @@ public final class S3ObjectWriter {
       @Nullable Payload payload,
       Set<Integer> expectedStatuses)
       throws IOException {
+    return sendRequest(
+        client, new S3Request(method, location.key(), query, headers, payload), expectedStatuses);
+  }
+
+  private Response sendRequest(S3Client client, S3Request request, Set<Integer> expectedStatuses)
+      throws IOException {
     cancellationCheck.run();
-    S3Request request = new S3Request(method, location.key(), query, headers, payload);
     try (ResponseInputStream response = client.openResponse(request, expectedStatuses)) {
       return new Response(
           response.statusCode(),

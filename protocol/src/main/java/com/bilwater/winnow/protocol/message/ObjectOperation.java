@@ -45,7 +45,7 @@ public sealed interface ObjectOperation {
   /**
    * Precedes each completion, at the primary table's location. It fails if another writer has
    * replaced a table, and deletes the objects that would describe the earlier result, except the
-   * job's input.
+   * job's input. The summary is a {@link MissingTables}.
    *
    * @param uploadId the upload at {@code uploadLocation} that is completed next. Once it has ended,
    *     the attempt is stale and deletes nothing.
@@ -58,6 +58,17 @@ public sealed interface ObjectOperation {
       boolean primaryIsInput,
       List<ExtraTable> extraTables)
       implements ObjectOperation {}
+
+  /**
+   * Follows the last completion, at the primary table's location. Unless that table has been
+   * replaced again, it aborts the other uploads of the extra tables, and deletes the objects that
+   * describe another result. The summary is a {@link MissingTables}.
+   */
+  record VerifyResult(String primaryDigest, List<ExtraTable> extraTables)
+      implements ObjectOperation {}
+
+  /** The completed extra tables that have to be written again. */
+  record MissingTables(List<String> locations) {}
 
   /** Deletes a failed export's extra tables beside another primary table, and never fails. */
   record DeleteExtraTables(String primaryDigest, String resultDigests, List<ExtraTable> extraTables)

@@ -88,13 +88,20 @@ final class WorkEvaluator {
                   readRuns(compute.inputs()) + readRuns(compute.broadcast()),
                   compute.inputs().stream().mapToLong(input -> input.run().recordCount()).sum());
       case TaskWork.WriteObject write ->
-          write.operation() instanceof ObjectOperation.OpenUpload
-              ? TaskResult.createSummary(
-                  ObjectOperation.UploadState.class,
-                  new ObjectOperation.UploadState(new ObjectUpload("id", "tag"), List.of()))
-              : TaskResult.createSummary(
-                  ObjectOperation.PartSummary.class,
-                  new ObjectOperation.PartSummary(0, new byte[0]));
+          switch (write.operation()) {
+            case ObjectOperation.OpenUpload _ ->
+                TaskResult.createSummary(
+                    ObjectOperation.UploadState.class,
+                    new ObjectOperation.UploadState(new ObjectUpload("id", "tag"), List.of()));
+            case ObjectOperation.PrepareCompletion _, ObjectOperation.VerifyResult _ ->
+                TaskResult.createSummary(
+                    ObjectOperation.MissingTables.class,
+                    new ObjectOperation.MissingTables(List.of()));
+            default ->
+                TaskResult.createSummary(
+                    ObjectOperation.PartSummary.class,
+                    new ObjectOperation.PartSummary(0, new byte[0]));
+          };
       case TaskWork.DigestTable table ->
           TaskResult.createSummary(
               TaskWork.TableDigest.class,

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes all tables of a result. No upload is completed before every upload has its parts, and the
- * primary table is completed last.
+ * primary table is completed last. Extra tables that a concurrent export has deleted or replaced
+ * are then written again.
  */
 public final class ResultExport {
   private final DriverContext context;
@@ -32,7 +33,8 @@ public final class ResultExport {
   /** In the order of {@link #tables}, which has the primary table first. */
   private final List<TableExport> exports = new ArrayList<>();
 
-  private @Nullable Stage preparation;
+  private boolean verified;
+  private @Nullable Stage check;
   private @Nullable Stage cleanup;
   private @Nullable WinnowException failure;
 
@@ -80,10 +82,10 @@ public final class ResultExport {
     if (!exports.stream().allMatch(TableExport::isIdle)) {
       return false;
     }
-    Optional<TableExport> nextExport =
-        exports.reversed().stream().filter(export -> !export.isFinished()).findFirst();
-    nextExport.ifPresent(this::completeTable);
-    return nextExport.isEmpty();
+    if (!verified) {
+      advanceCompletion();
+    }
+    return verified;
   }
 
   /** Defers the driver's first failure until the uploads are aborted. A second one ends the job. */
@@ -97,27 +99,48 @@ public final class ResultExport {
     return Optional.empty();
   }
 
-  private void completeTable(TableExport export) {
-    if (preparation == null) {
-      preparation =
+  /** Checks the objects before each completion, and after the last one. */
+  private void advanceCompletion() {
+    Optional<TableExport> nextExport =
+        exports.reversed().stream().filter(export -> !export.isFinished()).findFirst();
+    if (check == null) {
+      check =
           startOperation(
-              new ObjectOperation.PrepareCompletion(
-                  ResultTable.formatLocation(output, tables.get(exports.indexOf(export)).name()),
-                  export.getUploadId(),
-                  tables.getFirst().digest(),
-                  exports.getFirst().getPreviousEntityTag(),
-                  isInput(context.assignment.spec(), output),
-                  listExtraTables()));
+              nextExport
+                  .map(this::createPreparation)
+                  .orElseGet(
+                      () ->
+                          new ObjectOperation.VerifyResult(
+                              tables.getFirst().digest(), listExtraTables())));
     }
     try {
-      if (preparation.checkFinished()) {
-        preparation = null;
-        export.completeUpload();
+      if (!check.checkFinished()) {
+        return;
       }
+      List<String> missingLocations =
+          check.tasks.getFirst().decodeSummary(ObjectOperation.MissingTables.class).locations();
+      check = null;
+      if (missingLocations.isEmpty()) {
+        nextExport.ifPresent(TableExport::completeUpload);
+        verified = nextExport.isEmpty();
+      }
+      exports.stream()
+          .filter(export -> missingLocations.contains(export.getLocation()))
+          .forEach(TableExport::restartExport);
     } catch (WinnowException e) {
       failure = e;
       abortExport(e);
     }
+  }
+
+  private ObjectOperation createPreparation(TableExport export) {
+    return new ObjectOperation.PrepareCompletion(
+        export.getLocation(),
+        export.getUploadId(),
+        tables.getFirst().digest(),
+        exports.getFirst().getPreviousEntityTag(),
+        isInput(context.assignment.spec(), output),
+        listExtraTables());
   }
 
   private void abortExport(WinnowException cause) {
@@ -168,7 +191,7 @@ public final class ResultExport {
         .filter(export -> !export.isIdle())
         .map(TableExport::getCurrentStage)
         .findFirst()
-        .or(() -> Optional.ofNullable(cleanup == null ? preparation : cleanup))
+        .or(() -> Optional.ofNullable(cleanup == null ? check : cleanup))
         .orElseGet(() -> new Stage(TableExport.STAGE_NAME, Stage.Output.NONE));
   }
 }

@@ -38,6 +38,8 @@ public final class TableExport {
   /** Opening the upload again tells whether it was completed, aborted or overtaken. */
   private static final int MAX_OPEN_COUNT = 4;
 
+  private static final int MAX_RESTART_COUNT = 3;
+
   private enum Step {
     OPEN,
     LOG,
@@ -61,6 +63,7 @@ public final class TableExport {
   private Step step = Step.OPEN;
   private Stage stage;
   private int openCount;
+  private int restartCount;
   private @Nullable WinnowException failure;
 
   private TableExport(
@@ -123,6 +126,24 @@ public final class TableExport {
 
   String getUploadId() {
     return requireNonNull(upload).uploadId();
+  }
+
+  String getLocation() {
+    return location;
+  }
+
+  /** Writes a finished table again, with a new upload that may replace the present object. */
+  void restartExport() {
+    if (++restartCount > MAX_RESTART_COUNT) {
+      throw new WinnowException(
+          ErrorCode.OUTPUT_CHANGED,
+          "Another writer has deleted or replaced %s %d times; give each job its own --output"
+              .formatted(location, restartCount));
+    }
+    context.logEvent("writes %s again, because it was deleted or replaced".formatted(location));
+    upload = null;
+    openCount = 0;
+    openUpload();
   }
 
   /** Cancels the part tasks and aborts the upload, unless another operation on it is pending. */

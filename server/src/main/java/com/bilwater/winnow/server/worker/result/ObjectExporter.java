@@ -11,6 +11,7 @@ import com.bilwater.winnow.formats.source.S3ObjectWriter;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredPart;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ObjectOperation.MissingTables;
 import com.bilwater.winnow.protocol.message.ObjectOperation.PartSummary;
 import com.bilwater.winnow.protocol.message.ObjectOperation.UploadState;
 import com.bilwater.winnow.protocol.message.ObjectUpload;
@@ -70,11 +71,20 @@ public final class ObjectExporter {
               complete.upload().uploadId(),
               complete.partSizes(),
               complete.upload().previousEntityTag());
-      case ObjectOperation.PrepareCompletion work -> replacement.prepareCompletion(work);
+      case ObjectOperation.PrepareCompletion work -> {
+        return encodeMissingTables(replacement.prepareCompletion(work));
+      }
+      case ObjectOperation.VerifyResult work -> {
+        return encodeMissingTables(replacement.verifyResult(work));
+      }
       case ObjectOperation.DeleteExtraTables work -> deleteExtraTables(work);
       case ObjectOperation.AbortUpload abort -> abortUpload(abort.upload());
     }
     return new byte[0];
+  }
+
+  private static byte[] encodeMissingTables(List<String> locations) {
+    return RecordCodec.encode(MissingTables.class, new MissingTables(locations));
   }
 
   /** Uses each permission that an export needs. */

@@ -7,7 +7,9 @@ import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.OpenFile;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
 import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
+import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ObjectOperation.ExtraTable;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -18,9 +20,18 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Deletes the objects beside a primary table that would describe another result. */
+/**
+ * Keeps the objects beside a primary table consistent with it. Of several concurrent exports, the
+ * one that completes the primary table owns them.
+ */
 public final class ObjectReplacement {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectReplacement.class);
   private static final String MANIFEST_NAME = "_MANIFEST.json";
   private static final long MAX_RESPONSE_AGE_NANOS = 200_000_000;
   private static final int HEADER_PREFIX_BYTES = 64;
@@ -36,48 +47,108 @@ public final class ObjectReplacement {
     this.objectOpener = objectOpener;
   }
 
-  void prepareCompletion(ObjectOperation.PrepareCompletion work) {
-    S3ObjectWriter primaryWriter = objectOpener.apply(primaryLocation);
-    Optional<StoredObject> oldPrimary =
-        primaryWriter.findObject().filter(object -> !object.digest().equals(work.primaryDigest()));
-    if (oldPrimary.isPresent() && !oldPrimary.get().entityTag().equals(work.previousEntityTag())) {
-      throw primaryWriter.createChangeFailure();
-    }
-    List<StoredObject> oldObjects = new ArrayList<>(oldPrimary.stream().toList());
-    Map<String, StoredObject> obsoleteObjectsByLocation = new HashMap<>();
-    for (ObjectOperation.ExtraTable table : work.extraTables()) {
-      if (table.digest() == null) {
-        findPermittedObject(table.location())
-            .filter(object -> isExtraTable(table.location(), object))
-            .ifPresent(object -> obsoleteObjectsByLocation.put(table.location(), object));
-      } else {
+  /** Returns the locations of the completed extra tables that have been deleted. */
+  List<String> prepareCompletion(ObjectOperation.PrepareCompletion work) {
+    Optional<StoredObject> primary = findExpectedPrimary(work);
+    List<String> missingLocations = new ArrayList<>();
+    for (ExtraTable table : work.extraTables()) {
+      if (table.completed()) {
         S3ObjectWriter writer = objectOpener.apply(table.location());
         Optional<StoredObject> object = writer.findObject();
-        if (!table.digest().equals(object.map(StoredObject::digest).orElse(""))) {
-          if (table.completed()) {
-            throw writer.createChangeFailure();
-          }
-          object.ifPresent(oldObjects::add);
+        if (object.isEmpty()) {
+          missingLocations.add(table.location());
+        } else if (!object.get().digest().equals(table.digest())) {
+          throw writer.createChangeFailure();
         }
       }
     }
-    oldObjects.addAll(obsoleteObjectsByLocation.values());
-    BooleanSupplier stillRequired = () -> isUploadOpen(work);
-    deleteManifest(oldObjects, stillRequired);
-    obsoleteObjectsByLocation.forEach(
-        (location, object) -> deleteObsoleteObject(location, object, stillRequired));
-    if (oldPrimary.isPresent()
+    BooleanSupplier uploadOpen =
+        () -> objectOpener.apply(work.uploadLocation()).listParts(work.uploadId()).isPresent();
+    // A table of any other result may be that of an export which completes its primary table first.
+    String oldDigests = primary.map(StoredObject::resultDigests).orElse("");
+    deleteObsoleteObjects(
+        work.primaryDigest(),
+        work.extraTables(),
+        object -> object.resultDigests().equals(oldDigests),
+        uploadOpen);
+    if (primary.isPresent()
+        && !primary.get().digest().equals(work.primaryDigest())
         && !work.primaryIsInput()
         && work.extraTables().stream()
             .anyMatch(table -> table.digest() != null && !table.completed())
         && supportsConditionalDeletion()) {
-      deleteObsoleteObject(primaryLocation, oldPrimary.get(), stillRequired);
+      deleteObsoleteObject(primaryLocation, primary.get(), uploadOpen);
+      var _ = findExpectedPrimary(work);
+    }
+    return missingLocations;
+  }
+
+  /** Throws {@code OUTPUT_CHANGED} if another writer has replaced the primary object. */
+  private Optional<StoredObject> findExpectedPrimary(ObjectOperation.PrepareCompletion work) {
+    S3ObjectWriter writer = objectOpener.apply(primaryLocation);
+    Optional<StoredObject> primary = writer.findObject();
+    if (primary.isPresent()
+        && !primary.get().digest().equals(work.primaryDigest())
+        && !primary.get().entityTag().equals(work.previousEntityTag())) {
+      throw writer.createChangeFailure();
+    }
+    return primary;
+  }
+
+  /** Returns the locations of the extra tables that have been deleted or replaced. */
+  List<String> verifyResult(ObjectOperation.VerifyResult work) {
+    Optional<StoredObject> primary = findTable(primaryLocation, work.primaryDigest());
+    if (primary.isEmpty()) {
+      return List.of();
+    }
+    List<String> missingLocations = new ArrayList<>();
+    for (ExtraTable table : work.extraTables()) {
+      if (table.digest() != null) {
+        abortUploads(table.location());
+        if (findTable(table.location(), table.digest()).isEmpty()) {
+          missingLocations.add(table.location());
+        }
+      }
+    }
+    if (!missingLocations.isEmpty()) {
+      return findTable(primaryLocation, work.primaryDigest()).isPresent()
+          ? missingLocations
+          : List.of();
+    }
+    deleteObsoleteObjects(
+        work.primaryDigest(),
+        work.extraTables(),
+        // A concurrent export with an equal primary table succeeds too.
+        object -> !object.resultDigests().startsWith(work.primaryDigest()),
+        () -> isUnchanged(primaryLocation, primary.get()));
+    return List.of();
+  }
+
+  private Optional<StoredObject> findTable(String location, String digest) {
+    return objectOpener
+        .apply(location)
+        .findObject()
+        .filter(object -> object.digest().equals(digest));
+  }
+
+  /**
+   * Prevents the delayed completions of overtaken exports. A later export creates another upload.
+   */
+  private void abortUploads(String location) {
+    S3ObjectWriter writer = objectOpener.apply(location);
+    try {
+      writer.listUploadIds().forEach(writer::abortUpload);
+    } catch (WinnowException e) {
+      requireDeniedAccess(e);
+      LOG.warn(
+          "A concurrent export could replace {}; allow s3:ListBucketMultipartUploads: {}",
+          location,
+          e.getMessage());
     }
   }
 
-  private boolean isUploadOpen(ObjectOperation.PrepareCompletion work) {
-    S3ObjectWriter writer = objectOpener.apply(work.uploadLocation());
-    return evaluateFreshly(() -> writer.listParts(work.uploadId()).isPresent());
+  private boolean isUnchanged(String location, StoredObject object) {
+    return objectOpener.apply(location).findObject().equals(Optional.of(object));
   }
 
   /** Repeats a slow evaluation, because its response may predate a pause of this process. */
@@ -113,10 +184,8 @@ public final class ObjectReplacement {
     if (primary.isEmpty() || primary.get().digest().equals(work.primaryDigest())) {
       return;
     }
-    BooleanSupplier primaryUnchanged =
-        () ->
-            evaluateFreshly(() -> objectOpener.apply(primaryLocation).findObject().equals(primary));
-    for (ObjectOperation.ExtraTable table : work.extraTables()) {
+    BooleanSupplier primaryUnchanged = () -> isUnchanged(primaryLocation, primary.get());
+    for (ExtraTable table : work.extraTables()) {
       findPermittedObject(table.location())
           .filter(object -> object.digest().equals(table.digest()))
           .filter(object -> object.resultDigests().equals(work.resultDigests()))
@@ -126,16 +195,57 @@ public final class ObjectReplacement {
     }
   }
 
-  /** Deletes a batch's manifest if it has the digest of one of {@code oldObjects}. */
-  private void deleteManifest(List<StoredObject> oldObjects, BooleanSupplier stillRequired) {
-    List<String> digests =
-        oldObjects.stream().map(StoredObject::digest).filter(digest -> !digest.isEmpty()).toList();
-    String location = resolveSibling(MANIFEST_NAME);
-    Optional<StoredObject> manifest =
-        digests.isEmpty() ? Optional.empty() : findPermittedObject(location);
-    if (manifest.isPresent() && objectOpener.apply(location).containsAnyText(digests)) {
-      deleteObsoleteObject(location, manifest.get(), stillRequired);
+  /**
+   * Deletes a batch's manifest that contradicts the result, and then those extra tables which the
+   * result lacks and {@code isObsolete} accepts.
+   */
+  private void deleteObsoleteObjects(
+      String primaryDigest,
+      List<ExtraTable> extraTables,
+      Predicate<StoredObject> isObsolete,
+      BooleanSupplier stillRequired) {
+    Map<String, String> digestsByLocation = new HashMap<>(Map.of(primaryLocation, primaryDigest));
+    Map<String, StoredObject> obsoleteObjectsByLocation = new HashMap<>();
+    for (ExtraTable table : extraTables) {
+      String location = table.location();
+      if (table.digest() != null) {
+        digestsByLocation.put(location, table.digest());
+        continue;
+      }
+      Optional<StoredObject> object = findPermittedObject(location);
+      object
+          .filter(found -> isObsolete.test(found) && isExtraTable(location, found))
+          .ifPresent(found -> obsoleteObjectsByLocation.put(location, found));
+      if (object.isEmpty() || obsoleteObjectsByLocation.containsKey(location)) {
+        digestsByLocation.put(location, "");
+      }
     }
+    deleteManifest(digestsByLocation, stillRequired);
+    obsoleteObjectsByLocation.forEach(
+        (location, object) -> deleteObsoleteObject(location, object, stillRequired));
+  }
+
+  /** Deletes a batch's manifest if it lists one of the locations with another digest. */
+  private void deleteManifest(
+      Map<String, String> digestsByLocation, BooleanSupplier stillRequired) {
+    Pattern mismatch =
+        Pattern.compile(
+            digestsByLocation.entrySet().stream()
+                .map(table -> formatMismatchPattern(table.getKey(), table.getValue()))
+                .collect(Collectors.joining("|", "\"file\":\\s*(?:", ")")));
+    String location = resolveSibling(MANIFEST_NAME);
+    findPermittedObject(location)
+        .filter(_ -> objectOpener.apply(location).containsMatch(mismatch))
+        .ifPresent(manifest -> deleteObsoleteObject(location, manifest, stillRequired));
+  }
+
+  private static String formatMismatchPattern(String location, String digest) {
+    byte[] nameBytes =
+        ApiJson.GSON
+            .toJson(location.substring(location.lastIndexOf('/') + 1))
+            .getBytes(StandardCharsets.UTF_8);
+    return "%s,\\s*\"digest\":\\s*\"(?!%s\")\\w+\""
+        .formatted(Pattern.quote(new String(nameBytes, StandardCharsets.ISO_8859_1)), digest);
   }
 
   /** Without the condition, a delayed request could delete the new primary table. */
@@ -166,13 +276,17 @@ public final class ObjectReplacement {
     }
   }
 
+  /** Spares an object that has replaced {@code object}, also if the server ignores If-Match. */
   private void deleteObsoleteObject(
       String location, StoredObject object, BooleanSupplier stillRequired) {
     S3ObjectWriter writer = objectOpener.apply(location);
     try {
-      if (!writer.deleteObject(object.entityTag(), stillRequired)) {
-        throw writer.createChangeFailure();
-      }
+      var _ =
+          writer.deleteObject(
+              object.entityTag(),
+              () ->
+                  evaluateFreshly(
+                      () -> stillRequired.getAsBoolean() && isUnchanged(location, object)));
     } catch (WinnowException e) {
       requireDeniedAccess(e);
       throw new WinnowException(
