@@ -8,6 +8,7 @@ import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
+import com.bilwater.winnow.protocol.message.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of a release before 3.0.0, which do not name their catalog. */
 class BlockQuarantineTest extends StorageFixture {
@@ -31,6 +33,7 @@ class BlockQuarantineTest extends StorageFixture {
   void storeLegacyBlock() throws IOException {
     holder = startNode();
     block = writeBlocks(holder, 1_000).getFirst();
+    assertThat(block.capped()).isTrue();
     Path file = holder.listFiles().getFirst();
     Files.setLastModifiedTime(file, FileTime.fromMillis(WRITE_MILLIS));
     Files.move(file, Path.of(file.toString().replaceFirst("-\\d+\\.block$", "-5.block")));
@@ -102,6 +105,18 @@ class BlockQuarantineTest extends StorageFixture {
 
     assertThat(holder.getStorage().sampleLegacyFiles())
         .containsExactly(new BlockFileSample(LEASE.jobId(), block, WRITE_MILLIS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A quarantined file is neither deleted nor charged to the input-fraction cap",
+      withExceptions = AssertionError.class)
+  void acknowledgesTheDeletionOfACappedBlockOnlyIfItsFileIsGone() {
+    Message reply =
+        holder.sendRequest(
+            new BlockMessage.DeleteBlocks(LEASE, List.of(block.blockId()), List.of(), 1));
+
+    assertThat(reply instanceof Message.Ack).isEqualTo(holder.getStorage().getStoredBytes() == 0);
   }
 
   @Test
