@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import com.bilwater.winnow.server.node.DirectoryGuard;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -63,6 +64,7 @@ public final class RatisLog implements ReplicatedLog {
 
   private final RaftConfiguration configuration;
   private final Consumer<Throwable> failureHandler;
+  private final DirectoryGuard guard;
   private final VoteGate gate;
   private final PeerChannel channel;
   private final PeerMonitor monitor;
@@ -96,7 +98,7 @@ public final class RatisLog implements ReplicatedLog {
       throws IOException {
     this.configuration = configuration;
     this.failureHandler = failureHandler;
-    var guard = DirectoryGuard.createForParent(configuration.directory());
+    guard = DirectoryGuard.createForParent(configuration.directory());
     var incarnations =
         new IncarnationTracker(
             configuration.memberCount(),
@@ -438,7 +440,23 @@ public final class RatisLog implements ReplicatedLog {
       if (!(cause instanceof ConfigurationRejectedException)) {
         LOG.error("The Raft log in {} failed", configuration.directory(), cause);
       }
-      failureHandler.accept(cause);
+      failureHandler.accept(explainFailure(cause));
+    }
+  }
+
+  /**
+   * A write can miss its file in a replaced directory before the watcher notices the replacement.
+   */
+  private Throwable explainFailure(Throwable failure) {
+    try {
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof NoSuchFileException) {
+          guard.requireSameDirectory();
+        }
+      }
+      return failure;
+    } catch (IOException replacement) {
+      return replacement;
     }
   }
 

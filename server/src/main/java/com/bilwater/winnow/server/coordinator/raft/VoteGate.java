@@ -157,8 +157,8 @@ final class VoteGate {
             .collect(Collectors.groupingBy(peer -> peer.gate().identity().id()));
     for (List<MemberReport> peers : peersByLogId.values()) {
       if (peers.size() >= configuration.getMajorityCount()) {
-        throw new ConfigurationRejectedException(
-            OutageDiagnosis.describeForeignLogs(configuration, peers));
+        // A restart can help, because the disks of the others may be mounted later.
+        throw new IllegalStateException(OutageDiagnosis.describeForeignLogs(configuration, peers));
       }
     }
   }
