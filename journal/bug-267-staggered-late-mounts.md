@@ -2,7 +2,7 @@
 
 **Found by** a model that followed a tester's lead.
 
-**Symptom.** Three coordinators started without their disks, which were mounted 12 s apart. The first restarted on its real log, met a
+**Symptom.** Three coordinators started without their disks, which were mounted one after another. The first restarted on its real log, met a
 majority with another, and exited with 2. Under the restart rule of the systemd unit it stayed down, and a restart of three needs all.
 
 **Cause.** Status 2 means that a restart cannot help, but here it does once the others have their disks.

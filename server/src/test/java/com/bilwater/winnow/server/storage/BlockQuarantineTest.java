@@ -31,6 +31,7 @@ class BlockQuarantineTest extends StorageFixture {
 
   @BeforeEach
   void storeLegacyBlock() throws IOException {
+    maxBlockRecords = 1_000_000;
     holder = startNode();
     block = writeBlocks(holder, 1_000).getFirst();
     assertThat(block.capped()).isTrue();
