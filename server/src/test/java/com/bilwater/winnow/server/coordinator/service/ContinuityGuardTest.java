@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
+import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord.ResumeCatalog;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
@@ -13,6 +14,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContinuityGuardTest {
   private final Catalog catalog = new Catalog();
@@ -53,6 +55,29 @@ class ContinuityGuardTest {
 
     assertThat(guard.isLossDetected()).isFalse();
     assertThat(guard.checkRequest(registration)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The evidence is not checked again before it expires")
+  void deposedLeaderForgetsALossOnceItAppliesTheMissingChange() {
+    resumeCatalog(1, 0);
+    ContinuityGuard guard = createGuard(1, 0);
+    var registration =
+        new MembershipMessage.RegisterWorker(
+            CoordinatorFixtures.createRegistration("a", 1, "a:1").worker(),
+            "",
+            0,
+            0,
+            "",
+            0,
+            catalog.getHistory().catalogId(),
+            catalog.getVersions().nextVersion());
+    assertThat(guard.checkRequest(registration)).isPresent();
+    assertThat(guard.isRolledBack()).isTrue();
+
+    catalog.applyRecord(new CatalogRecord.InitializeCluster(1, null), new LogTime(1_000, 1_000));
+
+    assertThat(guard.isLossDetected()).isFalse();
   }
 
   @Test
