@@ -276,10 +276,14 @@ public final class CoordinatorNode implements AutoCloseable {
         raftConfiguration.memberCount(),
         service.isAdmitted(),
         log.findDiskProblem().orElse(null),
-        configuration.credentials().getCredentialsId());
+        configuration.credentials().getCredentialsId(),
+        service.findRejection().orElse(null));
   }
 
   private void observePeer(PeerMessage.NodeDescription peer, int peerIndex) {
+    if (peer.rejection() != null) {
+      service.recordPeerRejection(peer.rejection());
+    }
     configuration.credentials().followPromotion(peer.credentialsId());
     checkCoordinatorCount(peer);
     announcer.recordProblem(peerIndex, peer.diskProblem());

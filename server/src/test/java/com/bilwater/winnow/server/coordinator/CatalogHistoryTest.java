@@ -209,6 +209,25 @@ class CatalogHistoryTest {
   }
 
   @Test
+  void aNewLeaderReportsALossBeforeTheWorkerRegistersAgain() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 3, false)) {
+      var rejected = createRegistration(cluster, submitJob(cluster) + 1);
+      int leaderIndex = cluster.waitForLeader();
+      // The followers poll the leader several times meanwhile.
+      for (int count = 0; count < 20; count++) {
+        leaderIndex = cluster.waitForLeader();
+        assertThat(cluster.callNodePort(leaderIndex, rejected)).isNotInstanceOf(Message.Ack.class);
+        Thread.sleep(200);
+      }
+
+      cluster.nodes.remove(leaderIndex).close();
+
+      assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
+          .contains("\nwinnow_catalog_loss_detected 1");
+    }
+  }
+
+  @Test
   void rejectsACommitOfAnotherCatalogWithTheSameLease() throws Exception {
     try (var cluster = new CoordinatorCluster(directory, 1, false)) {
       cluster.sendAcknowledged(createRegistration(cluster, 0));

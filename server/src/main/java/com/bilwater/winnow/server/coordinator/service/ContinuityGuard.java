@@ -52,9 +52,13 @@ final class ContinuityGuard {
       long generationId,
       long receivedNanos) {}
 
+  private record Rejection(MembershipMessage.RegisterWorker registration, long receivedNanos) {}
+
   private final Catalog catalog;
   private final ReplicatedLog log;
   private @Nullable Evidence evidence;
+  private volatile @Nullable Rejection localRejection;
+  private volatile @Nullable Rejection peerRejection;
 
   ContinuityGuard(Catalog catalog, ReplicatedLog log) {
     this.catalog = catalog;
@@ -104,7 +108,8 @@ final class ContinuityGuard {
   Optional<Message> checkRequest(Message request) {
     CatalogHistory history = catalog.getHistory();
     return switch (request) {
-      case MembershipMessage.RegisterWorker registration -> checkRegistration(registration);
+      case MembershipMessage.RegisterWorker registration ->
+          checkRegistration(registration, System.nanoTime());
       // A worker that kept running during a rollback is still registered.
       case MembershipMessage.Heartbeat heartbeat ->
           heartbeat.heldJobs().stream()
@@ -115,6 +120,28 @@ final class ContinuityGuard {
           Optional.of(new MembershipMessage.NotLeader(null));
       default -> Optional.empty();
     };
+  }
+
+  /** Returns a registration that has recently shown a loss. It needs no monitor. */
+  Optional<MembershipMessage.RegisterWorker> findRejection() {
+    return filterRecent(localRejection).map(Rejection::registration);
+  }
+
+  /** Records the {@link #findRejection} of another coordinator. It needs no monitor. */
+  void recordPeerRejection(MembershipMessage.RegisterWorker registration) {
+    peerRejection = new Rejection(registration, System.nanoTime());
+  }
+
+  /** Lets a new leader detect a loss before the worker that its predecessor rejected asks again. */
+  void checkPeerRejection() {
+    var _ =
+        filterRecent(peerRejection)
+            .flatMap(latest -> checkRegistration(latest.registration(), latest.receivedNanos()));
+  }
+
+  private static Optional<Rejection> filterRecent(@Nullable Rejection rejection) {
+    return Optional.ofNullable(rejection)
+        .filter(latest -> System.nanoTime() - latest.receivedNanos() < EVIDENCE_LIFETIME.toNanos());
   }
 
   /** Returns the reply to a request whose job ids are those of another catalog. */
@@ -129,12 +156,14 @@ final class ContinuityGuard {
     return Optional.of(new Message.Failure(new Reason(ErrorCode.STALE_EPOCH, message)));
   }
 
-  private Optional<Message> checkRegistration(MembershipMessage.RegisterWorker registration) {
+  private Optional<Message> checkRegistration(
+      MembershipMessage.RegisterWorker registration, long receivedNanos) {
     long catalogId = catalog.getHistory().catalogId();
     boolean foreign = registration.catalogId() != catalogId;
     long version = foreign ? 0 : registration.catalogVersion();
     boolean jobsLost = hasLostJobs(registration);
     if (jobsLost || catalog.getVersions().isLost(version)) {
+      localRejection = new Rejection(registration.withoutLegacyFiles(), receivedNanos);
       long jobId = jobsLost ? registration.highestJobId() : 0;
       return Optional.of(
           rejectWorker(registration.worker().id(), jobId, version, registration.catalogId()));

@@ -252,9 +252,21 @@ public final class CoordinatorService implements AutoCloseable {
     }
   }
 
+  /** Returns a registration that has recently shown a loss to this coordinator. */
+  public Optional<MembershipMessage.RegisterWorker> findRejection() {
+    return continuity.findRejection();
+  }
+
+  /** Keeps the {@link #findRejection} of a peer, in case this coordinator succeeds it. */
+  public void recordPeerRejection(MembershipMessage.RegisterWorker registration) {
+    continuity.recordPeerRejection(registration);
+  }
+
   /** Throws while workers show that the catalog has lost jobs. */
   public void requireNoLoss() {
     synchronized (catalog) {
+      // The first request of a term can precede the event thread's check of the evidence.
+      var _ = updateLeader();
       continuity.requireNoLoss();
     }
   }
@@ -280,6 +292,7 @@ public final class CoordinatorService implements AutoCloseable {
     }
     if (leading && continuousTerm != term && continuity.isContinuous()) {
       continuousTerm = term;
+      continuity.checkPeerRejection();
     }
     return leading && continuousTerm == term ? leader : null;
   }

@@ -120,7 +120,8 @@ public final class PeerDirectory implements AutoCloseable {
     PeerMessage.NodeDescription node =
         descriptions.getOrDefault(
             index,
-            new PeerMessage.NodeDescription("", "", "", "", 0, "", 0, 0, 0, 0, false, null, ""));
+            new PeerMessage.NodeDescription(
+                "", "", "", "", 0, "", 0, 0, 0, 0, false, null, "", null));
     // A leader with a stalled disk refuses probes, but still describes itself.
     String problem = answering ? node.diskProblem() : null;
     boolean reachable = answering && (state != MemberState.UNREACHABLE || problem != null);

@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.coordinator.service;
 
+import com.bilwater.winnow.protocol.message.MembershipMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A request or reply on the Raft port. */
@@ -17,6 +18,7 @@ public sealed interface PeerMessage {
    * @param coordinatorCount the length of its list of coordinators
    * @param admitted see {@link CoordinatorService#isAdmitted}
    * @param diskProblem set if its disk hangs or fails
+   * @param rejection see {@link CoordinatorService#findRejection}
    */
   record NodeDescription(
       String nodeAddress,
@@ -31,6 +33,7 @@ public sealed interface PeerMessage {
       int coordinatorCount,
       boolean admitted,
       @Nullable String diskProblem,
-      String credentialsId)
+      String credentialsId,
+      MembershipMessage.@Nullable RegisterWorker rejection)
       implements PeerMessage {}
 }
