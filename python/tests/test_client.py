@@ -219,6 +219,7 @@ class ClientTest(unittest.TestCase):
         export = self.directory / "export"
         export.mkdir()
         (export / "_SUCCESS").touch()
+        (export / "region=eu").mkdir()
         with self.assertRaisesRegex(WinnowError, "INPUT_NOT_FOUND"):
             Client(self.start_server((200, encode_job("ACCEPTED"))), self.directory).submit_job("msf", export)
 

@@ -43,10 +43,9 @@ def has_marker(location: str) -> bool:
         return False
 
 
-def has_empty_export(location: str) -> bool:
-    """Returns whether the input's directory has a marker, and otherwise only skipped names."""
-    marker = _resolve_marker(Path(location))
-    return _find_metadata(marker) is not None and all(name.startswith(("_", ".")) for name in os.listdir(marker.parent))
+def has_marker_file(location: str) -> bool:
+    """Returns whether the input has a _SUCCESS of any age."""
+    return _find_metadata(_resolve_marker(Path(location))) is not None
 
 
 def find_unfinished_export(location: str) -> dict[str, int] | None:

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .listing import find_unfinished_export, has_empty_export, has_marker, list_parts
+from .listing import find_unfinished_export, has_marker, has_marker_file, list_parts
 from .model import WinnowError
 from .transport import SEND_BLOCK_BYTES, LocalInputError, RequestBody, TransientError, Transport
 
@@ -110,7 +110,7 @@ class LocalInput:
             paths = _list_visible_parts(self.location) if self._is_ready() else []
             if paths and not self._is_ready():
                 paths = []
-            if not paths and not self.marker_required and _is_visible(self.location) and has_empty_export(self.location):
+            if not paths and not self.marker_required and _is_visible(self.location) and has_marker_file(self.location):
                 raise WinnowError("INPUT_NOT_FOUND", f"Input {self.location} has _SUCCESS but no files")
             try:
                 side_paths = _list_visible_parts(self.side_location or "")

@@ -16,7 +16,6 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,9 @@ final class OfferLister {
       List<InputFile> sideFiles = listSideFiles(waiting && files.isEmpty());
       if (waiting && files.isEmpty()) {
         recordExport();
-      } else if (files.isEmpty() && hasEmptyExport()) {
+      } else if (files.isEmpty()
+          && hasMarker(0)
+          && !isDenied(Path.of(spec.input()).toAbsolutePath())) {
         files = LocalInputFiles.listFiles(spec.input());
       }
       // Only the workers can read more files, and changeTimeSum shows whether they see these.
@@ -131,17 +132,6 @@ final class OfferLister {
       // The export may be running behind a missed mount or an I/O error.
       return new UnfinishedExport(System.currentTimeMillis(), 0, false);
     }
-  }
-
-  /** Returns whether the input's directory has a marker, and otherwise only skipped names. */
-  private boolean hasEmptyExport() {
-    if (!hasMarker(0)) {
-      return false;
-    }
-    String[] names =
-        SuccessMarker.resolvePath(Path.of(spec.input())).resolveSibling("").toFile().list();
-    return names != null
-        && Arrays.stream(names).allMatch(name -> name.startsWith("_") || name.startsWith("."));
   }
 
   private long findNewestPartMillis() {

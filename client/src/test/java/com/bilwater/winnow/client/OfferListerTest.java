@@ -148,14 +148,15 @@ class OfferListerTest {
 
   @Test
   void refusesACompleteExportWithoutParts() throws IOException {
-    Files.createFile(directory.resolve("_SUCCESS"));
+    Path marker = Files.createFile(directory.resolve("_SUCCESS"));
+    Files.createFile(directory.resolve("manifest"));
     JobSpecBuilder job = JobSpec.builder("msf", directory + "/*.csv");
     assertThat(findOffer(job, false))
         .isNotNull()
         .extracting(offer -> offer.failure().code())
         .isEqualTo(ErrorCode.INPUT_NOT_FOUND);
 
-    Files.createFile(directory.resolve("other.parquet"));
+    Files.delete(marker);
     assertThat(findOffer(job, false)).isNull();
   }
 
