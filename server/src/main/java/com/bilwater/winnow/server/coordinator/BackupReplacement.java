@@ -25,7 +25,8 @@ public final class BackupReplacement {
       }
       previousId = readSnapshot(outputFile, CatalogFormat::readHistory).catalogId();
     } catch (IOException e) {
-      throw new IOException(
+      throw new WinnowException(
+          ErrorCode.OUTPUT_UNWRITABLE,
           "Cannot read %s, which may be the only backup, so it was kept: %s. Repeat the command, or choose another file"
               .formatted(outputFile, e),
           e);

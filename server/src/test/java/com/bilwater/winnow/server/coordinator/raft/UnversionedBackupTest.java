@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
+import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.server.coordinator.BackupReplacement;
@@ -65,6 +66,7 @@ class UnversionedBackupTest {
     Path unreadable = Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
 
     assertThatThrownBy(() -> BackupReplacement.checkReplacement(empty, unreadable))
+        .isInstanceOf(WinnowException.class)
         .hasMessageContaining("Cannot read " + unreadable);
     BackupReplacement.checkReplacement(empty, Files.writeString(directory.resolve("corrupt"), "x"));
   }
