@@ -12,4 +12,4 @@
 
 **Tests.** `LocalOutputTest.checksAnUnresponsiveInputOnlyBeforeItsOwnJob` fails if an unresponsive input refuses the batch. It has no real hang; the three variants of the tester's script have, and exit with 0.
 
-**Cost.** 15 s for every 8 hung inputs.
+**Cost.** A hung input delays the batch by 15 s. The fix caused bugs 268 and 278.

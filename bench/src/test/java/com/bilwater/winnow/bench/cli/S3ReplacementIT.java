@@ -258,6 +258,29 @@ class S3ReplacementIT {
   }
 
   @Test
+  void repeatedBatchKeepsALaterResultInAnotherFormat() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    writeObject(MANIFEST, "");
+    runBatch(0, "second", "parquet", Map.of());
+    assertThat(readObject(PRIMARY)).isNotEmpty();
+
+    runBatch(0, "first", "csv", Map.of());
+    assertThat(readObject("forest.parquet")).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the manifest shows that a batch wrote the object",
+      withExceptions = AssertionError.class)
+  void batchDeletesAResultInAnotherFormatAfterAKilledBatchRemovedTheManifest() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    writeObject(MANIFEST, "");
+    runBatch(0, "second", "parquet", Map.of());
+
+    assertThat(readObject(PRIMARY)).isEmpty();
+  }
+
+  @Test
   void batchDeletesAResultInAnotherFormatThatAFailedBatchLeft() throws Exception {
     runBatch(0, "first", "csv", Map.of());
     runBatch(3, "absent", "parquet", Map.of());

@@ -40,6 +40,7 @@ final class BatchDirectory implements BatchOutput {
   private final WrittenFiles writtenFiles;
   private final ExportedObjects objects;
   private final Map<String, String> versionsByFile = new ConcurrentHashMap<>();
+  private final Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
   private @Nullable OutputLock lock;
 
   /** Throws if two jobs would write one file, or if a job would replace an input. */
@@ -62,9 +63,14 @@ final class BatchDirectory implements BatchOutput {
 
   /** Waits for an input that did not respond at the start, and then follows its links. */
   @Override
-  public void checkInputs(JobSpec job) {
+  public void checkInputs(JobSpec job) throws IOException {
     if (!inputs.isResolved(job)) {
-      requireSeparateOutputs(new JobInputs(List.of(job), InputMatcher::new));
+      JobInputs resolvedInputs = new JobInputs(List.of(job), InputMatcher::new);
+      inputs.addInputs(resolvedInputs);
+      if (hasUnresolvedCenters(job)) {
+        saveEarlierFiles(job);
+      }
+      requireSeparateOutputs(resolvedInputs);
     }
   }
 
@@ -110,23 +116,32 @@ final class BatchDirectory implements BatchOutput {
     lock = OutputLock.lockDirectory(Files.createDirectories(path));
     OutputManifest manifest = OutputManifest.readManifest(manifestFile);
     writtenFiles.loadFiles(manifest);
-    Map<String, List<OutputManifest.Table>> tablesByJobName = new HashMap<>();
     manifest.jobs().forEach(entry -> tablesByJobName.put(entry.name(), entry.listTables()));
     previous.saveFiles(List.of(manifestFile));
     for (JobSpec job : jobs) {
-      List<OutputManifest.Table> earlierTables =
-          tablesByJobName.getOrDefault(job.name(), List.of());
-      previous.saveFiles(listEarlierFiles(job, earlierTables));
-      if (earlierTables.isEmpty()
-          && Files.exists(getRenamedCentersFile(job))
-          && Files.notExists(getResultFile(job), LinkOption.NOFOLLOW_LINKS)
-          && startsFromOwnResult(job)) {
-        Files.move(getRenamedCentersFile(job), getResultFile(job));
+      if (!hasUnresolvedCenters(job)) {
+        saveEarlierFiles(job);
       }
-      if (Files.exists(getResultFile(job))) {
-        versionsByFile.put(
-            BatchOutput.formatFileName(job, format), WrittenFiles.readVersion(getResultFile(job)));
-      }
+    }
+  }
+
+  /** Such centers may be the job's own earlier result. */
+  private boolean hasUnresolvedCenters(JobSpec job) {
+    return job.sideInput() != null && !inputs.isResolved(job);
+  }
+
+  private void saveEarlierFiles(JobSpec job) throws IOException {
+    List<OutputManifest.Table> earlierTables = tablesByJobName.getOrDefault(job.name(), List.of());
+    previous.saveFiles(listEarlierFiles(job, earlierTables));
+    if (earlierTables.isEmpty()
+        && Files.exists(getRenamedCentersFile(job))
+        && Files.notExists(getResultFile(job), LinkOption.NOFOLLOW_LINKS)
+        && startsFromOwnResult(job)) {
+      Files.move(getRenamedCentersFile(job), getResultFile(job));
+    }
+    if (Files.exists(getResultFile(job))) {
+      versionsByFile.put(
+          BatchOutput.formatFileName(job, format), WrittenFiles.readVersion(getResultFile(job)));
     }
   }
 
@@ -189,7 +204,7 @@ final class BatchDirectory implements BatchOutput {
     }
   }
 
-  /** Adds an error if another program has replaced a table since its download. */
+  /** Adds an error if another program has replaced a table, or moved it to {@code _previous}. */
   private JobOutcome verifyFiles(JobOutcome outcome) throws IOException {
     JobStatus.Result result = outcome.findDeliveredResult();
     if (result == null || outcome.spec().output() != null) {
@@ -197,7 +212,10 @@ final class BatchDirectory implements BatchOutput {
     }
     for (JobStatus.Table table : result.tables()) {
       Path file = ResultFiles.getTableFile(getResultFile(outcome.spec()), table.name());
-      if (isReplaced(file) && !computeDigest(file).equals(table.digest())) {
+      Path savedFile = previous.getSavedFile(file);
+      if (Files.exists(file)
+          ? isReplaced(file) && !computeDigest(file).equals(table.digest())
+          : Files.exists(savedFile) && !isReplaced(savedFile)) {
         return outcome.withError(
             new Reason(
                 ErrorCode.OUTPUT_CHANGED,
@@ -209,9 +227,8 @@ final class BatchDirectory implements BatchOutput {
   }
 
   private boolean isReplaced(Path file) throws IOException {
-    return Files.exists(file)
-        && !WrittenFiles.readVersion(file)
-            .equals(versionsByFile.get(String.valueOf(file.getFileName())));
+    return !WrittenFiles.readVersion(file)
+        .equals(versionsByFile.get(String.valueOf(file.getFileName())));
   }
 
   private static String computeDigest(Path file) throws IOException {
@@ -250,7 +267,8 @@ final class BatchDirectory implements BatchOutput {
 
   private void deleteReplacedFiles(Set<String> deliveredJobNames) throws IOException {
     for (Path file : inputs.excludeInputs(previous.listEntries())) {
-      if (deliveredJobNames.contains(writtenFiles.findJobName(file))) {
+      if (deliveredJobNames.contains(writtenFiles.findJobName(file))
+          && !inputs.containsMainInput(path.resolve(file.getFileName()).toString())) {
         Files.delete(file);
       }
     }

@@ -19,7 +19,7 @@ sealed interface BatchOutput extends Closeable permits BatchDirectory, BatchPref
   void startBatch() throws IOException;
 
   /** Throws before the submission of {@code job} if it would read an output. Thread-safe. */
-  default void checkInputs(JobSpec job) {}
+  default void checkInputs(JobSpec job) throws IOException {}
 
   /** Downloads the result of a succeeded job, unless the workers have written it. Thread-safe. */
   default void downloadResult(WinnowClient client, JobSpec job, JobStatus status)

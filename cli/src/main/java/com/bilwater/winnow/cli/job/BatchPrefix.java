@@ -166,7 +166,8 @@ final class BatchPrefix implements BatchOutput {
 
   /** Deletes the objects that the earlier batch wrote for a succeeded job in another format. */
   private JobOutcome deleteOtherFormat(JobOutcome outcome, Set<String> otherBatchFiles) {
-    if (outcome.findDeliveredResult() == null) {
+    // A job that had ended before this batch started may be older than the manifest.
+    if (outcome.findDeliveredResult() == null || outcome.endedEarlier()) {
       return outcome;
     }
     List<String> fileNames = BatchOutput.listPossibleFileNames(outcome.spec());

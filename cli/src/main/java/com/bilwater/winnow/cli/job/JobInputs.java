@@ -7,12 +7,13 @@ import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class JobInputs {
   private static final int MAX_CONCURRENT_LISTINGS = 8;
 
-  private final List<Reader> readers = new ArrayList<>();
+  private final List<Reader> readers = new CopyOnWriteArrayList<>();
   private final BiPredicate<InputMatcher, Set<String>> selector;
 
   private record Reader(JobSpec job, boolean sideInput, InputMatcher matcher) {}
@@ -39,6 +40,8 @@ final class JobInputs {
       Function<String, InputMatcher> matcherFactory,
       BiPredicate<InputMatcher, Set<String>> selector) {
     this.selector = selector;
+    // The remaining inputs probably share the mount of the first that does not respond.
+    AtomicBoolean stalled = new AtomicBoolean();
     Map<String, InputMatcher> matchersByLocation =
         jobs.stream()
             .flatMap(
@@ -47,7 +50,14 @@ final class JobInputs {
             .gather(
                 Gatherers.mapConcurrent(
                     MAX_CONCURRENT_LISTINGS,
-                    location -> Map.entry(location, matcherFactory.apply(location))))
+                    location -> {
+                      InputMatcher matcher =
+                          stalled.get()
+                              ? InputMatcher.createUnresolved(location)
+                              : matcherFactory.apply(location);
+                      stalled.compareAndSet(false, !matcher.isResolved());
+                      return Map.entry(location, matcher);
+                    }))
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     for (JobSpec job : jobs) {
       readers.add(
@@ -79,6 +89,11 @@ final class JobInputs {
         .allMatch(reader -> reader.matcher().isResolved() || !reader.job().equals(job));
   }
 
+  /** Adds the links that a later listing has found. Thread-safe. */
+  void addInputs(JobInputs resolvedInputs) {
+    readers.addAll(resolvedInputs.readers);
+  }
+
   private List<Reader> listReaders(String location) {
     Set<String> aliases = InputMatcher.listAliases(location);
     return readers.stream().filter(reader -> selector.test(reader.matcher(), aliases)).toList();
@@ -86,6 +101,10 @@ final class JobInputs {
 
   boolean containsLocation(String location) {
     return !listReaders(location).isEmpty();
+  }
+
+  boolean containsMainInput(String location) {
+    return listReaders(location).stream().anyMatch(reader -> !reader.sideInput());
   }
 
   /** Returns {@code files} without the existing ones that a job reads. */

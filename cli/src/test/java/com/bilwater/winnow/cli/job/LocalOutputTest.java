@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -280,9 +281,7 @@ class LocalOutputTest {
     cluster.requestHook =
         request -> {
           if (request.startsWith("GET /v1/jobs/" + findJobId("1/caches") + "/parts")) {
-            while (Files.notExists(getFile("forest.csv"))) {
-              LockSupport.parkNanos(1_000_000);
-            }
+            awaitFile(getFile("forest.csv"));
             Files.setLastModifiedTime(
                 Files.writeString(getFile("forest.csv"), text), FileTime.fromMillis(0));
           }
@@ -302,17 +301,101 @@ class LocalOutputTest {
     JobSpec forest = JobSpec.builder("msf", directory + "/links.csv").name("forest").build();
     JobSpec reader = JobSpec.builder("msf", link.toString()).name("reader").build();
 
-    try (var output =
-        new BatchDirectory(
-            outputDirectory,
-            ResultFormat.CSV,
-            List.of(forest, reader),
-            new ExportedObjects(Map.of()),
-            InputMatcher::createUnresolved)) {
+    try (BatchDirectory output = createUnresolvedOutput(forest, reader)) {
       output.startBatch();
       output.checkInputs(forest);
       assertThatThrownBy(() -> output.checkInputs(reader))
           .hasMessageContaining("is an input of job 'reader'");
+    }
+  }
+
+  private BatchDirectory createUnresolvedOutput(JobSpec... jobs) {
+    return new BatchDirectory(
+        outputDirectory,
+        ResultFormat.CSV,
+        List.of(jobs),
+        new ExportedObjects(Map.of()),
+        InputMatcher::createUnresolved);
+  }
+
+  @Test
+  void keepsInitialCentersBehindAnUnresponsiveLink() throws IOException {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("link"), Files.writeString(getFile("caches.csv"), "centers"));
+    Files.createFile(getFile("caches.assignments.csv"));
+    JobSpec job =
+        JobSpec.builder("kmeans", directory + "/viewers")
+            .name("caches")
+            .sideInput(link.toString())
+            .build();
+
+    try (BatchDirectory output = createUnresolvedOutput(job)) {
+      output.startBatch();
+      output.checkInputs(job);
+    }
+
+    assertThat(link).hasContent("centers");
+    assertThat(getFile("caches.assignments.csv")).doesNotExist();
+  }
+
+  @Test
+  void keepsTheEarlierResultToWhichAnUnresponsiveInputLinks() throws Exception {
+    assertThat(runBatch("1", FOREST)).isZero();
+    Path link = Files.createSymbolicLink(directory.resolve("link"), getFile("forest.csv"));
+    JobSpec forest = JobSpec.builder("msf", directory + "/links.csv").name("forest").build();
+    JobSpec reader = JobSpec.builder("msf", link.toString()).name("reader").build();
+    JobStatus status = cluster.createClient().getJob("1");
+
+    try (BatchDirectory output = createUnresolvedOutput(forest, reader)) {
+      output.startBatch();
+      output.downloadResult(cluster.createClient(), forest, status);
+      assertThatThrownBy(() -> output.checkInputs(reader)).hasMessageContaining("is an input");
+      output.finishBatch("1", List.of(new JobOutcome(forest, status, null, false)));
+    }
+
+    assertThat(getFile("_previous/forest.csv")).exists();
+  }
+
+  @Test
+  void stopsListingInputsAfterOneDidNotRespond() {
+    AtomicInteger listingCount = new AtomicInteger();
+    List<JobSpec> jobs =
+        IntStream.range(0, 40)
+            .mapToObj(index -> JobSpec.builder("msf", "/mount/" + index).build())
+            .toList();
+
+    var inputs =
+        new JobInputs(
+            jobs,
+            location -> {
+              listingCount.incrementAndGet();
+              return InputMatcher.createUnresolved(location);
+            });
+
+    assertThat(jobs).noneMatch(inputs::isResolved);
+    assertThat(listingCount).hasValueBetween(1, 8);
+  }
+
+  @Test
+  void reportsAnExtraTableThatRunMovesBeforeTheBatchEnds() throws IOException {
+    Path savedFile = getFile("_previous/forest.components.csv");
+    cluster.requestHook =
+        request -> {
+          if (request.startsWith("GET /v1/jobs/" + findJobId("1/caches") + "/parts")) {
+            awaitFile(getFile("forest.csv"));
+            Files.createDirectory(savedFile.getParent());
+            Files.move(getFile("forest.components.csv"), savedFile);
+          }
+        };
+
+    assertThat(runBatch("1", COMPONENTS, CACHES)).isEqualTo(ExitStatus.FAILURE);
+    assertThat(savedFile).hasContent("components of 1/forest");
+  }
+
+  private static void awaitFile(Path file) {
+    while (Files.notExists(file)) {
+      LockSupport.parkNanos(1_000_000);
     }
   }
 
