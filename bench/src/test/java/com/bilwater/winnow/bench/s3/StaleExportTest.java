@@ -1,15 +1,20 @@
 package com.bilwater.winnow.bench.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.bilwater.winnow.formats.source.Payload;
 import com.bilwater.winnow.formats.source.S3ObjectWriter;
 import com.bilwater.winnow.formats.source.S3OutputStore;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
+import com.bilwater.winnow.protocol.message.ObjectUpload;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import com.bilwater.winnow.server.worker.result.ObjectExporter;
+import com.bilwater.winnow.server.worker.result.ObjectReplacement;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,36 @@ class StaleExportTest {
 
       assertThat(replaced).isTrue();
       assertThat(opener.apply(COMPONENTS).findObject()).isPresent();
+    }
+  }
+
+  @Test
+  void cleanupReportsARejectionAndThenDeletesTheUploadAndTheExtraTable() throws IOException {
+    try (MockS3Server server = new MockS3Server()) {
+      Function<String, S3ObjectWriter> opener = createOpener(server);
+      writeResult(opener, "own");
+      opener.apply(PRIMARY).putObject("text/csv", "old");
+      var upload =
+          new ObjectUpload(opener.apply(PRIMARY).createUpload("text/csv", "own", "own,extra"), "");
+      var request =
+          new TaskMessage.CleanUpExport(
+              PRIMARY,
+              Map.of("result", upload),
+              new ObjectOperation.DeleteExtraTables(
+                  "own",
+                  "own,extra",
+                  List.of(new ObjectOperation.ExtraTable(COMPONENTS, "extra", false))));
+      ObjectReplacement replacement = new ObjectReplacement(PRIMARY, opener);
+
+      server.setFaultSelector(_ -> MockS3Server.Fault.ACCESS_DENIED);
+      assertThatThrownBy(() -> replacement.cleanUpExport(request))
+          .hasMessageContaining("AccessDenied");
+      server.setFaultSelector(_ -> MockS3Server.Fault.NONE);
+      replacement.cleanUpExport(request);
+
+      assertThat(server.getOpenUploadIds()).isEmpty();
+      assertThat(opener.apply(COMPONENTS).findObject()).isEmpty();
+      assertThat(opener.apply(PRIMARY).findObject()).isPresent();
     }
   }
 

@@ -62,9 +62,19 @@ public sealed interface CatalogMessage extends Message {
   record PublishResult(JobLease lease, ResultManifest manifest, JobCounters counters)
       implements DriverRequest {}
 
-  /** Sets the upload of a table of an EXPORTING job. */
-  record RecordUpload(JobLease lease, String tableName, ObjectUpload upload)
-      implements DriverRequest {}
+  /**
+   * Sets the upload of a table of an EXPORTING job.
+   *
+   * @param retainedOnFailure whether a failed job keeps its uploads for their cleanup; false before
+   *     release 3.0.0
+   */
+  record RecordUpload(
+      JobLease lease, String tableName, ObjectUpload upload, boolean retainedOnFailure)
+      implements DriverRequest {
+    public RecordUpload(JobLease lease, String tableName, ObjectUpload upload) {
+      this(lease, tableName, upload, true);
+    }
+  }
 
   /** Sets the holders of the blocks of an EXPORTING job's result. */
   record RecordReplicas(JobLease lease, List<ResultManifest.Replicas> blocks)

@@ -3,6 +3,7 @@ package com.bilwater.winnow.protocol.message;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.UnfinishedExport;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,15 @@ public sealed interface TaskMessage extends Message {
    * @param clientExport if set, the marker of a plain path must not be older
    */
   record CheckMarker(long jobId, String location, @Nullable UnfinishedExport clientExport)
+      implements TaskMessage {}
+
+  /**
+   * Aborts the uploads of a failed export, and then applies {@code deletion}. It fails if S3 does.
+   */
+  record CleanUpExport(
+      String output,
+      Map<String, ObjectUpload> uploadsByTable,
+      ObjectOperation.DeleteExtraTables deletion)
       implements TaskMessage {}
 
   /** Asks for the {@link PartList} of a path on the worker's own disk. */

@@ -41,6 +41,7 @@ import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import com.bilwater.winnow.server.worker.membership.CoordinatorClient;
 import com.bilwater.winnow.server.worker.membership.MembershipAgent;
 import com.bilwater.winnow.server.worker.result.DownloadHandler;
+import com.bilwater.winnow.server.worker.result.ObjectReplacement;
 import com.bilwater.winnow.server.worker.task.InputCallExecutor;
 import com.bilwater.winnow.server.worker.task.RemotePartSource;
 import com.bilwater.winnow.server.worker.task.TaskService;
@@ -84,6 +85,7 @@ public final class WorkerNode implements AutoCloseable {
   private final DriverHost drivers;
   private final PartLister partLister;
   private final MarkerChecker markerChecker;
+  private final S3OutputStore outputStore;
   private final WorkerReporter reporter;
   private final CatalogPositionFile catalogPosition;
   private final long directoryId;
@@ -156,15 +158,9 @@ public final class WorkerNode implements AutoCloseable {
     InputCallExecutor inputCalls = resources.add(new InputCallExecutor(coreCount));
     partLister = new PartLister(inputs, inputCalls);
     markerChecker = new MarkerChecker(inputs, inputCalls);
+    outputStore = new S3OutputStore(configuration.outputRoots(), configuration.environment());
     WorkExecutor executor =
-        new WorkExecutor(
-            algorithms,
-            storage,
-            inputs,
-            inputCalls,
-            new S3OutputStore(configuration.outputRoots(), configuration.environment()),
-            client,
-            budget);
+        new WorkExecutor(algorithms, storage, inputs, inputCalls, outputStore, client, budget);
     tasks = resources.add(new TaskService(budget, executor, fences::checkLease, client));
     if (configuration.warmUpEnabled() && storage.getStoredBytes() == 0) {
       tasks.populateMemory();
@@ -404,6 +400,12 @@ public final class WorkerNode implements AutoCloseable {
         }
         case TaskMessage.GetActivity(JobLease lease) -> Reply.of(storage.describeActivity(lease));
         case TaskMessage.CheckMarker check -> Reply.of(markerChecker.checkMarker(check));
+        case TaskMessage.CleanUpExport cleanup -> {
+          new ObjectReplacement(
+                  cleanup.output(), location -> outputStore.openObject(location, () -> {}))
+              .cleanUpExport(cleanup);
+          yield Reply.of(new Message.Ack());
+        }
         case TaskMessage.ListParts listing -> Reply.of(partLister.listParts(listing));
         case TaskMessage.ReadPart read ->
             RemotePartSource.readPart(partLister.inputs(), partLister.calls(), read);

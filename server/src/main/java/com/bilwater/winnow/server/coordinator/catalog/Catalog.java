@@ -150,6 +150,8 @@ public final class Catalog {
           updateJob(lease.jobId(), job -> JobTransitions.startRepair(job, lease));
       case CatalogRecord.FinishRepair finish ->
           updateJob(finish.lease().jobId(), job -> JobTransitions.finishRepair(job, finish, time));
+      case CatalogRecord.FinishExportCleanup(long jobId) ->
+          updateJob(jobId, JobTransitions::finishExportCleanup);
       case CatalogRecord.AnnounceHealthChange(String message) ->
           jobs.replaceAll(
               (_, job) -> job.isFinished() ? job : job.withEvent(time, "HEALTH_CHANGED", message));

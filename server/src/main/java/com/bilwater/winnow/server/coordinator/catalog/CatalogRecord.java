@@ -160,4 +160,7 @@ public sealed interface CatalogRecord {
 
   /** Withdraws a waiting job's offer of side files, because the workers see those very files. */
   record ShareSideInput(long jobId, long changeTimeSum) implements CatalogRecord {}
+
+  /** Forgets the uploads of a failed job, after a worker has cleaned up its export. */
+  record FinishExportCleanup(long jobId) implements CatalogRecord {}
 }

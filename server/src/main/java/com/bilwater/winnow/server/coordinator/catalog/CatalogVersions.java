@@ -40,6 +40,7 @@ public record CatalogVersions(
           CatalogRecord.RequestRepair _,
           CatalogRecord.StartRepair _,
           CatalogRecord.FinishRepair _,
+          CatalogRecord.FinishExportCleanup _,
           CatalogRecord.AnnounceHealthChange _ ->
           this;
       default -> countChange();

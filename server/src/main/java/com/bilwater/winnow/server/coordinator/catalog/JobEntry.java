@@ -114,20 +114,23 @@ public record JobEntry(
       List<StoppedWorker> stoppedWorkers) {}
 
   /** A published result that is being written to the job's output. */
-  public record Export(StoredResult result, Map<String, ObjectUpload> uploadsByTable) {}
+  public record Export(
+      StoredResult result, Map<String, ObjectUpload> uploadsByTable, boolean retainedOnFailure) {}
 
   /**
    * How the job finished. A SUCCEEDED job has a reason while its result is lost, and a FAILED job
    * has a result if only its export failed.
    *
    * @param failedJobLoss set while the result of a FAILED job is lost
+   * @param abandonedUploadsByTable the uploads of a failed export, until it has been cleaned up
    */
   public record Outcome(
       JobState state,
       @Nullable Reason reason,
       @Nullable StoredResult result,
       LogTime time,
-      @Nullable Reason failedJobLoss) {}
+      @Nullable Reason failedJobLoss,
+      Map<String, ObjectUpload> abandonedUploadsByTable) {}
 
   public JobState getState() {
     if (outcome != null) {
@@ -180,6 +183,10 @@ public record JobEntry(
   /** Returns the result of a finished job, which the leader keeps replicated. */
   public @Nullable StoredResult getResult() {
     return outcome == null ? null : outcome.result();
+  }
+
+  public Map<String, ObjectUpload> getAbandonedUploads() {
+    return outcome == null ? Map.of() : outcome.abandonedUploadsByTable();
   }
 
   public @Nullable Reason getReason() {

@@ -335,8 +335,9 @@ final class JobTransitions {
     StoredResult result = StoredResult.fromManifest(publish.manifest());
     JobEntry published = endLease(job, publish.counters());
     return (job.submission().spec().output() == null
-            ? published.withOutcome(new Outcome(JobState.SUCCEEDED, null, result, time, null))
-            : published.withExport(new JobEntry.Export(result, Map.of())))
+            ? published.withOutcome(
+                new Outcome(JobState.SUCCEEDED, null, result, time, null, Map.of()))
+            : published.withExport(new JobEntry.Export(result, Map.of(), false)))
         .withStateEvent(time, result.summary().recordCount() + " records published");
   }
 
@@ -344,20 +345,41 @@ final class JobTransitions {
     JobEntry.Export export = requireExport(job);
     Map<String, ObjectUpload> uploads = new HashMap<>(export.uploadsByTable());
     uploads.put(record.tableName(), record.upload());
-    return resetAttempts(job).withExport(new JobEntry.Export(export.result(), Map.copyOf(uploads)));
+    return resetAttempts(job)
+        .withExport(
+            new JobEntry.Export(export.result(), Map.copyOf(uploads), record.retainedOnFailure()));
   }
 
   private static JobEntry recordReplicas(JobEntry job, CatalogMessage.RecordReplicas record) {
     JobEntry.Export export = requireExport(job);
     return job.withExport(
-        new JobEntry.Export(export.result().withBlocks(record.blocks()), export.uploadsByTable()));
+        new JobEntry.Export(
+            export.result().withBlocks(record.blocks()),
+            export.uploadsByTable(),
+            export.retainedOnFailure()));
   }
 
   private static JobEntry finishExport(
       JobEntry job, CatalogMessage.FinishExport finish, LogTime time) {
     return endLease(job, finish.counters())
-        .withOutcome(new Outcome(JobState.SUCCEEDED, null, requireExport(job).result(), time, null))
+        .withOutcome(
+            new Outcome(
+                JobState.SUCCEEDED, null, requireExport(job).result(), time, null, Map.of()))
         .withStateEvent(time, "The result is written to " + job.submission().spec().output());
+  }
+
+  static JobEntry finishExportCleanup(JobEntry job) {
+    Outcome outcome = job.outcome();
+    return outcome == null
+        ? job
+        : job.withOutcome(
+            new Outcome(
+                outcome.state(),
+                outcome.reason(),
+                outcome.result(),
+                outcome.time(),
+                outcome.failedJobLoss(),
+                Map.of()));
   }
 
   private static JobEntry.Export requireExport(JobEntry job) {
@@ -407,7 +429,8 @@ final class JobTransitions {
                     outcome.time(),
                     outcome.state() != JobState.SUCCEEDED && finish.recordsLossOfFailedJob()
                         ? loss
-                        : null));
+                        : null,
+                    outcome.abandonedUploadsByTable()));
     if (Objects.equals(loss, job.getLoss()) && (loss != null || finish.blocks() == null)) {
       return repaired;
     }
@@ -433,8 +456,12 @@ final class JobTransitions {
     }
     JobState failedState = job.getState() == JobState.LOADING ? JobState.REFUSED : JobState.FAILED;
     JobState state = reason.code() == ErrorCode.CANCELLED ? JobState.CANCELLED : failedState;
+    JobEntry.Export export = job.export();
+    Map<String, ObjectUpload> abandonedUploads =
+        export != null && export.retainedOnFailure() ? export.uploadsByTable() : Map.of();
     return endLease(job, job.execution().counters())
-        .withOutcome(new Outcome(state, reason, job.getPublishedResult(), time, null))
+        .withOutcome(
+            new Outcome(state, reason, job.getPublishedResult(), time, null, abandonedUploads))
         .withStateEvent(time, reason.code() + ": " + reason.message());
   }
 

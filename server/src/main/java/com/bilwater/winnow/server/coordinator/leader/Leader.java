@@ -43,6 +43,7 @@ public final class Leader {
   private final JobExpiry expiry;
   private final CrashCounter crashes;
   private final InputMonitor inputs;
+  private final ExportCleaner exportCleaner;
   private final WorkerRequestHandler requestHandler;
   private final JobReporter reporter;
   private final FleetView fleet;
@@ -72,6 +73,7 @@ public final class Leader {
     expiry = new JobExpiry(catalog, appender, supervisor);
     crashes = new CrashCounter(catalog, appender);
     inputs = new InputMonitor(catalog, environment, appender);
+    exportCleaner = new ExportCleaner(catalog, environment, appender);
     requestHandler =
         new WorkerRequestHandler(
             catalog,
@@ -92,6 +94,7 @@ public final class Leader {
     checkWorkers();
     inputs.checkInputs();
     crashes.checkJobs();
+    exportCleaner.checkJobs();
     supervisor.checkDrivers();
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
     if (catalog.isInitialized()) {

@@ -2,6 +2,7 @@ package com.bilwater.winnow.server.worker.result;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.round.ResultTable;
 import com.bilwater.winnow.formats.parquet.ParquetReader;
 import com.bilwater.winnow.formats.source.FileSignature;
 import com.bilwater.winnow.formats.source.OpenFile;
@@ -10,6 +11,7 @@ import com.bilwater.winnow.formats.source.S3ObjectWriter.StoredObject;
 import com.bilwater.winnow.protocol.api.ApiJson;
 import com.bilwater.winnow.protocol.message.ObjectOperation;
 import com.bilwater.winnow.protocol.message.ObjectOperation.ExtraTable;
+import com.bilwater.winnow.protocol.message.TaskMessage;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -178,6 +180,28 @@ public final class ObjectReplacement {
     return new String(bytes, StandardCharsets.UTF_8);
   }
 
+  /** Deletes everything that a failed export may have left. */
+  public void cleanUpExport(TaskMessage.CleanUpExport request) {
+    request
+        .uploadsByTable()
+        .forEach(
+            (tableName, upload) ->
+                objectOpener
+                    .apply(ResultTable.formatLocation(primaryLocation, tableName))
+                    .abortUpload(upload.uploadId()));
+    deleteExtraTables(request.deletion());
+    // The job may have failed between its last completion and verifyResult.
+    findTable(primaryLocation, request.deletion().primaryDigest())
+        .ifPresent(
+            primary ->
+                deleteManifest(
+                    Map.of(primaryLocation, primary.digest()),
+                    () -> isUnchanged(primaryLocation, primary)));
+    if (findPermittedObject(getProbeLocation()).isPresent()) {
+      objectOpener.apply(getProbeLocation()).deleteObject();
+    }
+  }
+
   /** Deletes a failed export's extra tables if they are beside another result's primary table. */
   void deleteExtraTables(ObjectOperation.DeleteExtraTables work) {
     Optional<StoredObject> primary = objectOpener.apply(primaryLocation).findObject();
@@ -251,9 +275,7 @@ public final class ObjectReplacement {
   /** Without the condition, a delayed request could delete the new primary table. */
   private boolean supportsConditionalDeletion() {
     try {
-      // The name is fixed, so that the next attempt deletes the probe of a killed one.
-      UUID probeId = UUID.nameUUIDFromBytes(primaryLocation.getBytes(StandardCharsets.UTF_8));
-      S3ObjectWriter probe = objectOpener.apply(resolveSibling(".winnow-" + probeId));
+      S3ObjectWriter probe = objectOpener.apply(getProbeLocation());
       // This fails without the permission, before there is an object to delete.
       probe.deleteObject();
       probe.putObject("text/plain", "");
@@ -264,6 +286,12 @@ public final class ObjectReplacement {
       requireDeniedAccess(e);
       return false;
     }
+  }
+
+  /** The name is fixed, so that the next attempt deletes the probe of a killed one. */
+  private String getProbeLocation() {
+    return resolveSibling(
+        ".winnow-" + UUID.nameUUIDFromBytes(primaryLocation.getBytes(StandardCharsets.UTF_8)));
   }
 
   /** No job has written an object to which the workers have no access. */

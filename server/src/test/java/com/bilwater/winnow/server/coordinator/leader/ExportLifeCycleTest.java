@@ -159,4 +159,27 @@ class ExportLifeCycleTest {
     assertThat(cluster.catalog.getResult(jobId).holderIds()).containsExactly("b", "c", "d");
     assertEquals(2, cluster.catalog.getJob(jobId).driver().attemptCount());
   }
+
+  @Test
+  void retriesTheCleanupOfAnInterruptedExportUntilItSucceeds() throws IOException {
+    cluster.sendAcknowledged(
+        new CatalogMessage.RecordUpload(cluster.getLease(jobId), "result", UPLOAD));
+    cluster.advanceTime(1_000);
+    assertThat(cluster.cleanupRequests).isEmpty();
+    cluster.cleanupReply = new Message.Failure(new Reason(ErrorCode.OUTPUT_UNWRITABLE, "injected"));
+    cluster.commitRecord(
+        new CatalogRecord.EndJob(jobId, new Reason(ErrorCode.INSUFFICIENT_WORKERS, "injected")));
+    cluster.advanceTime(10_000);
+    assertEquals(JobState.FAILED, cluster.getStatus(jobId).state());
+    assertThat(cluster.cleanupRequests).hasSizeBetween(2, 5);
+
+    cluster.cleanupRequests.clear();
+    cluster.cleanupReply = new Message.Ack();
+    cluster.failOver();
+    cluster.advanceTime(60_000);
+
+    assertThat(cluster.cleanupRequests)
+        .extracting(request -> request.uploadsByTable())
+        .containsExactly(Map.of("result", UPLOAD));
+  }
 }

@@ -84,6 +84,8 @@ final class LeaderHarness implements LeaderEnvironment {
 
   final Map<String, FakeWorker> workers = new TreeMap<>();
   final List<JobAssignment> assignments = new ArrayList<>();
+  final List<TaskMessage.CleanUpExport> cleanupRequests = new ArrayList<>();
+  Message cleanupReply = new Message.Ack();
   final List<CatalogRecord> records = new ArrayList<>();
   Catalog catalog = new Catalog();
   Leader leader = new Leader(catalog, SETTINGS, CoordinatorFixtures.ALGORITHMS, this);
@@ -270,6 +272,10 @@ final class LeaderHarness implements LeaderEnvironment {
     }
     if (request instanceof TaskMessage.ListParts) {
       return new TaskMessage.PartList(worker.listedFiles);
+    }
+    if (request instanceof TaskMessage.CleanUpExport cleanup) {
+      cleanupRequests.add(cleanup);
+      return cleanupReply;
     }
     if (request instanceof TaskMessage.CheckMarker) {
       return worker.markerFailure == null
