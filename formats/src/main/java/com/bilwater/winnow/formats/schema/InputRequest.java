@@ -6,6 +6,7 @@ import com.bilwater.winnow.formats.source.InputErrors;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,25 @@ public record InputRequest(
         || (!requested.isEmpty()
             && requested.stream()
                 .allMatch(column -> names.stream().anyMatch(column.strip()::equalsIgnoreCase)));
+  }
+
+  /**
+   * Returns whether {@code names} are all known or requested, and are a recognized header only
+   * together with the partition keys of {@code location}.
+   */
+  public boolean completesPartitionKeys(List<String> names, String location) {
+    List<String> keys = PartitionValues.listKeys(location);
+    return !keys.isEmpty()
+        && names.stream().allMatch(this::isColumnName)
+        && !isRecognizedHeader(keys)
+        && !isRecognizedHeader(names)
+        && isRecognizedHeader(Stream.concat(keys.stream(), names.stream()).toList());
+  }
+
+  private boolean isColumnName(String name) {
+    return SourceField.isLabel(name)
+        && (ColumnRole.isKnownName(name)
+            || getRequestedColumns().stream().map(String::strip).anyMatch(name::equalsIgnoreCase));
   }
 
   /** Returns whether {@code names} are the header of a side input, even if they are numbers. */

@@ -3,6 +3,7 @@ package com.bilwater.winnow.formats.schema;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +25,10 @@ public final class PartitionValues {
           decodeEscapes(directory.group(1)), value.equals(NULL_VALUE) ? "" : decodeEscapes(value));
     }
     return values;
+  }
+
+  public static List<String> listKeys(String location) {
+    return List.copyOf(parseLocation(location).keySet());
   }
 
   /** Unlike in a URL query, a plus sign and a percent sign without digits are literal. */

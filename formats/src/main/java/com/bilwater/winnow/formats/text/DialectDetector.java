@@ -165,6 +165,13 @@ final class DialectDetector {
       }
     }
     long whitespaceScore = scoreRows(sample.splitRows(whitespace), request);
+    List<Row> commaRows = sample.splitRows(dialects.apply(','));
+    if (Math.max(explicitScore, whitespaceScore) < HEADER_SCORE
+        && HeaderDetector.startsWithPartitionedHeader(text, request, commaRows)
+        && sample.splitRows(explicit).getFirst().getWidth() == 1) {
+      // Below a header of one column, the other delimiters are part of the values.
+      return TAB_FILE_NAME.matcher(text.file().getLocation()).matches() ? '\t' : ',';
+    }
     boolean usesWhitespace =
         whitespaceScore > 0
             && explicitScore < HEADER_SCORE

@@ -8,6 +8,7 @@ import com.bilwater.winnow.formats.schema.DigitGrouping;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.text.TextLayout.HeaderStyle;
@@ -142,6 +143,9 @@ final class HeaderDetector {
         }
         return createTableWithHeader(index);
       }
+    }
+    if (headerAllowed && startsWithPartitionedHeader(text, request, rows)) {
+      return createTableWithHeader(0);
     }
     int first = 0;
     while (first < rows.size()
@@ -404,6 +408,17 @@ final class HeaderDetector {
             || request.getRequestedColumns().contains(row.getField(0)));
   }
 
+  /** Returns whether the first row names the columns that the partition keys of the path lack. */
+  static boolean startsWithPartitionedHeader(TextFile text, InputRequest request, List<Row> rows) {
+    if (rows.isEmpty()) {
+      return false;
+    }
+    List<String> fields = rows.getFirst().fields();
+    return request.completesPartitionKeys(fields, text.file().getLocation())
+        && (!resemblesVertexNames(fields)
+            || request.getRequestedColumns().contains(fields.getFirst()));
+  }
+
   /** Returns whether known column names, such as u,v or host1,host2, may also be string ids. */
   static boolean resemblesVertexNames(List<String> fields) {
     return VERTEX_NAME.matcher(fields.getFirst()).matches();
@@ -433,6 +448,17 @@ final class HeaderDetector {
     if (request.isGraph() && !candidate.getField(0).isEmpty() && hasRepeatedValue(index)) {
       return false;
     }
+    List<String> partitionKeys = PartitionValues.listKeys(text.file().getLocation());
+    if (!hasContrast
+        && !request.isGraph()
+        && request.isRecognizedHeader(partitionKeys)
+        && candidate.fields().stream().noneMatch(createEvidence(index)::isNamedByOption)
+        && candidate.fields().stream().noneMatch(ColumnRole::isKnownName)) {
+      throw createAmbiguity(
+          candidate,
+          "a header or a point whose coordinates are in the path; pass --header=true or"
+              + " --header=false");
+    }
     if (hasContrast
         || !request.isGraph()
         || (records.isEmpty()
@@ -440,7 +466,7 @@ final class HeaderDetector {
       return candidate.fields().stream().skip(1).allMatch(name -> name.isEmpty() || isLabel(name))
           || hasContrast;
     }
-    if (candidate.getWidth() < 2 || hasSameForm(candidate, records)) {
+    if ((candidate.getWidth() < 2 && partitionKeys.isEmpty()) || hasSameForm(candidate, records)) {
       return false;
     }
     throw createAmbiguity(
@@ -460,7 +486,7 @@ final class HeaderDetector {
    */
   private boolean hasRepeatedValue(int index) {
     Row candidate = rows.get(index);
-    List<String> ids = List.of(candidate.getField(0), candidate.getField(1));
+    List<String> ids = candidate.fields().stream().limit(2).toList();
     return rows.stream()
         .anyMatch(
             row ->

@@ -73,7 +73,7 @@ final class HeaderEvidence {
         || records.stream().anyMatch(row -> row.countNumbers() > 0 && row.fields().contains(value));
   }
 
-  private boolean isNamedByOption(String name) {
+  boolean isNamedByOption(String name) {
     return Stream.concat(
             request.getRequestedColumns().stream(),
             Stream.of(request.options().weightColumn(), request.options().idColumn()))

@@ -5,6 +5,7 @@ import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
+import com.bilwater.winnow.formats.schema.PartitionValues;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.MetadataPermit;
@@ -106,7 +107,10 @@ public final class TextInspector {
     }
     Row first = rows.getFirst();
     List<Row> edges = rows.subList(lineCount, rows.size());
-    if (TextSample.findCommonWidth(edges) == 1) {
+    if (TextSample.findCommonWidth(edges) == 1
+        || (edges.isEmpty()
+            && first.getWidth() == 1
+            && !PartitionValues.listKeys(location).isEmpty())) {
       return false;
     }
     long lastCount = Long.parseLong(first.fields().getLast());

@@ -3,9 +3,12 @@ package com.bilwater.winnow.formats.text;
 import com.bilwater.winnow.core.data.ColumnType;
 import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.job.InputOptions;
+import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.formats.schema.ColumnMismatchException;
 import com.bilwater.winnow.formats.schema.ColumnRole;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
+import com.bilwater.winnow.formats.schema.InputRequest;
 import com.bilwater.winnow.formats.schema.NumberParser;
 import com.bilwater.winnow.formats.source.InputErrors;
 import java.io.IOException;
@@ -221,13 +224,21 @@ public final class TextSplitReader {
   /** In a part of a headerless input, a header would be an edge between string ids. */
   private void checkAbsentHeader(List<String> fields) {
     if ((fields.size() == 2 || !layout.dialect().hasLegacyRules())
-        && ColumnRole.containsKnownPair(fields)
+        && (ColumnRole.containsKnownPair(fields) || completesPartitionKeys(fields))
         && !HeaderDetector.resemblesVertexNames(fields)
         && fields.stream().noneMatch(NumberParser::isNumber)) {
       throw new LineException(
-          "%s is a header, but the input is read without one; all parts must have the same header"
-              .formatted(InputErrors.quoteText(String.join(",", fields))));
+          "%s is a header, but the input is read without one; all parts must have the same header%s"
+              .formatted(
+                  InputErrors.quoteText(String.join(",", fields)),
+                  completesPartitionKeys(fields) ? ", or pass --header=false if it is an id" : ""));
     }
+  }
+
+  private boolean completesPartitionKeys(List<String> fields) {
+    return layout.findsKnownHeaders()
+        && new InputRequest(InputShape.EDGES, InputOptions.DEFAULTS, null)
+            .completesPartitionKeys(fields, text.file().getLocation());
   }
 
   private boolean isCommentedHeader(LineBuffer lines) {
