@@ -15,10 +15,13 @@ import com.bilwater.winnow.server.coordinator.catalog.CatalogVersions;
 import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,8 @@ final class ContinuityGuard {
    * @param catalogIds the catalogs of those workers
    * @param generationId the {@link CatalogHistory#getGenerationId} that they were checked against,
    *     which a recovery changes
+   * @param checksByWorkerId whether the catalog still lacks what a worker has shown; a deposed
+   *     leader may have caught up since
    */
   private record Evidence(
       String message,
@@ -50,6 +55,7 @@ final class ContinuityGuard {
       long highestVersion,
       Set<Long> catalogIds,
       long generationId,
+      Map<String, BooleanSupplier> checksByWorkerId,
       long receivedNanos) {}
 
   private record Rejection(MembershipMessage.RegisterWorker registration, long receivedNanos) {}
@@ -115,7 +121,10 @@ final class ContinuityGuard {
           heartbeat.heldJobs().stream()
               .filter(job -> job.blockCount() > 0 && history.isSkipped(job.jobId()))
               .findFirst()
-              .map(job -> rejectWorker(heartbeat.workerId(), job.jobId(), 0, history.catalogId()));
+              .map(
+                  job ->
+                      rejectWorker(
+                          heartbeat.workerId(), job.jobId(), 0, history.catalogId(), () -> true));
       case CatalogMessage.DriverRequest _ when isRolledBack() ->
           Optional.of(new MembershipMessage.NotLeader(null));
       default -> Optional.empty();
@@ -163,10 +172,16 @@ final class ContinuityGuard {
     long version = foreign ? 0 : registration.catalogVersion();
     boolean jobsLost = hasLostJobs(registration);
     if (jobsLost || catalog.getVersions().isLost(version)) {
-      localRejection = new Rejection(registration.withoutLegacyFiles(), receivedNanos);
+      MembershipMessage.RegisterWorker rejected = registration.withoutLegacyFiles();
+      localRejection = new Rejection(rejected, receivedNanos);
       long jobId = jobsLost ? registration.highestJobId() : 0;
       return Optional.of(
-          rejectWorker(registration.worker().id(), jobId, version, registration.catalogId()));
+          rejectWorker(
+              registration.worker().id(),
+              jobId,
+              version,
+              registration.catalogId(),
+              () -> hasLostJobs(rejected) || catalog.getVersions().isLost(version)));
     }
     return foreign ? Optional.of(new MembershipMessage.JoinCatalog(catalogId)) : Optional.empty();
   }
@@ -189,7 +204,8 @@ final class ContinuityGuard {
   }
 
   /** Records a loss. {@code jobId} is 0 if only {@code version} shows it. */
-  private Message rejectWorker(String workerId, long jobId, long version, long catalogId) {
+  private Message rejectWorker(
+      String workerId, long jobId, long version, long catalogId, BooleanSupplier lossCheck) {
     String message =
         jobId == 0
             ? "Worker %s has seen change %d%s".formatted(workerId, version, REMEDY)
@@ -200,7 +216,9 @@ final class ContinuityGuard {
                   + " the worker that has the wrong data directory, stop it instead")
               .formatted(catalogId, catalog.getHistory().catalogId());
     }
-    Evidence previous = findEvidence().orElse(new Evidence("", 0, 0, Set.of(), 0, 0));
+    Evidence previous =
+        findEvidence().orElse(new Evidence("", 0, 0, Set.of(), 0, new HashMap<>(), 0));
+    previous.checksByWorkerId().put(workerId, lossCheck);
     Set<Long> catalogIds = new HashSet<>(previous.catalogIds());
     catalogIds.add(catalogId);
     evidence =
@@ -210,6 +228,7 @@ final class ContinuityGuard {
             Math.max(version, previous.highestVersion()),
             catalogIds,
             catalog.getHistory().getGenerationId(),
+            previous.checksByWorkerId(),
             System.nanoTime());
     return new Message.Failure(new Reason(ErrorCode.CLUSTER_UNAVAILABLE, message));
   }
@@ -266,6 +285,9 @@ final class ContinuityGuard {
   private Optional<Evidence> findEvidence() {
     return Optional.ofNullable(evidence)
         .filter(latest -> latest.generationId() == catalog.getHistory().getGenerationId())
+        .filter(
+            latest ->
+                latest.checksByWorkerId().values().stream().anyMatch(BooleanSupplier::getAsBoolean))
         .filter(latest -> System.nanoTime() - latest.receivedNanos() < EVIDENCE_LIFETIME.toNanos());
   }
 

@@ -3,6 +3,8 @@ package com.bilwater.winnow.server.coordinator.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.message.MembershipMessage;
 import com.bilwater.winnow.server.coordinator.CoordinatorFixtures;
 import com.bilwater.winnow.server.coordinator.catalog.Catalog;
@@ -14,7 +16,6 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContinuityGuardTest {
   private final Catalog catalog = new Catalog();
@@ -58,7 +59,6 @@ class ContinuityGuardTest {
   }
 
   @Test
-  @ExpectedToFail("The evidence is not checked again before it expires")
   void deposedLeaderForgetsALossOnceItAppliesTheMissingChange() {
     resumeCatalog(1, 0);
     ContinuityGuard guard = createGuard(1, 0);
@@ -75,8 +75,12 @@ class ContinuityGuardTest {
     assertThat(guard.checkRequest(registration)).isPresent();
     assertThat(guard.isRolledBack()).isTrue();
 
-    catalog.applyRecord(new CatalogRecord.InitializeCluster(1, null), new LogTime(1_000, 1_000));
+    catalog.applyRecord(
+        new CatalogRecord.SubmitJob(
+            new SubmitRequest("r", JobSpec.builder("test", "/input").build(), null), 1, null, null),
+        new LogTime(1_000, 1_000));
 
+    assertThat(catalog.getVersions().lastVersion()).isEqualTo(registration.catalogVersion());
     assertThat(guard.isLossDetected()).isFalse();
   }
 
