@@ -11,8 +11,9 @@ import com.bilwater.winnow.core.data.RecordBatch;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
-import com.bilwater.winnow.core.job.InputShape;
 import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.OmittedRows;
+import com.bilwater.winnow.core.round.Algorithm;
 import com.bilwater.winnow.formats.BatchRows;
 import com.bilwater.winnow.formats.InputLayout;
 import com.bilwater.winnow.formats.InputReader;
@@ -42,18 +43,18 @@ public final class InspectCommand implements Callable<Integer> {
 
   private final List<List<Object>> previewRows = new ArrayList<>();
   private long recordCount;
+  private OmittedRows omittedRows = OmittedRows.NONE;
 
   private record ColumnReport(String name, ColumnType type, String sourceColumn) {}
 
   private record Refusal(Reason reason) {}
 
-  /**
-   * The JSON document. If it is not {@code complete}, then {@code recordCount} is a lower bound.
-   */
+  /** The JSON document. If it is not {@code complete}, then the row counts are lower bounds. */
   private record Report(
       int fileCount,
       long byteCount,
       long recordCount,
+      long invalidRowCount,
       boolean complete,
       Map<String, String> settings,
       List<ColumnReport> columns,
@@ -79,13 +80,21 @@ public final class InspectCommand implements Callable<Integer> {
 
   private Report inspectInput(JobSpec spec) {
     InputStore store = InputStores.createUnrestricted(System.getenv());
-    InputReader reader = new InputReader(store);
+    InputReader reader =
+        new InputReader(store).withSkipConsumer(rows -> omittedRows = omittedRows.addCounts(rows));
     List<InputFile> files = store.listFiles(spec.input());
-    InputShape shape = Algorithms.createRegistry().getAlgorithm(spec.type()).getInputShape();
-    InputLayout layout = reader.inspectInput(files, shape, spec.inputOptions());
+    Algorithm algorithm = Algorithms.createRegistry().getAlgorithm(spec.type());
+    InputLayout layout = reader.inspectInput(files, algorithm.getInputShape(), spec.inputOptions());
+    AdmissionCheck admission = new AdmissionCheck(algorithm, spec, layout.schema());
     boolean complete = true;
     try {
-      reader.readFiles(layout, files, this::addBatch);
+      reader.readFiles(
+          layout,
+          files,
+          batch -> {
+            addBatch(batch);
+            admission.addBatch(batch);
+          });
     } catch (SampleCompleteException _) {
       complete = false;
     }
@@ -96,10 +105,14 @@ public final class InspectCommand implements Callable<Integer> {
               column.name(), column.type(), layout.selection().describeColumn(columns.size())));
     }
     long byteCount = files.stream().mapToLong(InputFile::sizeBytes).sum();
+    if (complete) {
+      admission.checkJob(omittedRows, files.size(), byteCount);
+    }
     return new Report(
         files.size(),
         byteCount,
         recordCount,
+        omittedRows.skippedCount(),
         complete,
         layout.describeSettings(),
         columns,
@@ -124,6 +137,9 @@ public final class InspectCommand implements Callable<Integer> {
     summary.addRow(
         "records",
         report.complete() ? count : "more than %s (--all checks every record)".formatted(count));
+    if (report.invalidRowCount() > 0) {
+      summary.addRow("invalid rows", Units.formatCount(report.invalidRowCount()));
+    }
     report.settings().forEach((name, value) -> summary.addRow(name.replace('_', ' '), value));
     TextTable columns = new TextTable("COLUMN", "TYPE", "READ FROM", "FIRST VALUES");
     for (int index = 0; index < report.columns().size(); index++) {

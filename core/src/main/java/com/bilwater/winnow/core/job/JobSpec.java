@@ -1,6 +1,9 @@
 package com.bilwater.winnow.core.job;
 
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,20 @@ public record JobSpec(
   public static JobSpec createWithDefaults(
       String name, String type, String input, long seed, Map<String, String> parameters) {
     return builder(type, input).name(name).seed(seed).parameters(parameters).build();
+  }
+
+  /** Refuses an input with too few rows or too many invalid ones. */
+  public void checkRowCounts(InputStatistics statistics, int fileCount) {
+    if (statistics.countSourceRows() < minRecords) {
+      throw new WinnowException(
+          ErrorCode.INPUT_INCOMPLETE,
+          "%s has %d records in %d files, but --min-records is %d"
+              .formatted(input, statistics.countSourceRows(), fileCount, minRecords));
+    }
+    inputOptions.checkSkippedRows(
+        input,
+        Objects.requireNonNull(statistics.omittedRows()).skippedCount(),
+        statistics.countSourceRows());
   }
 
   /** Returns this job with another round limit. */

@@ -61,17 +61,7 @@ final class Acceptance implements CommitQueue.Commit {
     uploadBytes = loader.getUploadBytes();
     statistics = collector.getStatistics(loader.getSources().countBytes());
     JobSpec spec = job.context.assignment.spec();
-    if (statistics.countSourceRows() < spec.minRecords()) {
-      throw new WinnowException(
-          ErrorCode.INPUT_INCOMPLETE,
-          "%s has %d records in %d files, but --min-records is %d"
-              .formatted(spec.input(), statistics.countSourceRows(), fileCount, spec.minRecords()));
-    }
-    spec.inputOptions()
-        .checkSkippedRows(
-            spec.input(),
-            Objects.requireNonNull(statistics.omittedRows()).skippedCount(),
-            statistics.countSourceRows());
+    spec.checkRowCounts(statistics, fileCount);
     job.context.logEvent("loaded " + statistics.recordCount() + " records");
     // Worker parts are loaded where they are. Fewer tasks would read them remotely in each round.
     int writerCount =

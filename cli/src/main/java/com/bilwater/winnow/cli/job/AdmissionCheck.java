@@ -1,0 +1,76 @@
+package com.bilwater.winnow.cli.job;
+
+import com.bilwater.winnow.core.data.RecordBatch;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.WinnowException;
+import com.bilwater.winnow.core.job.ClusterLimits;
+import com.bilwater.winnow.core.job.InputSchema;
+import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.job.InputStatisticsCollector;
+import com.bilwater.winnow.core.job.JobSpec;
+import com.bilwater.winnow.core.job.OmittedRows;
+import com.bilwater.winnow.core.job.SketchOptions;
+import com.bilwater.winnow.core.names.VertexIdEncoder;
+import com.bilwater.winnow.core.round.Algorithm;
+import java.util.Set;
+
+/** The checks of admission that depend on the records and the options, but not on the cluster. */
+final class AdmissionCheck {
+  private static final ClusterLimits LIMITS = new ClusterLimits(8, 8, 8, 1L << 36, 1L << 36, 1);
+  private static final Set<ErrorCode> RESOURCE_CODES =
+      Set.of(
+          ErrorCode.ROUND_LIMIT_EXCEEDED,
+          ErrorCode.MEMORY_LIMIT_EXCEEDED,
+          ErrorCode.INPUT_FRACTION_EXCEEDED);
+
+  private final Algorithm algorithm;
+  private final JobSpec spec;
+  private final InputStatisticsCollector collector;
+
+  /** Has the id 0 for every string id, because the vertex count affects only the resources. */
+  private final RecordBatch encodedEdges;
+
+  AdmissionCheck(Algorithm algorithm, JobSpec spec, InputSchema schema) {
+    this.algorithm = algorithm;
+    this.spec = spec;
+    collector =
+        new InputStatisticsCollector(
+            schema, new SketchOptions(spec.seed(), false, algorithm.getWeightLimits(spec, schema)));
+    encodedEdges = new RecordBatch(VertexIdEncoder.getEncodedTypes(schema.getTypes()));
+  }
+
+  void addBatch(RecordBatch batch) {
+    if (!collector.getSchema().hasStringIds()) {
+      collector.addBatch(batch);
+      return;
+    }
+    if (collector.getSchema().weighted()) {
+      System.arraycopy(batch.getDoubles(2), 0, encodedEdges.getDoubles(2), 0, batch.getRowCount());
+    }
+    encodedEdges.setRowCount(batch.getRowCount());
+    collector.addBatch(encodedEdges);
+  }
+
+  /** Throws the job's refusal, if any. Call it after the last batch. */
+  void checkJob(OmittedRows omittedRows, int fileCount, long byteCount) {
+    collector.addOmittedRows(omittedRows);
+    InputStatistics statistics = collector.getStatistics(byteCount);
+    spec.checkRowCounts(statistics, fileCount);
+    try {
+      algorithm.validateSpec(spec);
+    } catch (WinnowException e) {
+      if (spec.parameters().isEmpty()) {
+        // Required parameters, such as --k, are optional for an inspection.
+        return;
+      }
+      throw e;
+    }
+    try {
+      var _ = algorithm.planJob(spec, statistics, LIMITS);
+    } catch (WinnowException e) {
+      if (!RESOURCE_CODES.contains(e.getCode())) {
+        throw e;
+      }
+    }
+  }
+}
