@@ -15,11 +15,13 @@ import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.formats.source.OpenFile;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -53,7 +55,7 @@ class MetadataPermitTest {
           .inspectFile(
               new InputRequest(InputShape.POINTS, InputOptions.DEFAULTS, null),
               () -> {
-                acquireAllPermits(file.location());
+                acquireAllPermits();
                 pageRead.set(true);
                 return Arena.ofAuto().allocate(9 << 20, 64);
               });
@@ -64,41 +66,64 @@ class MetadataPermitTest {
 
   @Test
   @Timeout(60)
-  void readOfALargeS3FooterLeavesThePermitsOfFiles(@TempDir Path directory) throws Exception {
+  void inspectionHoldsNoPermitWhileItReadsALargeFooter(@TempDir Path directory) throws Exception {
     String columns =
         IntStream.range(0, 600)
             .mapToObj("0.5::FLOAT AS f%01000d"::formatted)
             .collect(Collectors.joining(","));
-    byte[] content = DuckDb.exportParquet(directory, "SELECT " + columns, "");
-    AtomicInteger readCount = new AtomicInteger();
-    ByteSource source =
-        new ByteSource() {
-          @Override
-          public int readBytes(long position, ByteBuffer target) {
-            acquireAllPermits("/data/wide.csv");
-            readCount.incrementAndGet();
-            int byteCount = target.remaining();
-            target.put(content, (int) position, byteCount);
-            return byteCount;
-          }
+    String metadata =
+        "{\"padding\":\"%s\",\"index_columns\":[\"name\"]}".formatted("x".repeat(200_000));
+    byte[] content =
+        DuckDb.exportParquet(
+            directory,
+            "SELECT 'a' AS name, " + columns,
+            ", KV_METADATA {pandas: '" + metadata + "'}");
+    ProbingSource source = new ProbingSource(content, new AtomicInteger());
 
-          @Override
-          public void close() {}
-        };
-    InputFile file = new InputFile("s3://bucket/wide.parquet", content.length, "");
-
-    assertThat(
-            new ParquetReader(new OpenFile(file, source, FileSignature.PARQUET)).readColumnNames())
-        .hasSize(600);
-    // A buffered footer takes two reads.
-    assertThat(readCount).hasValueGreaterThan(2);
+    assertThat(inspectSource(source).schema().getCoordinateCount()).isEqualTo(600);
+    // A buffered footer takes three reads with the signature.
+    assertThat(source.readCount()).hasValueGreaterThan(10);
   }
 
-  private static void acquireAllPermits(String location) {
+  @Test
+  @Timeout(60)
+  void inspectionHoldsNoPermitWhileItResamplesWideText() {
+    String header =
+        IntStream.range(0, 1000).mapToObj("x%04d"::formatted).collect(Collectors.joining(","));
+    String text = header + ",\"first\nsecond\"\n" + "0.5,".repeat(1000) + "0.5\n";
+    ProbingSource source =
+        new ProbingSource(text.getBytes(StandardCharsets.UTF_8), new AtomicInteger());
+
+    // Only a multiline dialect needs a second sample.
+    assertThat(Objects.requireNonNull(inspectSource(source).text()).isSplittable()).isFalse();
+  }
+
+  private static InputLayout inspectSource(ProbingSource source) {
+    InputFile file = new InputFile("s3://bucket/wide", source.content().length, "");
+    return new InputReader(_ -> source)
+        .inspectInput(List.of(file), InputShape.POINTS, InputOptions.DEFAULTS);
+  }
+
+  /** Each read blocks until all permits are free. */
+  private record ProbingSource(byte[] content, AtomicInteger readCount) implements ByteSource {
+    @Override
+    public int readBytes(long position, ByteBuffer target) {
+      acquireAllPermits();
+      readCount.incrementAndGet();
+      int byteCount = target.remaining();
+      target.put(content, (int) position, byteCount);
+      return byteCount;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private static void acquireAllPermits() {
     List<MetadataPermit> permits = new ArrayList<>();
     try {
       while (permits.size() < MetadataPermit.PERMIT_COUNT) {
-        permits.add(new MetadataPermit(location));
+        permits.add(new MetadataPermit());
         permits.getLast().ensureAcquired();
       }
     } finally {

@@ -8,6 +8,7 @@ import com.google.gson.stream.JsonToken;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the metadata of a Parquet file says about its columns, beyond their stored types. */
@@ -32,13 +34,13 @@ final class FieldDescriptions {
   private ParquetFooter.@Nullable RowGroupMetadata firstGroup;
   private boolean hasRecords;
 
-  FieldDescriptions(ParquetFooter footer) {
+  FieldDescriptions(ParquetFooter footer, Supplier<MemorySegment> workspace) {
     columns = footer.getColumns();
     valueCounts = new int[columns.size()];
     Arrays.fill(valueCounts, 1);
     largeIntegers = new boolean[columns.size()];
     footer.readMetadata(
-        this::addRowGroup, Set.of(ArrowSchema.METADATA_KEY, PANDAS_KEY), this::addEntry);
+        this::addRowGroup, Set.of(ArrowSchema.METADATA_KEY, PANDAS_KEY), this::addEntry, workspace);
   }
 
   private void addRowGroup(ParquetFooter.RowGroupMetadata group) {

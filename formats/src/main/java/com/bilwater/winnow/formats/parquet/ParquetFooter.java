@@ -4,10 +4,15 @@ import static com.bilwater.winnow.formats.parquet.ParquetException.checkFormat;
 
 import com.bilwater.winnow.formats.schema.InputLimits;
 import com.bilwater.winnow.formats.source.ByteRange;
+import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.InputErrors;
 import com.bilwater.winnow.formats.source.MetadataPermit;
 import com.bilwater.winnow.formats.source.OpenFile;
+import com.bilwater.winnow.formats.source.SourceInputStream;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -55,7 +61,7 @@ final class ParquetFooter {
   private int nameLength;
 
   ParquetFooter(OpenFile file, MetadataPermit permit) {
-    this.file = file;
+    this.file = permit.wrapFile(file);
     this.permit = permit;
     long trailerOffset = file.getSizeBytes() - TRAILER_BYTES;
     ByteBuffer tail =
@@ -96,7 +102,8 @@ final class ParquetFooter {
     return new ThriftReader(
         bytes != null
             ? new ByteArrayInputStream(bytes)
-            : file.openRange(range.startByte(), range.endByte()));
+            : new BufferedInputStream(
+                file.openRange(range.startByte(), range.endByte()), TAIL_BYTES));
   }
 
   /**
@@ -183,7 +190,8 @@ final class ParquetFooter {
   void readMetadata(
       Consumer<RowGroupMetadata> groupConsumer,
       Set<String> keys,
-      ThriftReader.ValueConsumer entryConsumer) {
+      ThriftReader.ValueConsumer entryConsumer,
+      Supplier<MemorySegment> workspace) {
     ThriftReader thrift = startPass();
     streamRowGroups(thrift).forEach(groupConsumer);
     for (int count = thrift.findList(KEY_VALUES_FIELD_ID).orElse(0); count > 0; count--) {
@@ -195,12 +203,14 @@ final class ParquetFooter {
             if (!keys.contains(key)) {
               value.skipNBytes(byteCount);
             } else if (byteCount <= MAX_VALUE_BYTES) {
-              if (byteCount > MAX_SMALL_METADATA_BYTES) {
-                permit.ensureAcquired();
-              }
               BoundedInputStream bounded =
                   BoundedInputStream.builder().setInputStream(value).setMaxCount(byteCount).get();
-              entryConsumer.consumeValue(key, byteCount, bounded);
+              entryConsumer.consumeValue(
+                  key,
+                  byteCount,
+                  byteCount > MAX_SMALL_METADATA_BYTES
+                      ? prefetchValue(bounded, workspace.get())
+                      : bounded);
               value.skipNBytes(bounded.getRemaining());
             } else {
               throw InputErrors.createLimitExceeded(
@@ -210,6 +220,29 @@ final class ParquetFooter {
             }
           });
     }
+  }
+
+  /** Copies {@code value} off the heap, so that no read releases the permit while it is decoded. */
+  private InputStream prefetchValue(InputStream value, MemorySegment workspace) throws IOException {
+    ByteBuffer buffer = workspace.asSlice(0, MAX_VALUE_BYTES).asByteBuffer();
+    byte[] chunk = new byte[TAIL_BYTES];
+    for (int byteCount = value.read(chunk); byteCount > 0; byteCount = value.read(chunk)) {
+      buffer.put(chunk, 0, byteCount);
+    }
+    permit.ensureAcquired();
+    return new SourceInputStream(file.file(), new BufferSource(buffer), 0, buffer.position());
+  }
+
+  private record BufferSource(ByteBuffer buffer) implements ByteSource {
+    @Override
+    public int readBytes(long position, ByteBuffer target) {
+      int byteCount = target.remaining();
+      target.put(buffer.slice((int) position, byteCount));
+      return byteCount;
+    }
+
+    @Override
+    public void close() {}
   }
 
   /**

@@ -56,12 +56,12 @@ public final class ParquetReader {
 
   /** Returns no inspection for a file without columns, which an empty data frame produces. */
   public Optional<Inspection> inspectFile(InputRequest request, Supplier<MemorySegment> workspace) {
-    try (MetadataPermit permit = new MetadataPermit(file.getLocation())) {
+    try (MetadataPermit permit = new MetadataPermit()) {
       ParquetFooter footer = new ParquetFooter(file, permit);
       if (footer.getColumns().isEmpty()) {
         return Optional.empty();
       }
-      FieldDescriptions descriptions = new FieldDescriptions(footer);
+      FieldDescriptions descriptions = new FieldDescriptions(footer, workspace);
       List<SourceField> fields = descriptions.listFields();
       ColumnResolver resolver = new ColumnResolver(file.getLocation(), request, fields);
       ColumnSelection selection = resolver.resolveColumns();
@@ -81,7 +81,7 @@ public final class ParquetReader {
   }
 
   public List<String> readColumnNames() {
-    try (MetadataPermit permit = new MetadataPermit(file.getLocation())) {
+    try (MetadataPermit permit = new MetadataPermit()) {
       return new ParquetFooter(file, permit)
           .getColumns().stream().map(ParquetColumn::name).toList();
     } catch (ParquetException e) {
@@ -103,7 +103,7 @@ public final class ParquetReader {
 
   /** Returns, from the footer alone, the row count of the row groups that start in the range. */
   public long countRecords(long startByte, long endByte) {
-    try (MetadataPermit permit = new MetadataPermit(file.getLocation())) {
+    try (MetadataPermit permit = new MetadataPermit()) {
       return visitRowGroups(new ParquetFooter(file, permit), startByte, endByte, _ -> {});
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
@@ -143,9 +143,9 @@ public final class ParquetReader {
     try {
       ParquetFooter footer;
       ColumnSelection part;
-      try (MetadataPermit permit = new MetadataPermit(file.getLocation())) {
+      try (MetadataPermit permit = new MetadataPermit()) {
         footer = new ParquetFooter(file, permit);
-        FieldDescriptions descriptions = new FieldDescriptions(footer);
+        FieldDescriptions descriptions = new FieldDescriptions(footer, workspace);
         if (footer.getColumns().isEmpty() || !descriptions.hasRecords()) {
           return 0;
         }

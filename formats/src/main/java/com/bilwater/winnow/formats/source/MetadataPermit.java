@@ -2,6 +2,9 @@ package com.bilwater.winnow.formats.source;
 
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -10,22 +13,20 @@ import java.util.concurrent.Semaphore;
  * Limits the threads that analyze large metadata, such as a wide header or schema. That takes
  * several MiB of heap, which cannot be reserved before the file is read. Not thread-safe.
  *
- * <p>A holder may read its file, and a stalled S3 read lasts for all its retries. So S3 objects
- * have permits of their own.
+ * <p>Any read can stall, so a holder must read only through {@link #wrapFile}.
  */
 public final class MetadataPermit implements AutoCloseable {
   public static final int PERMIT_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 1, 1024);
 
-  private static final Semaphore FILE_PERMITS = new Semaphore(PERMIT_COUNT, true);
-  private static final Semaphore S3_PERMITS = new Semaphore(PERMIT_COUNT, true);
+  private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
   private static final Set<Thread> WAITING_THREADS = ConcurrentHashMap.newKeySet();
 
-  private final Semaphore permits;
   private boolean acquired;
 
-  public MetadataPermit(String location) {
-    permits = location.startsWith(S3Location.SCHEME) ? S3_PERMITS : FILE_PERMITS;
+  /** Returns a view of {@code file} that releases a held permit for the duration of each read. */
+  public OpenFile wrapFile(OpenFile file) {
+    return new OpenFile(file.file(), new ReleasingSource(file.source()), file.signature());
   }
 
   public static boolean isWaiting(Thread thread) {
@@ -39,7 +40,7 @@ public final class MetadataPermit implements AutoCloseable {
     }
     WAITING_THREADS.add(Thread.currentThread());
     try {
-      permits.acquire();
+      PERMITS.acquire();
       acquired = true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -57,7 +58,35 @@ public final class MetadataPermit implements AutoCloseable {
   public void releasePermit() {
     if (acquired) {
       acquired = false;
-      permits.release();
+      PERMITS.release();
     }
+  }
+
+  private final class ReleasingSource implements ByteSource {
+    private final ByteSource source;
+
+    ReleasingSource(ByteSource source) {
+      this.source = source;
+    }
+
+    @Override
+    public int readBytes(long position, ByteBuffer target) throws IOException {
+      boolean wasAcquired = acquired;
+      releasePermit();
+      int byteCount = source.readBytes(position, target);
+      if (wasAcquired) {
+        ensureAcquired();
+      }
+      return byteCount;
+    }
+
+    @Override
+    public void announceRanges(List<ByteRange> ranges) {
+      source.announceRanges(ranges);
+    }
+
+    /** The owner of the wrapped file closes it. */
+    @Override
+    public void close() {}
   }
 }

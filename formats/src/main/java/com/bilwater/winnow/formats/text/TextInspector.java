@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class TextInspector {
   private static final int MAX_NARROW_LINE_BYTES = 4096;
 
+  private final MetadataPermit permit = new MetadataPermit();
   private final TextFile text;
   private final InputRequest request;
   private final String location;
@@ -34,7 +35,7 @@ public final class TextInspector {
 
   public TextInspector(TextFile text, InputRequest request) {
     this.request = request.withTextRowIds();
-    this.text = text;
+    this.text = new TextFile(permit.wrapFile(text.file()), text.zstdMemory());
     location = text.file().getLocation();
   }
 
@@ -44,7 +45,7 @@ public final class TextInspector {
     InputFormat format = Objects.requireNonNullElse(requestedFormat, InputFormat.TEXT);
     TextDialect sampleDialect = new TextDialect(format, ',');
     TextSample sample = TextSample.readSample(text, sampleDialect);
-    try (MetadataPermit permit = new MetadataPermit(location)) {
+    try (permit) {
       if (sample.lines().stream().anyMatch(line -> line.bytes().length > MAX_NARROW_LINE_BYTES)) {
         permit.ensureAcquired();
       }

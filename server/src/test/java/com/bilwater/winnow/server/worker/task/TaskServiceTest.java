@@ -146,9 +146,7 @@ class TaskServiceTest {
   @Test
   void countsAnAttemptThatWaitsForAMetadataPermitAsQueued() throws Exception {
     List<MetadataPermit> permits =
-        Stream.generate(() -> new MetadataPermit("/hung/wide.csv"))
-            .limit(MetadataPermit.PERMIT_COUNT)
-            .toList();
+        Stream.generate(MetadataPermit::new).limit(MetadataPermit.PERMIT_COUNT).toList();
     try {
       permits.forEach(MetadataPermit::ensureAcquired);
       startAttempt(1, 0);
@@ -321,7 +319,7 @@ class TaskServiceTest {
     public TaskOutput executeAttempt(AttemptContext context, MemoryReservation memory) {
       firstContext.complete(context);
       if (context.getAttempt().attemptId() == PERMIT_ATTEMPT_ID) {
-        try (MetadataPermit permit = new MetadataPermit("/data/wide.csv")) {
+        try (MetadataPermit permit = new MetadataPermit()) {
           startedIds.add(PERMIT_ATTEMPT_ID);
           permit.ensureAcquired();
         }
