@@ -47,6 +47,8 @@ final class SimulatedCluster {
   /** The size of an inspected input's layout, which grows with its columns. */
   int layoutBytes;
 
+  List<String> sourceColumns = List.of("x");
+
   /** Runs each event of a driver; a benchmark times them. */
   Consumer<Runnable> driverExecutor = Runnable::run;
 

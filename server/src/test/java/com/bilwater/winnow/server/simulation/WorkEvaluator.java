@@ -57,7 +57,11 @@ final class WorkEvaluator {
               TaskWork.InspectionSummary.class,
               inspect.createSummary(
                   new TaskWork.Inspection(
-                      SCHEMA, List.of("x"), new byte[worker.cluster.layoutBytes], 0, 0)));
+                      SCHEMA,
+                      worker.cluster.sourceColumns,
+                      new byte[worker.cluster.layoutBytes],
+                      0,
+                      0)));
       case TaskWork.CountRecords count ->
           TaskResult.createSummary(
               TaskWork.RecordCount.class,

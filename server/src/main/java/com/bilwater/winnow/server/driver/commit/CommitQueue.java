@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.commit;
 
+import com.bilwater.winnow.core.codec.RecordCodec;
 import com.bilwater.winnow.protocol.message.BlockInfo;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
@@ -50,6 +51,9 @@ public final class CommitQueue {
   /** Limits the inline manifests of a log entry to a quarter of its maximum size. */
   private static final int MAX_PREPARED_COMMITS = 8;
 
+  /** The limit of an entry with several commits, uncompressed: half of what the log accepts. */
+  private static final int MAX_BATCH_BYTES = 500_000;
+
   private static final int MAX_PART_BYTES = 1 << 20;
   private static final long PUT_TIMEOUT_MILLIS = 10_000;
 
@@ -94,9 +98,11 @@ public final class CommitQueue {
     var _ = prepareCommits();
     if (!entryPending && !preparedCommits.isEmpty()) {
       entryPending = true;
-      int commitCount = preparedCommits.size();
+      int commitCount =
+          preparedCommits.size() > 1 && fitsBatch(List.of()) ? preparedCommits.size() : 1;
       context.commitEntry(
-          createEntry(Stream.of()), () -> context.runAction(() -> finishCommits(commitCount)));
+          createEntry(commitCount, List.of()),
+          () -> context.runAction(() -> finishCommits(commitCount)));
     }
   }
 
@@ -115,22 +121,35 @@ public final class CommitQueue {
     return unpreparedCommits.isEmpty();
   }
 
+  /** Returns whether the prepared commits and {@code finalRequests} may share an entry. */
+  public boolean fitsBatch(List<CatalogMessage.DriverRequest> finalRequests) {
+    return preparedCommits.isEmpty()
+        || RecordCodec.encode(
+                    CatalogMessage.CommitBatch.class,
+                    createEntry(preparedCommits.size(), finalRequests))
+                .length
+            <= MAX_BATCH_BYTES;
+  }
+
   /**
    * Ends the job with one entry for the prepared commits and {@code publication}. The entry repeats
    * the commits of one that is in flight, so the log may order the two either way.
    */
   public void commitPublication(List<CatalogMessage.DriverRequest> publication) {
     context.endJob(
-        createEntry(publication.stream()),
+        createEntry(preparedCommits.size(), publication),
         () ->
             preparedCommits.forEach(
                 prepared -> context.logEvent(prepared.commit().describeCommit())));
   }
 
-  private CatalogMessage createEntry(Stream<CatalogMessage.DriverRequest> finalRequests) {
+  private CatalogMessage.CommitBatch createEntry(
+      int commitCount, List<CatalogMessage.DriverRequest> finalRequests) {
     return new CatalogMessage.CommitBatch(
         context.lease,
-        Stream.concat(preparedCommits.stream().map(PreparedCommit::request), finalRequests)
+        Stream.concat(
+                preparedCommits.stream().limit(commitCount).map(PreparedCommit::request),
+                finalRequests.stream())
             .toList());
   }
 

@@ -19,15 +19,15 @@ import java.util.Set;
 
 /** Computes the result's digests, brings it to full replication, and publishes it in one entry. */
 final class PublishPhase implements Phase {
-  /** A larger result waits for the rounds' commits, because it may need a whole log entry. */
-  private static final int MAX_BATCHED_RUNS_AND_BLOCKS = 2048;
-
   private final JobServices job;
   private final Step.Finish finish;
   private final ResultPreparation preparation;
   private final List<Run> resultRuns = new ArrayList<>();
   private Stage currentStage = DigestTask.createStage();
   private boolean otherOutputsRetired;
+
+  /** False once the publication and the pending commits have exceeded the size of one entry. */
+  private boolean batchable = true;
 
   PublishPhase(JobServices job, ResultPreparation preparation, Step.Finish finish) {
     this.job = job;
@@ -55,7 +55,6 @@ final class PublishPhase implements Phase {
     }
     // Reruns may have replaced some blocks.
     Set<Block> resultBlocks = job.lineage.getBlocks(resultRuns);
-    boolean batchable = resultRuns.size() + resultBlocks.size() <= MAX_BATCHED_RUNS_AND_BLOCKS;
     if (!(batchable ? job.commits.prepareCommits() : job.commits.isEmpty())) {
       return this;
     }
@@ -121,11 +120,17 @@ final class PublishPhase implements Phase {
     ResultManifest manifest =
         new ResultManifest(
             tables, replicas, finish.metrics(), job.storage.placement.getCap().storedRecords());
-    job.context.logEvent("publishes its result");
-    job.commits.commitPublication(
+    List<CatalogMessage.DriverRequest> publication =
         job.stoppedWorkers.prependChanges(
             new CatalogMessage.PublishResult(
-                job.context.lease, manifest, job.context.getCounters())));
+                job.context.lease, manifest, job.context.getCounters()));
+    if (!job.commits.fitsBatch(publication)) {
+      batchable = false;
+      job.context.requestAdvance();
+      return;
+    }
+    job.context.logEvent("publishes its result");
+    job.commits.commitPublication(publication);
   }
 
   @Override
