@@ -46,6 +46,11 @@ public final class MatchingAlgorithm implements Algorithm {
   }
 
   @Override
+  public boolean hasDisjointResultEdges() {
+    return true;
+  }
+
+  @Override
   public boolean needsUnseededVertexCount() {
     return true;
   }

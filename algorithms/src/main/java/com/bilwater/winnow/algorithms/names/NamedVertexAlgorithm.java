@@ -2,6 +2,7 @@ package com.bilwater.winnow.algorithms.names;
 
 import com.bilwater.winnow.algorithms.graph.EdgeWriter;
 import com.bilwater.winnow.core.codec.RecordCodec;
+import com.bilwater.winnow.core.data.Ipv4Addresses;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.ClusterLimits;
@@ -18,6 +19,8 @@ import com.bilwater.winnow.core.round.Run;
 import com.bilwater.winnow.core.round.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Adds string vertex ids to a graph algorithm on integer ids. Jobs with integer ids run unchanged.
@@ -112,15 +115,49 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
     long storedRecords = Math.max(graphPlan.storedRecords(), 2 * edgeCount + 4 * resultEdges);
     // Names are stored in the bindings, the shuffle, the dictionary and the result, whose further
     // tables have at most two per vertex.
-    long resultNames = 2 * resultEdges + 2 * nameCount * listExtraTables(spec).size();
-    long storedNames = 2 * bindings.count() + bindings.count() + 2 * nameCount + 3 * resultNames;
+    long storedNames = 2 * bindings.count() + bindings.count() + 2 * nameCount;
     long nameBytes =
         Integer.BYTES + Math.ceilDiv(bindings.nameBytes(), Math.max(1, bindings.count()));
+    int tableCount = listExtraTables(spec).size();
+    // The wrapped plan counts an id for each name of the result, which covers its stored length.
+    long resultNameBytes =
+        bindings.countsByNameBytes().isEmpty()
+            ? 2 * (resultEdges + nameCount * tableCount) * nameBytes
+            : boundEdgeNameBytes(bindings, resultEdges)
+                + 2
+                    * sumLongestIdBytes(
+                        bindings.countsByNameBytes(), statistics.maxVertexCount(), 1)
+                    * tableCount;
     return new JobPlan(
         rounds,
         storedRecords,
-        graphPlan.diskBytes() + storedNames * nameBytes,
-        graphPlan.resultBytes() + resultNames * nameBytes);
+        graphPlan.diskBytes() + storedNames * nameBytes + 3 * resultNameBytes,
+        graphPlan.resultBytes() + resultNameBytes);
+  }
+
+  /** A forest can repeat a name in every edge, but a matching has it once. */
+  private long boundEdgeNameBytes(InputStatistics.Bindings bindings, long edgeCount) {
+    long byteCount = sumLongestIdBytes(bindings.edgeCountsByIdBytes(), edgeCount, 2);
+    return graphAlgorithm.hasDisjointResultEdges()
+        ? Math.min(byteCount, sumLongestIdBytes(bindings.countsByNameBytes(), 2 * edgeCount, 1))
+        : byteCount;
+  }
+
+  /**
+   * Returns the total length of the ids in the {@code rowCount} longest rows of a histogram. Rows
+   * beyond its total consist of addresses, which have no binding.
+   */
+  private static long sumLongestIdBytes(
+      Map<Integer, Long> countsByIdBytes, long rowCount, int idsPerRow) {
+    long byteCount = 0;
+    long remainingCount = rowCount;
+    for (Map.Entry<Integer, Long> bucket :
+        new TreeMap<>(countsByIdBytes).descendingMap().entrySet()) {
+      long selectedCount = Math.min(remainingCount, bucket.getValue());
+      byteCount += selectedCount * bucket.getKey();
+      remainingCount -= selectedCount;
+    }
+    return byteCount + remainingCount * idsPerRow * Ipv4Addresses.MAX_TEXT_BYTES;
   }
 
   /** Plans the wrapped job, for a first run or for a restart after a collision. */

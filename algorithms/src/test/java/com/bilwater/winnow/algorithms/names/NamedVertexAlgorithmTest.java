@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedVertexAlgorithmTest {
   private static final ClusterLimits EVERYDAY = createLimits(16, WORKER_TASK_BYTES, 0.75);
@@ -331,6 +332,92 @@ class NamedVertexAlgorithmTest {
     WinnowException failure =
         assertThrows(WinnowException.class, () -> runEncoded(FOREST, 4, createInput(3000, 1000)));
     assertEquals(ErrorCode.INPUT_LIMIT_EXCEEDED, failure.getCode());
+  }
+
+  /** Returns a star with light edges, and a heavier path through its {@code leafCount} leaves. */
+  private static JobInput createStar(String hubName, String firstLeafName, int leafCount) {
+    IntFunction<String> naming = leaf -> leaf == 0 ? firstLeafName : "v%07d".formatted(leaf);
+    String[] sources = new String[2 * leafCount - 1];
+    String[] targets = new String[sources.length];
+    Arrays.setAll(sources, row -> row < leafCount ? hubName : naming.apply(row - leafCount + 1));
+    Arrays.setAll(targets, row -> naming.apply(row % leafCount));
+    return JobInput.createEdges(
+        sources, targets, IntStream.range(0, sources.length).asDoubleStream().toArray());
+  }
+
+  private static long countNameBytes(RecordTable table) {
+    return Stream.concat(table.getStrings(0).stream(), table.getStrings(1).stream())
+        .mapToLong(String::length)
+        .sum();
+  }
+
+  @Test
+  void planCoversALongHubNameInEachForestEdge() {
+    JobOutcome outcome =
+        runEncoded(createSpec("msf", 1, Map.of()), 63, createStar("h".repeat(1000), "leaf", 5000));
+
+    long nameBytes = countNameBytes(outcome.getResult());
+    assertTrue(nameBytes > 5000 * 1000);
+    assertTrue(outcome.plan().resultBytes() >= nameBytes, outcome.plan().toString());
+    assertTrue(outcome.plan().resultBytes() < 1.5 * nameBytes, outcome.plan().toString());
+    assertTrue(outcome.plan().diskBytes() >= 3 * nameBytes, outcome.plan().toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"msf, 8, 1000", "matching, 8, 1000", "matching, 1000, 8"})
+  void longNameThatTheResultRarelyRepeatsKeepsThePlanSmall(
+      String type, int hubBytes, int leafBytes) {
+    JobSpec spec = createSpec(type, 1, Map.of());
+    JobPlan baseline = runEncoded(spec, 63, createStar("h".repeat(8), "l".repeat(8), 5000)).plan();
+
+    JobPlan plan =
+        runEncoded(spec, 63, createStar("h".repeat(hubBytes), "l".repeat(leafBytes), 5000)).plan();
+
+    assertTrue(plan.resultBytes() < 2 * baseline.resultBytes(), plan + " " + baseline);
+    assertTrue(plan.diskBytes() < 2 * baseline.diskBytes(), plan + " " + baseline);
+  }
+
+  @Test
+  void planCoversLongNamesAmongRepeatedShortBindings() {
+    SplittableRandom random = new SplittableRandom(1);
+    IntFunction<String[]> endpoints =
+        column ->
+            IntStream.range(0, 60_000)
+                .mapToObj(
+                    row ->
+                        row < 1000
+                            ? "%01000d".formatted(2 * row + column)
+                            : "v" + random.nextInt(8000))
+                .toArray(String[]::new);
+    JobInput input =
+        JobInput.createEdges(
+            endpoints.apply(0), endpoints.apply(1), random.doubles(60_000, 1, 2).toArray());
+
+    JobOutcome outcome = runEncoded(createSpec("matching", 1, Map.of()), 63, input);
+
+    long nameBytes = countNameBytes(outcome.getResult());
+    assertTrue(nameBytes > 2000 * 1000);
+    assertTrue(outcome.plan().resultBytes() >= nameBytes, outcome.plan().toString());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The plan does not cover a long label of a large component",
+      withExceptions = AssertionError.class)
+  void planCoversALongComponentLabel() {
+    String label = findLongNameWithLowHash();
+
+    JobOutcome outcome = runEncoded(FOREST, 63, createStar("hub", label, 300));
+
+    assertTrue(
+        outcome.plan().resultBytes() >= countNameBytes(outcome.getTable("components")),
+        outcome.plan().toString());
+  }
+
+  /** Returns the one of 5,000 long names that labels their component. */
+  private static String findLongNameWithLowHash() {
+    JobInput input = createInput(20_000, 5000, vertex -> "%0900d".formatted(vertex));
+    return runEncoded(FOREST, 63, input).getTable("components").getString(0, 1);
   }
 
   @Test

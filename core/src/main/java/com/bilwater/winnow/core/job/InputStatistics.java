@@ -1,6 +1,7 @@
 package com.bilwater.winnow.core.job;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +41,20 @@ public record InputStatistics(
     double minMagnitude) {
   /**
    * The number of stored name bindings, which is 0 if all ids are addresses, and the total length
-   * of their names.
+   * of their names. The histograms are empty if unknown, as before release 3.0.0.
+   *
+   * @param countsByNameBytes the bindings by an upper bound on the length of their name
+   * @param edgeCountsByIdBytes all edges by an upper bound on the total length of their two ids
    */
-  public record Bindings(long count, long nameBytes) {}
+  public record Bindings(
+      long count,
+      long nameBytes,
+      Map<Integer, Long> countsByNameBytes,
+      Map<Integer, Long> edgeCountsByIdBytes) {
+    public Bindings(long count, long nameBytes) {
+      this(count, nameBytes, Map.of(), Map.of());
+    }
+  }
 
   public InputStatistics(
       InputSchema schema,

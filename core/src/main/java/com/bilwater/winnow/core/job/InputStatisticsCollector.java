@@ -40,6 +40,8 @@ public final class InputStatisticsCollector {
   /** Whether the state has {@link #omittedRows}, which are otherwise none. */
   private final boolean omitsRows;
 
+  private final IdLengthHistogram edgeLengths = new IdLengthHistogram();
+  private final IdLengthHistogram bindingLengths = new IdLengthHistogram();
   private OmittedRows omittedRows = OmittedRows.NONE;
   private long recordCount;
   private long bindingCount;
@@ -121,8 +123,14 @@ public final class InputStatisticsCollector {
     vertexSketches.forEach(sketch -> sketch.addLongs(ids, count));
   }
 
+  /** Adds the lengths of string ids that {@code VertexIdEncoder} has not yet replaced. */
+  public void addIdLengths(RecordBatch edges) {
+    edgeLengths.addEdges(edges);
+  }
+
   public void addBindings(RecordBatch bindings) {
     bindingCount += bindings.getRowCount();
+    bindingLengths.addNames(bindings.getStrings(0), bindings.getRowCount());
     nameBytes += bindings.getStrings(0).getOffset(bindings.getRowCount());
     vertexSketches.forEach(
         sketch -> sketch.addStrings(bindings.getStrings(0), bindings.getRowCount()));
@@ -192,9 +200,13 @@ public final class InputStatisticsCollector {
 
   /** Encodes the state for {@link #mergeState}; a small split takes 3 bytes per distinct id. */
   public byte[] encodeState() {
-    List<byte[]> sketchStates =
-        vertexSketches.stream().map(DistinctCountSketch::encodeState).toList();
-    int sketchBytes = sketchStates.stream().mapToInt(bytes -> bytes.length).sum();
+    List<byte[]> partStates = new ArrayList<>();
+    vertexSketches.forEach(sketch -> partStates.add(sketch.encodeState()));
+    if (schema.hasStringIds()) {
+      partStates.add(bindingLengths.encodeState());
+      partStates.add(edgeLengths.encodeState());
+    }
+    int partBytes = partStates.stream().mapToInt(bytes -> bytes.length).sum();
     int wordCount =
         3
             + (schema.hasStringIds() ? 2 : 0)
@@ -202,7 +214,7 @@ public final class InputStatisticsCollector {
             + (hasStringRowIds ? 1 : 0)
             + (coordinateCount > 0 ? 1 : 0)
             + 2 * minValues.length;
-    ByteBuffer state = ByteBuffer.allocate(1 + wordCount * Long.BYTES + sketchBytes);
+    ByteBuffer state = ByteBuffer.allocate(1 + wordCount * Long.BYTES + partBytes);
     state.put(STATE_VERSION).putLong(recordCount).putLong(minId).putLong(maxId);
     if (schema.hasStringIds()) {
       state.putLong(bindingCount).putLong(nameBytes);
@@ -222,7 +234,7 @@ public final class InputStatisticsCollector {
     if (coordinateCount > 0) {
       state.putDouble(minMagnitude);
     }
-    sketchStates.forEach(state::put);
+    partStates.forEach(state::put);
     return state.array();
   }
 
@@ -257,6 +269,10 @@ public final class InputStatisticsCollector {
       minMagnitude = Math.min(minMagnitude, state.getDouble());
     }
     vertexSketches.forEach(sketch -> sketch.mergeState(state));
+    if (state.hasRemaining()) {
+      bindingLengths.mergeState(state);
+      edgeLengths.mergeState(state);
+    }
   }
 
   /** Returns the statistics of an input whose files have {@code byteCount} bytes. */
@@ -272,7 +288,10 @@ public final class InputStatisticsCollector {
         listExtremes(minValues),
         listExtremes(maxValues),
         vertexSketches.size() > 1 ? boundVertexCount(vertexSketches.getLast()) : 0,
-        schema.hasStringIds() ? new InputStatistics.Bindings(bindingCount, nameBytes) : null,
+        schema.hasStringIds()
+            ? new InputStatistics.Bindings(
+                bindingCount, nameBytes, bindingLengths.getCounts(), edgeLengths.getCounts())
+            : null,
         omittedRows,
         rowIdBytes,
         Double.isFinite(minMagnitude) ? minMagnitude : 0);

@@ -55,6 +55,9 @@ public final class LoadWriter implements RecordWriter {
 
   @Override
   public void writeBatch(RecordBatch batch) {
+    if (writer instanceof VertexIdEncoder) {
+      statistics.addIdLengths(batch);
+    }
     writer.writeBatch(batch);
   }
 

@@ -35,6 +35,11 @@ public interface Algorithm {
         .toList();
   }
 
+  /** Returns whether each vertex occurs at most once in the primary result table. */
+  default boolean hasDisjointResultEdges() {
+    return false;
+  }
+
   /** Returns whether results depend on {@link InputStatistics#unseededVertexCount}. */
   default boolean needsUnseededVertexCount() {
     return false;

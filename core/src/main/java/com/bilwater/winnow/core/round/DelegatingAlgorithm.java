@@ -44,6 +44,11 @@ public abstract class DelegatingAlgorithm implements Algorithm {
   }
 
   @Override
+  public boolean hasDisjointResultEdges() {
+    return delegate.hasDisjointResultEdges();
+  }
+
+  @Override
   public boolean needsUnseededVertexCount() {
     return delegate.needsUnseededVertexCount();
   }
