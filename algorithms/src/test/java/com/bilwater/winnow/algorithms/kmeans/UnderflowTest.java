@@ -80,6 +80,13 @@ class UnderflowTest {
   }
 
   @Test
+  void separatesTinyValuesBetweenZeroAndAnOutlier() {
+    JobOutcome outcome = KMeansJobs.runJob(createInput(createColumn(9999, 0, 1e-200), false), SPEC);
+
+    assertThat(outcome.getResult().getLongs(2)).hasSize(4).contains(1).doesNotContain(0);
+  }
+
+  @Test
   void acceptsTinyProbabilitiesBesideOrdinaryValues() {
     double[] probabilities =
         IntStream.range(0, ROW_COUNT)
