@@ -5,6 +5,7 @@ import com.bilwater.winnow.protocol.message.BlockIdSet;
 import com.bilwater.winnow.protocol.message.ResultManifest;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A published result. The manifest stays compressed, because thousands are retained and few are
@@ -13,6 +14,8 @@ import java.util.List;
  * @param holderIds the workers that hold a replica of any block, in ascending order
  * @param minReplicaCount the fewest replicas that any block has
  * @param diskBytes the size of all replicas
+ * @param holderBytes the size of the replicas on each of {@code holderIds}; derived from the
+ *     manifest if empty, as in a snapshot from before release 3.0.0
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record StoredResult(
@@ -21,11 +24,27 @@ public record StoredResult(
     List<String> holderIds,
     int minReplicaCount,
     long diskBytes,
-    BlockIdSet blockIds) {
+    BlockIdSet blockIds,
+    long[] holderBytes) {
   public static final int TARGET_REPLICA_COUNT = 3;
 
   public StoredResult {
     holderIds = holderIds.stream().map(String::intern).toList();
+    if (holderBytes.length < holderIds.size()) {
+      holderBytes =
+          sumHolderBytes(
+              CatalogFormat.decodeValue(ResultManifest.class, compressedManifest), holderIds);
+    }
+  }
+
+  private static long[] sumHolderBytes(ResultManifest manifest, List<String> holderIds) {
+    long[] holderBytes = new long[holderIds.size()];
+    for (ResultManifest.Replicas replicas : manifest.blocks()) {
+      for (String workerId : replicas.workerIds()) {
+        holderBytes[Collections.binarySearch(holderIds, workerId)] += replicas.block().byteCount();
+      }
+    }
+    return holderBytes;
   }
 
   static StoredResult fromManifest(ResultManifest manifest) {
@@ -41,6 +60,12 @@ public record StoredResult(
                         table.segmentByteCounts(),
                         null))
             .toList();
+    List<String> holderIds =
+        manifest.blocks().stream()
+            .flatMap(block -> block.workerIds().stream())
+            .distinct()
+            .sorted()
+            .toList();
     return new StoredResult(
         new JobStatus.Result(
             tables.getFirst().recordCount(),
@@ -48,11 +73,7 @@ public record StoredResult(
             tables,
             manifest.metrics()),
         CatalogFormat.encodeValue(ResultManifest.class, manifest),
-        manifest.blocks().stream()
-            .flatMap(block -> block.workerIds().stream())
-            .distinct()
-            .sorted()
-            .toList(),
+        holderIds,
         manifest.blocks().stream()
             .mapToInt(block -> block.workerIds().size())
             .min()
@@ -61,16 +82,19 @@ public record StoredResult(
             .mapToLong(block -> block.block().byteCount() * block.workerIds().size())
             .sum(),
         BlockIdSet.encodeIds(
-            manifest.blocks().stream().map(block -> block.block().blockId()).toList()));
+            manifest.blocks().stream().map(block -> block.block().blockId()).toList()),
+        sumHolderBytes(manifest, holderIds));
   }
 
   public ResultManifest decodeManifest() {
     return CatalogFormat.decodeValue(ResultManifest.class, compressedManifest);
   }
 
-  /** Returns the mean bytes per holder, which needs no decoding of the manifest. */
-  public long estimateHolderBytes() {
-    return diskBytes / Math.max(1, holderIds.size());
+  /** Calls {@code visitor} with each holder's id and the size of its replicas. */
+  public void visitHolders(ObjLongConsumer<String> visitor) {
+    for (int index = 0; index < holderBytes.length; index++) {
+      visitor.accept(holderIds.get(index), holderBytes[index]);
+    }
   }
 
   public boolean isHeldBy(String workerId) {

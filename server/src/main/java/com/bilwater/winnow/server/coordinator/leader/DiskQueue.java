@@ -187,12 +187,13 @@ final class DiskQueue {
       return Math.max(0, capacityBytes);
     }
     for (StoredResult result : results) {
-      for (String holderId : result.holderIds()) {
-        String machineId = machineIdsByWorkerId.get(holderId);
-        if (machineId != null) {
-          bytesByMachineId.merge(machineId, -result.estimateHolderBytes(), Long::sum);
-        }
-      }
+      result.visitHolders(
+          (holderId, byteCount) -> {
+            String machineId = machineIdsByWorkerId.get(holderId);
+            if (machineId != null) {
+              bytesByMachineId.merge(machineId, -byteCount, Long::sum);
+            }
+          });
     }
     long otherBytes = capacityBytes - Collections.max(bytesByMachineId.values());
     return Math.clamp(2 * otherBytes, 0, capacityBytes);

@@ -34,9 +34,7 @@ final class ResultSpace {
     for (JobEntry job : catalog.getJobs()) {
       StoredResult result = job.getPublishedResult();
       if (result != null) {
-        result
-            .holderIds()
-            .forEach(id -> bytesByWorkerId.merge(id, result.estimateHolderBytes(), Long::sum));
+        result.visitHolders((id, byteCount) -> bytesByWorkerId.merge(id, byteCount, Long::sum));
       }
     }
     return resultBytes <= computeCapacityBytes(id -> bytesByWorkerId.getOrDefault(id, 0L));

@@ -67,6 +67,20 @@ class DiskQueueTest {
     harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 0, 0, 301));
   }
 
+  @Test
+  void countsEachHoldersOwnShareOfAPublishedResult() {
+    harness.startWorker("d");
+    publishBlocks(createReplicas(9, 990, "a", "b", "c"), createReplicas(10, 10, "a", "b", "d"));
+    JobLease lease = harness.getLease(harness.submitJob(""));
+    reportUsage("c", 990, 30);
+    reportUsage("d", 10, 20);
+
+    assertEquals(
+        ErrorCode.INSUFFICIENT_DISK,
+        harness.sendRejected(new CatalogMessage.ReserveDisk(lease, 0, 0, 51)));
+    harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 0, 0, 50));
+  }
+
   private void reportUsage(String workerId, long storedBytes, long freeBytes) {
     harness.sendRequest(
         new MembershipMessage.Heartbeat(
@@ -133,11 +147,19 @@ class DiskQueueTest {
     harness.sendAcknowledged(new CatalogMessage.ReserveDisk(lease, 27_000, 27_000, 0));
   }
 
+  private static ResultManifest.Replicas createReplicas(
+      long blockId, long byteCount, String... workerIds) {
+    return new ResultManifest.Replicas(
+        new BlockInfo(blockId, 5, byteCount, true), List.of(workerIds));
+  }
+
   private void publishResult(long byteCount) {
+    publishBlocks(createReplicas(9, byteCount, "a", "b", "c"));
+  }
+
+  private void publishBlocks(ResultManifest.Replicas... replicas) {
     JobLease lease = harness.getLease(harness.submitJob(""));
     CatalogMessage.PublishResult template = CoordinatorFixtures.createPublication(lease);
-    ResultManifest.Replicas replicas =
-        new ResultManifest.Replicas(new BlockInfo(9, 5, byteCount, true), List.of("a", "b", "c"));
     ResultManifest manifest =
         new ResultManifest(
             template.manifest().tables(), List.of(replicas), template.manifest().metrics(), 100);
