@@ -15,7 +15,7 @@
 **Cost.** On three machines of which one is full, jobs are refused until space is freed or that worker is drained. A small job makes one more call to the leader, which logs nothing for it.
 
 **Limits.** As in 2.0.0, an accepted job fails if its third replica finds no room for the wait timeout. That takes a disk that fills or a machine that fails after the acceptance,
-or a new leader, which forgets the space promised to results. The leader assumes that a result's holders have equal shares of it, and the bound for string vertex ids uses their mean length.
+or a new leader, which forgets the space promised to results. Bugs 273, 281 and 282 corrected the estimates.
 
 **Tests.** `StorageShortageTest.refusesAJobWhileTheThirdDiskIsFull`, `commitsRoundsButNoResultWhileTheThirdDiskIsFull` and two cases of `DiskQueueTest` failed with the fix disabled.
 They replace `publishesTwoReplicasWhileTheThirdDiskIsFull`, which exempted the full worker from the check. Seeds 900 to 1499 pass in the random, full-disk and degraded scenarios.

@@ -1,6 +1,7 @@
 package com.bilwater.winnow.algorithms.graph;
 
 import com.bilwater.winnow.core.job.InputStatistics;
+import com.bilwater.winnow.core.round.TaskContext;
 
 /** The vertices that a task can see: at most {@code maxVertexCount} ids in an inclusive range. */
 public record VertexDomain(long minId, long maxId, long maxVertexCount) {
@@ -25,6 +26,11 @@ public record VertexDomain(long minId, long maxId, long maxVertexCount) {
   /** Returns the size of the id range, or {@link Long#MAX_VALUE} if it is larger. */
   public long getIdCount() {
     return countIds(minId, maxId);
+  }
+
+  /** Returns the most bytes that an id takes in a page. */
+  public int getPackedIdBytes() {
+    return TaskContext.getPackedBytes(maxId - minId);
   }
 
   /** Returns whether 33 bits per id of the range are no more than 16 bytes per vertex. */

@@ -337,8 +337,6 @@ final class MatchingPlan {
   }
 
   private int getMaxRecordBytes() {
-    int idBits =
-        Long.SIZE - Long.numberOfLeadingZeros(graph.domain().maxId() - graph.domain().minId());
-    return 2 * Math.ceilDiv(idBits, Byte.SIZE) + (graph.weighted() ? Double.BYTES : 0);
+    return 2 * graph.domain().getPackedIdBytes() + (graph.weighted() ? Double.BYTES : 0);
   }
 }

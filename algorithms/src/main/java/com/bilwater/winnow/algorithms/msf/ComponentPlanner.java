@@ -103,7 +103,8 @@ final class ComponentPlanner {
         rounds,
         forestPlan.storedRecords(),
         forestPlan.diskBytes() + 3 * tableBytes,
-        forestPlan.resultBytes() + tableBytes);
+        forestPlan.resultBytes()
+            + rowCount * ComponentTask.COLUMNS.size() * domain.getPackedIdBytes());
   }
 
   private long getTaskBytes(int threadCount) {

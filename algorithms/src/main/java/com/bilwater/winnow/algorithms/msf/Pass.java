@@ -130,7 +130,7 @@ record Pass(
             + pageCount * TaskContext.getMaxPageBytes(0, 3);
     long resultRecords = stages.getLast().outputRecords();
     long resultBytes =
-        resultRecords * EdgeBuffer.getEdgeBytes(map.groups().domain())
+        resultRecords * (2L * map.groups().domain().getPackedIdBytes() + Double.BYTES)
             + resultRecords / maxPageRows * TaskContext.getMaxPageBytes(0, 3);
     return new JobPlan(rounds, getStoredRecords(), diskBytes, resultBytes);
   }

@@ -78,6 +78,20 @@ class KMeansPlannerTest {
   }
 
   @Test
+  void plansAssignmentsAtTheirPackedSize() {
+    long rowCount = 1_200_000;
+    JobSpec spec =
+        JobFixtures.createSpec("kmeans", 0, Map.of("k", "20", "list_assignments", "true"));
+
+    JobPlan plan = admitJob(spec, rowCount, 2, createLimits(3, TLS_WORKER_TASK_BYTES, 1));
+
+    // The bit widths of a row number, a cluster index and an incompressible distance.
+    long packedBytes = rowCount * (21 + 5 + 64) / Byte.SIZE;
+    assertTrue(plan.resultBytes() >= packedBytes, plan.toString());
+    assertTrue(plan.resultBytes() <= 1.25 * packedBytes, plan.toString());
+  }
+
+  @Test
   void trafficStopsGrowingOnceEveryWorkerHasATask() {
     ClusterLimits limits = createLimits(250, TLS_WORKER_TASK_BYTES, 0.1);
     List<RoundBound> rounds = admitJob(createSpec(5000, 0), 200_000_000, 2, limits).rounds();

@@ -59,6 +59,20 @@ class MsfPlannerTest {
     admitJob(createStatistics(edgeCount, vertexCount, false), limits);
   }
 
+  @Test
+  void plansTheResultWithPackedIds() {
+    InputStatistics statistics = createStatistics(1e6, 60_000, true);
+    JobPlan plan =
+        Admission.admitJob(
+            new MsfAlgorithm(),
+            createSpec("msf", 0, Map.of("list_components", "true")),
+            statistics,
+            createLimits(3, WORKER_TASK_BYTES, 1));
+
+    // Each vertex has up to one weight, and two ids of 16 bits in each table.
+    assertThat(plan.resultBytes()).isBetween(60_000 * 16L, 60_000 * 18L);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1e8, 1e6, 16, 0.75",

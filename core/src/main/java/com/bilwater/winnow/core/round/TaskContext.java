@@ -25,6 +25,13 @@ public interface TaskContext {
     return 128 + columnCount * (64 + Long.BYTES * rowCount);
   }
 
+  /**
+   * Returns the most bytes that a page takes per integer if they span the unsigned {@code range}.
+   */
+  static int getPackedBytes(long range) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(range), Byte.SIZE);
+  }
+
   TaskMemory getMemory();
 
   /** Returns this context with another {@link #getMemory}, which also provides reader buffers. */

@@ -127,15 +127,35 @@ public final class KMeansPlanner {
         inputRecords * inputColumnCount
             + listedRecords * (1 + KMeansParameters.ASSIGNMENT_VALUES.size())
             + stateRecords * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
-    long resultValueCount =
-        listedRecords / 3 * (1 + KMeansParameters.ASSIGNMENT_VALUES.size())
-            + (long) centerCount * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
+    long centerValueCount =
+        (long) centerCount * (schedule.getFormat(Phase.WEIGH, 1).getColumnCount() + 1);
     // The input has two copies of each id, and the table has three.
     return new JobPlan(
         bounds,
         inputRecords + listedRecords,
         valueCount * Long.BYTES + 5 * rowIdBytes,
-        resultValueCount * Long.BYTES + rowIdBytes);
+        centerValueCount * Long.BYTES
+            + (listedRecords == 0 ? 0 : boundAssignmentBytes())
+            + rowIdBytes);
+  }
+
+  /**
+   * Returns the size of the assignment table's bit-packed pages, without the text of string ids.
+   */
+  private long boundAssignmentBytes() {
+    long rowCount = schedule.rowCount();
+    ColumnType idType = schedule.space().idType();
+    int idBytes = idType == ColumnType.STRING ? Short.BYTES : Long.BYTES;
+    int rowBytes =
+        (idType == null ? TaskContext.getPackedBytes(rowCount) : idBytes)
+            + TaskContext.getPackedBytes(centerCount)
+            + Double.BYTES;
+    int columnCount = 1 + KMeansParameters.ASSIGNMENT_VALUES.size();
+    long pageCount = rowCount / planAssignment(Phase.MEASURE, 0, false).scanBuffers().batchRows();
+    // The bound on page headers is loose, so it may not exceed the table's share of diskBytes.
+    return Math.min(
+        rowCount * rowBytes + pageCount * TaskContext.getMaxPageBytes(0, columnCount),
+        rowCount * columnCount * Long.BYTES);
   }
 
   private RoundLayout planSeeding(int index) {
