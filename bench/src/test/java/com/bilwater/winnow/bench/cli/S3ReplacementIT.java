@@ -274,7 +274,7 @@ class S3ReplacementIT {
       withExceptions = AssertionError.class)
   void batchDeletesAResultInAnotherFormatAfterAKilledBatchRemovedTheManifest() throws Exception {
     runBatch(0, "first", "csv", Map.of());
-    writeObject(MANIFEST, "");
+    server.deleteObject(prefix + "/" + MANIFEST);
     runBatch(0, "second", "parquet", Map.of());
 
     assertThat(readObject(PRIMARY)).isEmpty();

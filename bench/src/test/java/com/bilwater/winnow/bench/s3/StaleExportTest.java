@@ -30,13 +30,38 @@ class StaleExportTest {
   @ParameterizedTest
   @ValueSource(strings = {"HEAD", "DELETE", "none"})
   void attemptDeletesNothingOnceItsUploadHasEnded(String method) throws IOException {
-    assertNoLateDeletion(method, MockS3Server.Fault.SLOW_DOWN);
+    assertNoLateDeletion(method);
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void deletionThatArrivesAfterTheUploadHasEndedHasNoEffect() throws IOException {
-    assertNoLateDeletion("DELETE", MockS3Server.Fault.NONE);
+    try (MockS3Server server = new MockS3Server()) {
+      Function<String, S3ObjectWriter> opener = createOpener(server);
+      writeResult(opener, "old");
+      String uploadId = opener.apply(PRIMARY).createUpload("text/csv", "own", "own");
+      AtomicBoolean replaced = new AtomicBoolean();
+      Runnable laterJob =
+          () -> {
+            if (!replaced.getAndSet(true)) {
+              server.getOpenUploadIds().clear();
+              writeResult(opener, "later");
+            }
+          };
+      server.setFaultSelector(
+          exchange -> {
+            if (exchange.getRequestMethod().equals("DELETE")) {
+              laterJob.run();
+            }
+            return MockS3Server.Fault.NONE;
+          });
+
+      prepareCompletion(opener, uploadId, getEntityTag(opener.apply(PRIMARY)));
+      // An export that sends no deletion is also correct here.
+      laterJob.run();
+
+      assertThat(opener.apply(COMPONENTS).findObject()).isPresent();
+    }
   }
 
   @Test
@@ -92,8 +117,7 @@ class StaleExportTest {
     }
   }
 
-  private static void assertNoLateDeletion(String method, MockS3Server.Fault fault)
-      throws IOException {
+  private static void assertNoLateDeletion(String method) throws IOException {
     try (MockS3Server server = new MockS3Server()) {
       Function<String, S3ObjectWriter> opener = createOpener(server);
       writeResult(opener, "old");
@@ -104,7 +128,7 @@ class StaleExportTest {
           exchange -> {
             if (exchange.getRequestMethod().equals(method) && !uploadEnded.getAndSet(true)) {
               server.getOpenUploadIds().clear();
-              return fault;
+              return MockS3Server.Fault.SLOW_DOWN;
             }
             return MockS3Server.Fault.NONE;
           });

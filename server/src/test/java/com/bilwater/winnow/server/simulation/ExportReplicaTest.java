@@ -85,8 +85,9 @@ class ExportReplicaTest extends ScriptedScenario {
     assertThat(cluster.coordinator.leader.getFleet().countUnderReplicatedBlocks()).isPositive();
   }
 
-  @Test
-  void usesTheMachineOfAStoppedWorkerOnlyForASecondReplica() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesTheMachineOfAStoppedWorkerOnlyForASecondReplica(boolean hasInput) {
     startCluster(4, 2, LARGE_DISK_BYTES);
     cluster.attemptDelayMillis = attempt -> isPartWrite(attempt) ? 600_000 : 0;
     submitJob(new JobShape(1, 4, 16, 10, false, 8), 300_000, 0.99);
@@ -95,7 +96,7 @@ class ExportReplicaTest extends ScriptedScenario {
     SimulatedWorker stoppedWorker =
         cluster.getWorkers().stream()
             .filter(worker -> !worker.disk.machineId.equals(getDriverHost().disk.machineId))
-            .filter(worker -> worker.disk.listBlocks(_ -> true).isEmpty())
+            .filter(worker -> hasInput != worker.disk.listBlocks(_ -> true).isEmpty())
             .toList()
             .getLast();
     stoppedWorker.killProcess();
@@ -120,6 +121,11 @@ class ExportReplicaTest extends ScriptedScenario {
     assertThat(getHolders(block)).noneMatch(isNeighbor);
 
     killMachine(machineIds.get(1));
+    if (hasInput) {
+      // Its record count can exhaust the machine's share of the cap until it deletes its input.
+      cluster.restartWorker(stoppedWorker);
+      loop.advanceTime(10_000);
+    }
     assertThat(getHolders(block)).anyMatch(isNeighbor);
   }
 

@@ -28,7 +28,9 @@ class PlannedDriverCapTest extends ScriptedScenario {
     }
 
     @Test
-    @ExpectedToFail("The job does not fit beside the stopped worker's files, so it ignores them")
+    @ExpectedToFail(
+        value = "The job does not fit beside the stopped worker's files, so it ignores them",
+        withExceptions = AssertionError.class)
     void roundsStayWithinTheCap() {
       loop.advanceTime(60_000);
     }

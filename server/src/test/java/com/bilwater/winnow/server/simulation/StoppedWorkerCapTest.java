@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A worker stays down with a job's records, while another worker of its machine is up. {@link
@@ -77,6 +78,19 @@ class StoppedWorkerCapTest extends ScriptedScenario {
     cluster.restartWorker(worker);
     waitUntil("the count is removed", () -> getEntry().driver().stoppedWorkers().isEmpty());
     waitForSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No record count is logged for a worker that stops together with the driver",
+      withExceptions = AssertionError.class)
+  void successorChargesAWorkerThatStoppedTogetherWithTheDriver() {
+    startJob(SimulatedInput.Location.SHARED, 0.82, 2000);
+    waitForAcceptance();
+    findFullestWorker().killProcess();
+    getDriverHost().killProcess();
+
+    loop.advanceTime(120_000);
   }
 
   @Test

@@ -340,6 +340,19 @@ class StorageShortageTest extends ScriptedScenario {
   }
 
   @Test
+  void publishesThreeReplicasIfTheThirdDiskWasFullAtTheSubmission() {
+    startCluster(3, 1, LARGE_DISK_BYTES);
+    faults.injectFault(FaultInjector.Fault.FULL_DISK, cluster.getWorker("worker-0"), 30_000);
+    submitJob(new JobShape(2, 4, 2, 50, false, 8), 300_000, 1);
+    loop.advanceTime(25_000);
+    assertThat(getEntry().isFinished()).isFalse();
+    waitUntil("the job ends", () -> getEntry().isFinished());
+
+    assertEquals(JobState.SUCCEEDED, getEntry().getState());
+    assertTrue(haveReplicaCount(job.essentialBlocks, 3));
+  }
+
+  @Test
   void refusesAJobWhileTheThirdDiskIsFull() {
     startCluster(3, 1, LARGE_DISK_BYTES);
     cluster.getWorker("worker-0").disk.fullFaultCount++;

@@ -112,12 +112,14 @@ class BlockQuarantineTest extends StorageFixture {
   @ExpectedToFail(
       value = "A quarantined file is neither deleted nor charged to the input-fraction cap",
       withExceptions = AssertionError.class)
-  void acknowledgesTheDeletionOfACappedBlockOnlyIfItsFileIsGone() {
+  void acknowledgesTheDeletionOfACappedBlockOnlyIfItsFileIsGone() throws IOException {
     Message reply =
         holder.sendRequest(
             new BlockMessage.DeleteBlocks(LEASE, List.of(block.blockId()), List.of(), 1));
 
-    assertThat(reply instanceof Message.Ack).isEqualTo(holder.getStorage().getStoredBytes() == 0);
+    try (var paths = Files.walk(holder.directory)) {
+      assertThat(reply instanceof Message.Ack).isEqualTo(paths.noneMatch(Files::isRegularFile));
+    }
   }
 
   @Test

@@ -51,7 +51,8 @@ class LegacyDirectoryCheckTest {
 
   @Test
   @ExpectedToFail(
-      "A later file of another catalog with equal ids and sizes looks like a repaired replica")
+      value = "A later foreign file with equal ids and sizes looks like a repaired replica",
+      withExceptions = AssertionError.class)
   void rejectsALaterForeignFileOfEqualSizeAtTheFirstUpgradedStart() {
     assertThat(registerDirectory(1, DAY_MILLIS, 0)).isInstanceOf(Message.Failure.class);
   }

@@ -171,6 +171,10 @@ class DiskLossTest {
       cluster.replaceDisk(1);
 
       cluster.startMembers(0, 1, 3, 4);
+      // The four need not elect a leader: only the fifth can supply the missing values.
+      RaftCluster.pollCondition(
+          () -> cluster.findLeader().isPresent(), VoteGate.MISSING_PEER_TIMEOUT.multipliedBy(6));
+      cluster.startMembers(2);
 
       cluster.commitValues(25, 26);
 
