@@ -68,6 +68,50 @@ One clause is weaker: a result is published with 2 replicas if "no third has roo
 **Known issues.** At this review, each of the README's nine items had a test that was expected to fail. In the README's order, they were in `DiskLossTest`, `ContinuityGuardTest`, `StaleExportTest`, `S3OutputIT`,
 `S3ReplacementIT`, `OfferListerTest`, `UndetectableInputTest`, `UnderflowTest` and `PlannedDriverCapTest`. Those of `DiskLossTest` and of the two ITs were not run in this review.
 
+## From 81cb95a9 to 4047ef94
+
+A third model that wrote none of the changes reviewed every removed or changed line of a test, mock or checker in this range, and every line added to an existing test.
+The last commit reviewed is 4047ef94. The changes that this review made have had no second review.
+
+| Test | Verdict | Basis |
+|---|---|---|
+| `ExportReplicaTest.usesTheMachineOfAStoppedWorkerOnlyForASecondReplica` (a80de233) | **Had an easier workload; restored, with a weaker outcome.** It stopped an empty worker instead of one with input. Both now run. With input, the block keeps a single live replica until the worker returns, because that worker's 259,872 records are charged against a cap of 297,000 | Run |
+| `StorageShortageTest.publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute` (49c5d4cf) | **Had another fault time; restored.** Admission now waits for the disk, so the fault had moved after the acceptance. That form catches a publication on two machines. The old time is in `publishesThreeReplicasIfTheThirdDiskWasFullAtTheSubmission` | Run, mutation |
+| `StorageShortageTest.publishesTwoReplicasWhileTheThirdDiskIsFull` | Replaced. Stricter for durability: the full worker is no longer exempt from the check. It no longer requires a success while the disk stays full | Mutation |
+| `UnderflowTest` (d73ba0fc) | **Had lost a case; restored.** The input `9999, 1e-200` is now valid, and a new test requires its success. Its replacement, 1e-300, fails without the check of distances | Run, mutation |
+| `CatalogHistoryTest` (253c5f0a) | **Weaker.** It excludes one exception type instead of requiring one, and another `WinnowException` could also give exit status 2 | Reading |
+| `ContinuityGuardTest` (030002c6) | Two expected failures that required the rejection of a foreign worker are gone, and that worker is still accepted. `BlockQuarantineTest` requires that its files survive instead, and `LegacyDirectoryCheckTest` has the remaining known issue | Mutation |
+| `ContinuityGuardTest` (d6277b8d) | Stricter. As an expected failure, the deposed leader's test applied a record that changed no version, so no fix could pass it. It now asserts that change | Reading |
+| `BlockQuarantineTest` | Stricter. Deletion and eviction now need a proof, and three cases fail if any file counts as one | Mutation |
+| `StaleExportTest` | As strict. The old result now has a primary object too. Three cases fail without the check of the open upload | Mutation |
+| `OfferListerTest.refusesACompleteExportWithoutParts` (7244b4b3) | One expectation is reversed on purpose: another file beside the marker no longer prevents the refusal. The changelog has it | Reading |
+| `MarkerCheckerTest` | Only added cases. One fails if the marker's change time is ignored | Mutation |
+| `NodeDisk` | As strict. It omits only a file whose whole name is `disk-probe` | Reading |
+| `MatchingChecker`, `GraphResult`, `NameIndex` | Stricter. They count fewer edges as possibly preceding a skipped one | Reading |
+| `MetadataPermitTest`, `LocalInputTest`, `InputListerTest`, `ResultRepairTest`, `PlannedDriverCapTest` | Stricter | Reading |
+| `MockS3Server`, `WorkEvaluator`, `SyntheticAlgorithm`, `InvariantChecker`, `JobInput`, `LeaderHarness` | As strict. They follow new messages and components | Reading |
+| `DiskQueueTest`, `RepairCapTest`, `S3OutputTest`, `LocalOutputTest` and all others | Only signatures, fixtures and added cases | Reading |
+
+**Expected failures.** Each was run without its marker, and failed at the assertion or with the error of its known issue. Each item of the README has one.
+To see whether it can pass, the product was then mutated to remove the symptom, at any cost to other behavior.
+
+| Known issue | Test | Passes if |
+|---|---|---|
+| Four of five coordinators | `DiskLossTest` | A restart waits for all five. **Rewritten:** it never started the fifth, so it required values that no running member had |
+| Foreign blocks at the first upgraded start | `LegacyDirectoryCheckTest` | Unproven directories are rejected † |
+| Quarantine and the cap | `BlockQuarantineTest` | The file is deleted. **Tightened:** it looks at the disk instead of a counter that omits some quarantined files |
+| Delayed S3 deletion | `StaleExportTest` | The export sends no deletion †. **Rewritten:** it required that a deletion was sent and had no effect, and no later job wrote the table |
+| No conditional writes | `S3OutputIT` | Not mutated. The job must succeed, so a refusal of such servers would not pass |
+| Ignored `If-Match`; killed batch | `S3ReplacementIT` | Not mutated. The set-up of `repeatedBatchKeepsALaterResultInAnotherFormat` depends on the second issue |
+| `--wait-for-input` | `OfferListerTest`, `MarkerCheckerTest` | The marker's change time always counts † |
+| Undetectable inputs | `UndetectableInputTest` | Not mutated. Each would pass only if equal valid inputs were refused |
+| Long component label | `NamedVertexAlgorithmTest` | Not mutated. Any larger plan passes |
+| Underflow | `UnderflowTest` | Not shown. It still fails if the underflow is merely ignored, as it should |
+| A job that does not fit beside a stopped worker | `PlannedDriverCapTest` | The logged count is always charged |
+| A worker that stops with the driver | `StoppedWorkerCapTest` | Its machine is never used †. **New:** this half of the item had no test |
+
+† Other tests then fail, because they require the opposite in a case that the product cannot tell apart, or that needs the removed behavior.
+
 ## The promise that did not hold
 
 This section describes d278e1b4. [Bug 172](bug-172-degraded-publication.md) has since restored the promise and its check.
