@@ -2,6 +2,7 @@ package com.bilwater.winnow.formats;
 
 import com.bilwater.winnow.core.data.Column;
 import com.bilwater.winnow.core.data.RecordWriter;
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.InputFile;
 import com.bilwater.winnow.core.job.InputOptions;
@@ -15,6 +16,8 @@ import com.bilwater.winnow.formats.schema.ColumnResolver;
 import com.bilwater.winnow.formats.schema.ColumnSelection;
 import com.bilwater.winnow.formats.schema.InputFormat;
 import com.bilwater.winnow.formats.schema.InputRequest;
+import com.bilwater.winnow.formats.schema.RoleAmbiguityException;
+import com.bilwater.winnow.formats.schema.RoleChecks;
 import com.bilwater.winnow.formats.schema.SourceField;
 import com.bilwater.winnow.formats.source.ByteSource;
 import com.bilwater.winnow.formats.source.ByteSourceOpener;
@@ -29,10 +32,12 @@ import com.bilwater.winnow.formats.text.TextLayout;
 import com.bilwater.winnow.formats.text.TextSplitReader;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,6 +48,13 @@ import org.jspecify.annotations.Nullable;
  * WinnowException} that names the file; the exceptions of a {@link RecordWriter} pass through.
  */
 public final class InputReader {
+  private static final Set<ErrorCode> LAYOUT_ERROR_CODES =
+      Set.of(
+          ErrorCode.INPUT_AMBIGUOUS,
+          ErrorCode.INPUT_MALFORMED,
+          ErrorCode.INPUT_LIMIT_EXCEEDED,
+          ErrorCode.INVALID_PARAMETER);
+
   private final ByteSourceOpener opener;
   private final @Nullable TaskMemory taskMemory;
   private final TextChecks textChecks;
@@ -217,8 +229,15 @@ public final class InputReader {
     Optional<InputLayout> firstLayout = Optional.empty();
     for (InputFile file : files) {
       if (file.sizeBytes() > 0) {
-        Optional<InputLayout> layout = accessFile(file, openFile -> inspectFile(openFile, request));
+        Optional<PartInspection> inspection =
+            accessFile(file, openFile -> inspectFile(openFile, request));
+        Optional<InputLayout> layout = inspection.map(PartInspection::layout);
         if (layout.isPresent() && layout.get().hasRecords()) {
+          if (inspection.orElseThrow().minRowCount() < RoleChecks.MIN_NUMBERED_ROWS
+              && !request.isGraph()
+              && RoleChecks.hasInferredRoles(request, layout.get().selection())) {
+            checkRolesInLargestPart(files, file, request);
+          }
           return layout.get();
         }
         firstLayout = firstLayout.or(() -> layout);
@@ -227,7 +246,25 @@ public final class InputReader {
     return firstLayout.orElseGet(() -> createEmptyLayout(request));
   }
 
-  private Optional<InputLayout> inspectFile(OpenFile file, InputRequest request) {
+  private void checkRolesInLargestPart(
+      List<InputFile> files, InputFile inspectedFile, InputRequest request) {
+    InputFile largestFile = Collections.max(files, Comparator.comparingLong(InputFile::sizeBytes));
+    if (largestFile.equals(inspectedFile)) {
+      return;
+    }
+    try {
+      var _ = accessFile(largestFile, openFile -> inspectFile(openFile, request));
+    } catch (WinnowException e) {
+      // The load reads this part with the layout of inspectedFile, and reports its other defects.
+      if (e instanceof RoleAmbiguityException || !LAYOUT_ERROR_CODES.contains(e.getCode())) {
+        throw e;
+      }
+    }
+  }
+
+  private record PartInspection(InputLayout layout, long minRowCount) {}
+
+  private Optional<PartInspection> inspectFile(OpenFile file, InputRequest request) {
     InputFormat format = InputFormat.parseOption(request.options().format());
     if (format != null) {
       checkContainer(file, format);
@@ -242,17 +279,24 @@ public final class InputReader {
             .inspectFile(request, () -> memory.getSegment(workspaceBytes))
             .map(
                 inspection ->
-                    new InputLayout(
-                        inspection.selection(), null, file.signature(), inspection.hasRecords()));
+                    new PartInspection(
+                        new InputLayout(
+                            inspection.selection(),
+                            null,
+                            file.signature(),
+                            inspection.hasRecords()),
+                        inspection.firstGroupRowCount()));
       }
       return Optional.ofNullable(new TextInspector(openText(file, memory), request).inspectFile())
           .map(
               inspection ->
-                  new InputLayout(
-                      inspection.selection(),
-                      inspection.layout(),
-                      file.signature(),
-                      inspection.hasRecords()));
+                  new PartInspection(
+                      new InputLayout(
+                          inspection.selection(),
+                          inspection.layout(),
+                          file.signature(),
+                          inspection.hasRecords()),
+                      inspection.sampledRowCount()));
     }
   }
 

@@ -167,6 +167,31 @@ class LayoutAmbiguityTest {
     }
   }
 
+  @Test
+  void refusesShuffledDecimalRowNumbers(@TempDir Path directory) throws Exception {
+    String query =
+        "SELECT (i * 37 % 100)::DECIMAL(20, 0) AS patient, i / 7 AS dose FROM range(100) t(i)";
+
+    new MemoryInput(InputShape.POINTS, DuckDb.exportParquet(directory, query, ""))
+        .assertRefused(INPUT_AMBIGUOUS, "--columns patient,dose or --columns dose");
+  }
+
+  @Test
+  void refusesAscendingIdsAfterAShortFirstPart(@TempDir Path directory) throws Exception {
+    String query = "SELECT 3 * i AS patient, i / 7 AS dose FROM range";
+    new MemoryInput(
+            InputShape.POINTS,
+            DuckDb.exportParquet(directory, query + "(3) t(i)", ""),
+            DuckDb.exportParquet(directory, query + "(3, 100) t(i)", ""))
+        .assertRefused(INPUT_AMBIGUOUS, "part-1", "--columns patient,dose or --columns dose");
+
+    String rows =
+        IntStream.range(2, 20).mapToObj("%d,0.5\n"::formatted).collect(Collectors.joining());
+    MemoryInput text = createPoints("patient,dose\n1,0.5\n", "patient,dose\n" + rows);
+    text.assertRefused(INPUT_AMBIGUOUS, "part-1", "--columns patient,dose or --columns dose");
+    assertThat(text.setOption("columns", "patient,dose").readRows()).hasSize(19);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

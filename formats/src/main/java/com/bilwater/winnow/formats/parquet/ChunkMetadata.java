@@ -6,7 +6,7 @@ import org.apache.parquet.format.CompressionCodec;
  * What the readers need of a column chunk's metadata. Its size is independent of the statistics.
  *
  * @param startByte the offset of the chunk's first page
- * @param minValue from the statistics; empty if it is absent or longer than 8 bytes
+ * @param minValue from the statistics; empty if it is absent or longer than 16 bytes
  * @param maxValue likewise
  */
 @SuppressWarnings("ArrayRecordComponent")

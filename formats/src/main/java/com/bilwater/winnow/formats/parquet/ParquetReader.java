@@ -35,7 +35,8 @@ public final class ParquetReader {
   private final OpenFile file;
 
   /** What a file shows about its input. */
-  public record Inspection(ColumnSelection selection, boolean hasRecords) {}
+  public record Inspection(
+      ColumnSelection selection, boolean hasRecords, long firstGroupRowCount) {}
 
   public ParquetReader(OpenFile file) {
     this.file = file;
@@ -74,7 +75,10 @@ public final class ParquetReader {
         resolver.checkRoles(selection, new StatisticsSample(footer.getColumns(), group, sampler));
       }
       return Optional.of(
-          new Inspection(addWeightBits(footer, selection), descriptions.hasRecords()));
+          new Inspection(
+              addWeightBits(footer, selection),
+              descriptions.hasRecords(),
+              group == null ? 0 : group.rowCount()));
     } catch (ParquetException e) {
       throw e.toRefusal(file.getLocation());
     }

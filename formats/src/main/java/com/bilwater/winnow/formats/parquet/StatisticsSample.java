@@ -1,6 +1,7 @@
 package com.bilwater.winnow.formats.parquet;
 
 import com.bilwater.winnow.formats.schema.RoleChecks;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ final class StatisticsSample implements RoleChecks.ValueSample {
   }
 
   private static List<Long> readBounds(ParquetColumn column, ChunkMetadata chunk) {
+    if (column.isBinary() && column.isDecimal() && column.getScale() == 0 && !column.isList()) {
+      return readDecimalBounds(chunk);
+    }
     if (!List.of(Type.INT32, Type.INT64, Type.DOUBLE).contains(column.getType())
         || column.getScale() != 0
         || column.isList()) {
@@ -49,6 +53,17 @@ final class StatisticsSample implements RoleChecks.ValueSample {
                       case INT64 -> buffer.getLong();
                       default -> (long) buffer.getDouble();
                     })
+            .toList();
+    return values.size() == 2 ? values : List.of();
+  }
+
+  private static List<Long> readDecimalBounds(ChunkMetadata chunk) {
+    List<Long> values =
+        Stream.of(chunk.minValue(), chunk.maxValue())
+            .filter(bytes -> bytes.length > 0)
+            .map(BigInteger::new)
+            .filter(value -> value.bitLength() < Long.SIZE)
+            .map(BigInteger::longValueExact)
             .toList();
     return values.size() == 2 ? values : List.of();
   }

@@ -188,7 +188,7 @@ final class ThriftReader {
   }
 
   private static byte[] retainIfShort(byte @Nullable [] value) {
-    return value == null || value.length > Long.BYTES ? new byte[0] : value;
+    return value == null || value.length > 2 * Long.BYTES ? new byte[0] : value;
   }
 
   private static long requireNumber(Map<_Fields, Long> numbers, _Fields name) {

@@ -56,13 +56,18 @@ public final class RoleChecks {
                         < 0);
   }
 
+  /** Returns whether sampled values can refuse {@code selection}. */
+  public static boolean hasInferredRoles(InputRequest request, ColumnSelection selection) {
+    return request.getRequestedColumns().isEmpty()
+        && request.mainSelection() == null
+        && !selection.schema().geographic()
+        && !selection.fieldIndexes().contains(ColumnSelection.NOT_STORED);
+  }
+
   static void checkRoles(
       FieldTable table, InputRequest request, ColumnSelection selection, ValueSample sample) {
     List<Integer> fields = selection.fieldIndexes();
-    if (!request.getRequestedColumns().isEmpty()
-        || request.mainSelection() != null
-        || selection.schema().geographic()
-        || fields.contains(ColumnSelection.NOT_STORED)) {
+    if (!hasInferredRoles(request, selection)) {
       return;
     }
     if (!request.isGraph()) {
@@ -99,10 +104,11 @@ public final class RoleChecks {
   /** Refuses {@code fields}, with the options that keep and omit {@code field}. */
   private static void throwAmbiguity(
       FieldTable table, List<Integer> fields, int field, String readings) {
-    throw table.createAmbiguity(
-        "column %s may be %s".formatted(table.describeField(field), readings),
-        List.of(
-            table.formatOption(fields),
-            table.formatOption(FieldTable.excludeFields(fields, List.of(field)))));
+    throw new RoleAmbiguityException(
+        table.createAmbiguity(
+            "column %s may be %s".formatted(table.describeField(field), readings),
+            List.of(
+                table.formatOption(fields),
+                table.formatOption(FieldTable.excludeFields(fields, List.of(field))))));
   }
 }

@@ -31,7 +31,8 @@ public final class TextInspector {
   /**
    * What a file shows about its input; without a record that has an id, the id type is a default.
    */
-  public record Inspection(ColumnSelection selection, TextLayout layout, boolean hasRecords) {}
+  public record Inspection(
+      ColumnSelection selection, TextLayout layout, boolean hasRecords, int sampledRowCount) {}
 
   public TextInspector(TextFile text, InputRequest request) {
     this.request = request.withTextRowIds();
@@ -170,7 +171,8 @@ public final class TextInspector {
     return new Inspection(
         selection,
         createLayout(dialect, HeaderStyle.NONE, countLineCount, List.of()),
-        !records.isEmpty());
+        !records.isEmpty(),
+        records.size());
   }
 
   private TextLayout createLayout(
@@ -266,7 +268,8 @@ public final class TextInspector {
             table.headerStyle() == HeaderStyle.NONE ? commentNames : List.of()),
         (idFields.isEmpty() || request.options().idType() != null)
             ? !records.isEmpty()
-            : valueChecks.countRowsWithIds(idFields) > 0);
+            : valueChecks.countRowsWithIds(idFields) > 0,
+        records.size());
   }
 
   private static List<Integer> listStoredFields(
