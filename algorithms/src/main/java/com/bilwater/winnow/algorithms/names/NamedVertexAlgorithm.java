@@ -311,6 +311,7 @@ public final class NamedVertexAlgorithm extends DelegatingAlgorithm {
         null,
         statistics.omittedRows(),
         0,
+        0,
         0);
   }
 }

@@ -436,6 +436,7 @@ class NamedVertexAlgorithmTest {
             new InputStatistics.Bindings(1_600_000_000, 45_000_000_000L),
             OmittedRows.NONE,
             0,
+            0,
             0);
     JobPlan plan =
         Admission.admitJob(

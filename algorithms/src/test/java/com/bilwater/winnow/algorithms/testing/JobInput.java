@@ -96,7 +96,8 @@ public record JobInput(InputSchema schema, RecordTable records) {
         null,
         OmittedRows.NONE,
         0,
-        findMinMagnitude());
+        findMinMagnitude(),
+        0);
   }
 
   private double findMinMagnitude() {

@@ -201,6 +201,7 @@ public final class PlanCommand implements Callable<Integer> {
             : null,
         OmittedRows.NONE,
         0,
+        0,
         0);
   }
 
@@ -227,6 +228,7 @@ public final class PlanCommand implements Callable<Integer> {
         null,
         OmittedRows.NONE,
         hasStringIds ? recordCount * NAME_BYTES : 0,
+        0,
         0);
   }
 

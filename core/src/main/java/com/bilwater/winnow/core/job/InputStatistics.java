@@ -2,6 +2,7 @@ package com.bilwater.winnow.core.job;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowIdBytes the total length of the points' string ids
  * @param minMagnitude the smallest absolute value of a nonzero coordinate; 0 if there is none, and
  *     before release 3.0.0
+ * @param maxSideMagnitude the largest absolute value in the side input; 0 without one, and before
+ *     release 3.0.0
  */
 public record InputStatistics(
     InputSchema schema,
@@ -38,7 +41,8 @@ public record InputStatistics(
     @Nullable Bindings bindings,
     @Nullable OmittedRows omittedRows,
     long rowIdBytes,
-    double minMagnitude) {
+    double minMagnitude,
+    double maxSideMagnitude) {
   /**
    * The number of stored name bindings, which is 0 if all ids are addresses, and the total length
    * of their names. The histograms are empty if unknown, as before release 3.0.0.
@@ -78,6 +82,7 @@ public record InputStatistics(
         null,
         OmittedRows.NONE,
         0,
+        0,
         0);
   }
 
@@ -97,7 +102,32 @@ public record InputStatistics(
         bindings,
         omittedRows,
         rowIdBytes,
-        minMagnitude);
+        minMagnitude,
+        maxSideMagnitude);
+  }
+
+  /** Returns these statistics with the {@code maxSideMagnitude} of {@code sideInput}. */
+  public InputStatistics withSideInput(InputStatistics sideInput) {
+    double magnitude =
+        Stream.concat(sideInput.minValues.stream(), sideInput.maxValues.stream())
+            .mapToDouble(Math::abs)
+            .max()
+            .orElse(0);
+    return new InputStatistics(
+        schema,
+        recordCount,
+        byteCount,
+        minId,
+        maxId,
+        maxVertexCount,
+        minValues,
+        maxValues,
+        unseededVertexCount,
+        bindings,
+        omittedRows,
+        rowIdBytes,
+        minMagnitude,
+        magnitude);
   }
 
   /** Returns the rows of the source files, skipped ones included. */

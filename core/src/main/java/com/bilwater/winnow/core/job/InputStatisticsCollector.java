@@ -294,7 +294,8 @@ public final class InputStatisticsCollector {
             : null,
         omittedRows,
         rowIdBytes,
-        Double.isFinite(minMagnitude) ? minMagnitude : 0);
+        Double.isFinite(minMagnitude) ? minMagnitude : 0,
+        0);
   }
 
   private long boundVertexCount(DistinctCountSketch sketch) {

@@ -74,12 +74,15 @@ public record PointSpace(
             && !extremes.isEmpty()
             && getMinMagnitude(statistics, extremes.getFirst()) / Math.abs(extremeCoordinate)
                 < UnderflowCheck.MIN_COORDINATE;
+    int sideExponent = Math.max(exponent, Math.getExponent(statistics.maxSideMagnitude()));
+    int raisedExponent =
+        Math.clamp((long) MAX_EXPONENT - (sideExponent - exponent), -64, RAISED_EXPONENT);
     return new PointSpace(
         schema.geographic() ? Sphere.DIMENSION_COUNT : columnCount,
         schema.geographic(),
         schema.weighted(),
         Math.min(
-            Math.clamp(exponent, hasTinyValues ? RAISED_EXPONENT : -64, MAX_EXPONENT) - exponent,
+            Math.clamp(exponent, hasTinyValues ? raisedExponent : -64, MAX_EXPONENT) - exponent,
             Double.MAX_EXPONENT),
         -Math.getExponent(maxWeight),
         idColumn == null ? null : idColumn.type(),

@@ -51,6 +51,7 @@ final class Acceptance implements CommitQueue.Commit {
       Stage loadStage,
       List<SourceLoader> loaders,
       InputStatisticsCollector collector,
+      @Nullable InputStatisticsCollector sideCollector,
       int machineCount) {
     this.job = job;
     this.loadStage = loadStage;
@@ -59,7 +60,7 @@ final class Acceptance implements CommitQueue.Commit {
     columns = loader.getSourceColumns();
     fileCount = loader.getSources().parts().size();
     uploadBytes = loader.getUploadBytes();
-    statistics = collector.getStatistics(loader.getSources().countBytes());
+    statistics = combineStatistics(collector, sideCollector, loader.getSources().countBytes());
     JobSpec spec = job.context.assignment.spec();
     spec.checkRowCounts(statistics, fileCount);
     job.context.logEvent("loaded " + statistics.recordCount() + " records");
@@ -69,8 +70,19 @@ final class Acceptance implements CommitQueue.Commit {
     int maxSlotCount = Math.max(writerCount, loader.getMaxSlotCount());
     // The size of compressed files does not bound that of the blocks.
     InputStatistics loadedStatistics =
-        collector.getStatistics(Math.max(statistics.byteCount(), countLoadedBytes()));
+        combineStatistics(
+            collector, sideCollector, Math.max(statistics.byteCount(), countLoadedBytes()));
     planner = new Planner(algorithm, spec, loadedStatistics, machineCount, maxSlotCount);
+  }
+
+  private static InputStatistics combineStatistics(
+      InputStatisticsCollector collector,
+      @Nullable InputStatisticsCollector sideCollector,
+      long byteCount) {
+    InputStatistics statistics = collector.getStatistics(byteCount);
+    return sideCollector == null
+        ? statistics
+        : statistics.withSideInput(sideCollector.getStatistics(0));
   }
 
   /**

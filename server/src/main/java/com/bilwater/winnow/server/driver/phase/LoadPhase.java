@@ -47,6 +47,7 @@ public final class LoadPhase implements Phase {
   private @Nullable Stage loadStage;
   private @Nullable LoadBalance balance;
   private @Nullable InputStatisticsCollector collector;
+  private @Nullable InputStatisticsCollector sideCollector;
   private @Nullable Acceptance acceptance;
   private @Nullable DiskReservation reservation;
   private @Nullable Phase computePhase;
@@ -162,6 +163,7 @@ public final class LoadPhase implements Phase {
               loaded,
               listLoaders(),
               Objects.requireNonNull(collector),
+              sideCollector,
               machineCount);
       reservation = null;
     }
@@ -303,7 +305,8 @@ public final class LoadPhase implements Phase {
     collector = new InputStatisticsCollector(mainLoader.getSchema(), sketch);
     mainLoader.addLoadTasks(stage, sketch, collector::mergeState);
     if (sideLoader != null) {
-      sideLoader.addLoadTasks(stage, sketch, _ -> {});
+      sideCollector = new InputStatisticsCollector(sideLoader.getSchema(), sketch);
+      sideLoader.addLoadTasks(stage, sketch, sideCollector::mergeState);
     }
     long inputBytes = mainLoader.getSources().countBytes();
     // The copies of a smaller input overlap its parsing, because little idle time follows it.

@@ -32,7 +32,7 @@ class ManifestFormatTest {
         new Manifest.Input(
             // Version 1 has no bindings, and its omitted rows are unknown rather than 0.
             new InputStatistics(
-                schema, 10, 11, 12, 13, 14, List.of(-0.5), List.of(1.5), 0, null, null, 0, 0),
+                schema, 10, 11, 12, 13, 14, List.of(-0.5), List.of(1.5), 0, null, null, 0, 0, 0),
             new ClusterLimits(15, 16, 17, 19, 18, 0.25),
             tasks,
             List.of());

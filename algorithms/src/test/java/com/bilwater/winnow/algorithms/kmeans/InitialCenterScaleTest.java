@@ -1,0 +1,28 @@
+package com.bilwater.winnow.algorithms.kmeans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.bilwater.winnow.algorithms.kmeans.points.PointSpace;
+import com.bilwater.winnow.algorithms.testing.JobInput;
+import com.bilwater.winnow.core.job.InputStatistics;
+import org.junit.jupiter.api.Test;
+
+class InitialCenterScaleTest {
+  private static final double MAX_SCALED_COORDINATE = 0x1p448;
+
+  @Test
+  void limitsTheScaleOfTinyValuesByTheInitialCenters() {
+    InputStatistics statistics = computeStatistics(1e-200, 1, 2);
+
+    PointSpace space = PointSpace.create(statistics.withSideInput(computeStatistics(1, -1e30)));
+
+    assertThat(PointSpace.create(statistics).removeScale(MAX_SCALED_COORDINATE)).isLessThan(1e30);
+    assertThat(space.removeScale(MAX_SCALED_COORDINATE)).isGreaterThan(1e30);
+    assertThat(Math.pow(Math.scalb(1e-200, space.coordinateExponent()), 2))
+        .isGreaterThan(Double.MIN_NORMAL);
+  }
+
+  private static InputStatistics computeStatistics(double... values) {
+    return JobInput.createPoints(new double[][] {values}, null, false).computeStatistics();
+  }
+}
