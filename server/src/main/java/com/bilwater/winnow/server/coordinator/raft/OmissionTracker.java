@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +30,25 @@ final class OmissionTracker {
    * A member that was missing when others took their floors from restarted peers.
    *
    * @param id the sum of the present members' process ids, which each of them computes alike
-   * @param latestEntry the most recent entry of the members that were present
+   * @param restartEntry the most recent entry of the members that were present
+   * @param latestEntry the lowest {@code restartEntry} of this and the inherited omissions. Those
+   *     may be obsolete, so a later entry proves no loss.
+   * @param separationEntry the {@code restartEntry} since which the member that stores this record
+   *     has exchanged no entries with the omitted one. It is never inherited.
    */
-  record Omission(long id, int memberIndex, LogPosition latestEntry) {}
+  record Omission(
+      long id,
+      int memberIndex,
+      LogPosition latestEntry,
+      LogPosition restartEntry,
+      LogPosition separationEntry) {}
 
   /**
    * One member's state.
    *
    * @param pending the omission of another member, until that one acknowledges it
-   * @param acknowledgedIds the latest omissions of this member, newest first
+   * @param acknowledgedIds the latest omissions, of any member, known to be acknowledged, newest
+   *     first
    */
   record State(@Nullable Omission pending, List<Long> acknowledgedIds) {
     static final State EMPTY = new State(null, List.of());
@@ -92,7 +101,7 @@ final class OmissionTracker {
       State peerState = peer.gate().omissions();
       Omission pending = state.pending();
       if (pending != null && peerState.acknowledgedIds().contains(pending.id())) {
-        storeState(new State(null, state.acknowledgedIds()));
+        storeAcknowledgement(null, pending.id());
       }
       if (peerState.isAwaiting(local.memberIndex(), state)) {
         acknowledgeOmission(Objects.requireNonNull(peerState.pending()), local.lastEntry());
@@ -106,10 +115,14 @@ final class OmissionTracker {
           "The other coordinators restarted without the entries of this one after %s; restart it"
               .formatted(omission.latestEntry()));
     }
+    storeAcknowledgement(state.pending(), omission.id());
+  }
+
+  private void storeAcknowledgement(@Nullable Omission pending, long acknowledgedId) {
     storeState(
         new State(
-            state.pending(),
-            Stream.concat(Stream.of(omission.id()), state.acknowledgedIds().stream())
+            pending,
+            Stream.concat(Stream.of(acknowledgedId), state.acknowledgedIds().stream())
                 .limit(MAX_ACKNOWLEDGED_COUNT)
                 .toList()));
   }
@@ -125,22 +138,42 @@ final class OmissionTracker {
             .filter(index -> members.stream().noneMatch(member -> member.memberIndex() == index))
             .findFirst()
             .orElse(-1);
-    // An earlier omission is inherited, so that a replaced disk does not forget it.
-    Optional<Omission> earlier =
-        members.stream()
-            .map(member -> member.gate().omissions().pending())
-            .filter(omission -> omission != null && omission.memberIndex() == missingIndex)
-            .min(Comparator.comparing(Omission::latestEntry));
-    if (continuous) {
-      earlier.ifPresent(omission -> storeState(new State(omission, state.acknowledgedIds())));
-    } else if (missingIndex >= 0) {
-      var omission =
-          new Omission(
-              members.stream().mapToLong(MemberReport::processId).sum(),
-              missingIndex,
-              earlier.map(Omission::latestEntry).orElse(VoteGate.getLatestEntry(members)));
-      storeState(new State(omission, state.acknowledgedIds()));
+    // An earlier omission is inherited, so that a replaced disk does not forget it. Its holder may
+    // have been down during the acknowledgement.
+    List<State> states = members.stream().map(member -> member.gate().omissions()).toList();
+    List<Omission> inherited =
+        states.stream()
+            .filter(
+                holder -> states.stream().allMatch(other -> holder.isAwaiting(missingIndex, other)))
+            .map(holder -> Objects.requireNonNull(holder.pending()))
+            .toList();
+    if (missingIndex < 0 || (continuous && inherited.isEmpty())) {
+      return;
     }
+    long id = members.stream().mapToLong(MemberReport::processId).sum();
+    // Peers that recorded this restart earlier may have appended entries since.
+    LogPosition restartEntry =
+        inherited.stream()
+            .filter(omission -> omission.id() == id)
+            .map(Omission::restartEntry)
+            .min(Comparator.naturalOrder())
+            .orElse(VoteGate.getLatestEntry(members));
+    Omission own = state.pending();
+    LogPosition separationEntry =
+        own != null && inherited.contains(own) ? own.separationEntry() : restartEntry;
+    var current = new Omission(id, missingIndex, restartEntry, restartEntry, separationEntry);
+    Omission earliest =
+        inherited.stream().min(Comparator.comparing(Omission::latestEntry)).orElse(current);
+    Omission restart = continuous ? earliest : current;
+    storeState(
+        new State(
+            new Omission(
+                restart.id(),
+                missingIndex,
+                earliest.latestEntry(),
+                restart.restartEntry(),
+                separationEntry),
+            state.acknowledgedIds()));
   }
 
   private void storeState(State newState) {

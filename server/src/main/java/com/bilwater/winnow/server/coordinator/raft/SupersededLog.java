@@ -76,18 +76,17 @@ final class SupersededLog {
     }
     long logId = LogIdentity.readFile(directory).orElse(LogIdentity.LEGACY).id();
     OmissionTracker.State state = OmissionTracker.readFile(directory);
-    List<LogPosition> peerEntries =
+    List<OmissionTracker.Omission> omissions =
         IntStream.range(0, configuration.memberCount())
             .filter(index -> index != configuration.memberIndex())
             .mapToObj(
                 index -> findOmission(channel, index, configuration.memberIndex(), logId, state))
             .flatMap(Optional::stream)
-            .map(OmissionTracker.Omission::latestEntry)
             .toList();
-    if (peerEntries.isEmpty()) {
+    if (omissions.isEmpty()) {
       return;
     }
-    Loss loss = assessLoss(configuration, peerEntries);
+    Loss loss = assessLoss(configuration, omissions);
     if (loss != Loss.NONE) {
       Files.createFile(loss.resolveMarker(directory));
     }
@@ -104,19 +103,22 @@ final class SupersededLog {
             .orElse("They have all its commits, so it can be deleted"));
   }
 
-  /**
-   * {@code peerEntries} has the {@link OmissionTracker.Omission#latestEntry} of each omitting peer.
-   */
-  private static Loss assessLoss(RaftConfiguration configuration, List<LogPosition> peerEntries) {
+  /** {@code omissions} has one element for each peer that awaits this member. */
+  private static Loss assessLoss(
+      RaftConfiguration configuration, List<OmissionTracker.Omission> omissions) {
     var directory = new LogDirectory(configuration);
-    // While only a minority omits it, a member can apply entries that the others keep.
+    // Some peer stored the applied entry before it separated from this member, and it can be any
+    // peer. A loss is therefore proven only if every peer separated at an earlier entry.
     LogPosition appliedEntry = directory.readAppliedEntry();
-    if (peerEntries.stream().filter(entry -> entry.compareTo(appliedEntry) < 0).count()
-        >= configuration.getMajorityCount()) {
+    if (omissions.size() == configuration.memberCount() - 1
+        && omissions.stream()
+            .allMatch(omission -> omission.separationEntry().compareTo(appliedEntry) < 0)) {
       return Loss.PROVEN;
     }
     try {
-      return directory.readLastEntry().compareTo(Collections.min(peerEntries)) > 0
+      LogPosition lastEntry = directory.readLastEntry();
+      return omissions.stream()
+              .anyMatch(omission -> omission.latestEntry().compareTo(lastEntry) < 0)
           ? Loss.POSSIBLE
           : Loss.NONE;
     } catch (NoSuchFileException _) {

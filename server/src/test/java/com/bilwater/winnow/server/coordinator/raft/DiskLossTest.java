@@ -207,6 +207,7 @@ class DiskLossTest {
       cluster.replaceDisk(1);
       cluster.startMembers(0, 1, 3, 4);
       assertThat(cluster.getValueCount(cluster.waitForLeader())).isEqualTo(20);
+      StaleOmissionTest.waitForOmission(cluster, 0, 1, 3, 4);
 
       cluster.startMembers(2);
       cluster.waitForValueCount(20);

@@ -1,0 +1,23 @@
+# Bug 284: five coordinators with intact disks report lost commits
+
+**Found by** a model tester of the [fix of bug 15](bug-15-old-minority-disks.md), which caused it.
+
+**Symptom.** After two starts with four of five coordinators, the fifth reported confirmed commits as lost, and the cluster stopped.
+The recovery that the error named then lost confirmed jobs.
+
+**Cause.** One of the four was down when the fifth acknowledged the first omission, and kept it. At the second start all four
+inherited its obsolete log position. The fifth had applied later entries, which counted as proof of a loss.
+
+**Fix.** An inherited position is no proof. Each member stores the position since which it has itself exchanged no entries with
+the fifth. Whichever peer shared the fifth's applied entry has that entry or a later one there, unless its disk went back. A loss is
+therefore proven only if all four report an earlier position. Members also remember the acknowledgements that they have seen, so an
+acknowledged omission is not inherited. That alone fixes the reported case, but not an omission that only one member recorded.
+
+**Tests.** Both tests of `StaleOmissionTest` failed with a proven loss before the fix. The test of a true loss in `DiskLossTest` now
+waits until all four have recorded the omission. The script exits with 0.
+
+**Cost.** A true loss stops the cluster only if all four answer at the fifth's start, instead of three. It may also go unproven if one
+of them got a new disk since the restart. The fifth is then `DEGRADED`.
+
+**Open.** If one member records an omission and is killed before the other three do, a second start without the fifth still makes the
+fifth `DEGRADED` with a possible loss, until its archive is deleted. The cluster keeps running.
