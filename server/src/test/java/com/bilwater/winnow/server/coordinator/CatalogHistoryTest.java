@@ -26,6 +26,7 @@ import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.ratis.util.FileUtils;
@@ -285,11 +286,19 @@ class CatalogHistoryTest {
 
   @Test
   void aCoordinatorStopsIfItsDirectoryIsReplaced() throws Exception {
-    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+    Path mount =
+        Files.createSymbolicLink(
+            directory.resolve("mount"), Files.createDirectory(directory.resolve("hidden")));
+    try (var cluster = new CoordinatorCluster(mount, 1, false)) {
       submitJob(cluster);
 
-      replaceDirectory(
-          cluster.getDataDirectory(0), Files.createDirectory(directory.resolve("replacement")));
+      // Like a mount, the rename of a link is atomic. An absent directory gives another error.
+      Path replacement = Files.createDirectories(directory.resolve("disk/coordinator-0"));
+      Files.copy(cluster.getDataDirectory(0).resolve("identity"), replacement.resolve("identity"));
+      Files.move(
+          Files.createSymbolicLink(directory.resolve("link"), replacement.getParent()),
+          mount,
+          StandardCopyOption.ATOMIC_MOVE);
 
       assertThatThrownBy(cluster.nodes.get(0)::awaitTermination)
           .hasStackTraceContaining("was replaced");
