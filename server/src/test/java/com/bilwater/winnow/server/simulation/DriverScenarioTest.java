@@ -161,6 +161,8 @@ class DriverScenarioTest {
 
     assertTrue(loop.runUntil(cluster::isQuiescent, 30_000));
     assertEquals(ErrorCode.INPUT_FRACTION_EXCEEDED, cluster.catalog.getJob(1).getReason().code());
+    String message = cluster.catalog.getJob(1).getReason().message();
+    assertTrue(message.matches(".*--max-input-fraction [01].*"), message);
   }
 
   @Test

@@ -81,8 +81,9 @@ final class LoadCapacity {
     if (job.context.getWaitMillis() > 0 && !fits) {
       throw new WinnowException(
           ErrorCode.INPUT_FRACTION_EXCEEDED,
-          ("%d machines cannot store %d replicas of the input%s at input fraction %s."
-                  + " Raise --max-input-fraction or add machines; see 'winnow plan'")
+          ("%d machines cannot store %d replicas of the input%s at input fraction %s. Use"
+                  + " --max-input-fraction 1 or the smaller value that 'winnow plan' prints for its"
+                  + " record count, or add machines")
               .formatted(
                   machineCount,
                   ReplicaCounts.MIN_DURABLE_REPLICAS,
