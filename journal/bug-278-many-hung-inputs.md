@@ -4,10 +4,12 @@
 
 **Symptom.** 39 such inputs delayed a healthy job by 80 s.
 
-**Cause.** Each listing had its own timeout.
+**Cause.** Each listing had its own timeout of 15 s.
 
-**Fix.** After the first timeout, the remaining inputs are listed just before their own jobs.
+**Fix.** After the first timeout, it is 1 s.
 
-**Tests.** `LocalOutputTest.stopsListingInputsAfterOneDidNotRespond` failed first. The tester's script exits with 0.
+**Failed attempt.** Skipping the remaining listings caused bug 291.
 
-**Cost.** The healthy job ends after 18 s, against 2 s in 2.0.0.
+**Tests.** `InputMatcherTest.shortensTheTimeoutAfterAStall` fails with one timeout. The tester's script exits with 0.
+
+**Cost.** The healthy job ends after 23 s, against 2 s in 2.0.0.

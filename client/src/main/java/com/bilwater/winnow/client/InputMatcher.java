@@ -19,7 +19,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ import java.util.stream.Stream;
 /** Tells whether an input reads a file or object, or would read it once it exists. */
 public final class InputMatcher {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration REPEATED_STALL_TIMEOUT = Duration.ofSeconds(1);
 
   private final String input;
   private final List<InputSelection> selections;
@@ -65,6 +69,23 @@ public final class InputMatcher {
   /** Returns an unresolved matcher if the input's file system does not respond. */
   public static InputMatcher createWithTimeout(String input) {
     return createWithTimeout(input, STALL_TIMEOUT, () -> new InputMatcher(input));
+  }
+
+  /** As {@link #createWithTimeout}, with a shorter timeout once an input has not responded. */
+  public static Function<String, InputMatcher> createFactory() {
+    return createFactory(
+        (input, timeout) -> createWithTimeout(input, timeout, () -> new InputMatcher(input)));
+  }
+
+  static Function<String, InputMatcher> createFactory(
+      BiFunction<String, Duration, InputMatcher> resolver) {
+    AtomicBoolean stalled = new AtomicBoolean();
+    return input -> {
+      InputMatcher matcher =
+          resolver.apply(input, stalled.get() ? REPEATED_STALL_TIMEOUT : STALL_TIMEOUT);
+      stalled.compareAndSet(false, !matcher.resolved);
+      return matcher;
+    };
   }
 
   /** Abandons {@code resolver} once it has begun no lookup for {@code stallTimeout}. */

@@ -9,6 +9,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -46,5 +48,24 @@ class InputMatcherTest {
     assertThat(matcher.canSelect(Set.of("/mount/new.csv"))).isTrue();
     assertThatThrownBy(() -> matcher.canSelect(Set.of(oldFile.toString())))
         .hasMessageContaining("does not respond");
+  }
+
+  @Test
+  void shortensTheTimeoutAfterAStall() {
+    List<Duration> timeouts = new ArrayList<>();
+    var factory =
+        InputMatcher.createFactory(
+            (input, timeout) -> {
+              timeouts.add(timeout);
+              return input.equals("/mount")
+                  ? InputMatcher.createUnresolved(input)
+                  : new InputMatcher(input);
+            });
+
+    assertThat(List.of("s3://bucket/a", "/mount", "s3://bucket/b"))
+        .map(factory)
+        .map(InputMatcher::isResolved)
+        .containsExactly(true, false, true);
+    assertThat(timeouts.get(1)).isEqualTo(timeouts.get(0)).isGreaterThan(timeouts.get(2));
   }
 }

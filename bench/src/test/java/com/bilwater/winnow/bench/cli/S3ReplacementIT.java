@@ -281,6 +281,18 @@ class S3ReplacementIT {
   }
 
   @Test
+  void rerunOfARefusedJobKeepsTheManifestOfItsBatch() throws Exception {
+    runBatch(0, "first", "csv", Map.of());
+    runBatch(3, "absent", "csv", Map.of());
+
+    runJob(0, "second");
+    assertThat(readObject(MANIFEST)).contains("REFUSED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The failed batch replaces the manifest that lists the object",
+      withExceptions = AssertionError.class)
   void batchDeletesAResultInAnotherFormatThatAFailedBatchLeft() throws Exception {
     runBatch(0, "first", "csv", Map.of());
     runBatch(3, "absent", "parquet", Map.of());

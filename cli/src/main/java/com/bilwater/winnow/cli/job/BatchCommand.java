@@ -100,7 +100,7 @@ public final class BatchCommand implements Callable<Integer> {
                 outputFormat,
                 BatchManifest.readJobs(manifestFile),
                 objects,
-                InputMatcher::createWithTimeout)) {
+                InputMatcher.createFactory())) {
       return runBatch(destination);
     }
   }

@@ -67,7 +67,7 @@ final class BatchDirectory implements BatchOutput {
     if (!inputs.isResolved(job)) {
       JobInputs resolvedInputs = new JobInputs(List.of(job), InputMatcher::new);
       inputs.addInputs(resolvedInputs);
-      if (hasUnresolvedCenters(job)) {
+      if (inputs.hasUnresolvedSideInput(job)) {
         saveEarlierFiles(job);
       }
       requireSeparateOutputs(resolvedInputs);
@@ -119,15 +119,10 @@ final class BatchDirectory implements BatchOutput {
     manifest.jobs().forEach(entry -> tablesByJobName.put(entry.name(), entry.listTables()));
     previous.saveFiles(List.of(manifestFile));
     for (JobSpec job : jobs) {
-      if (!hasUnresolvedCenters(job)) {
+      if (!inputs.hasUnresolvedSideInput(job)) {
         saveEarlierFiles(job);
       }
     }
-  }
-
-  /** Such centers may be the job's own earlier result. */
-  private boolean hasUnresolvedCenters(JobSpec job) {
-    return job.sideInput() != null && !inputs.isResolved(job);
   }
 
   private void saveEarlierFiles(JobSpec job) throws IOException {
@@ -258,8 +253,7 @@ final class BatchDirectory implements BatchOutput {
             outcomes,
             job ->
                 Objects.requireNonNullElse(job.output(), BatchOutput.formatFileName(job, format)),
-            versionsByFile,
-            OutputManifest.EMPTY);
+            versionsByFile);
     AtomicFile.writeString(manifestFile, manifestText);
     deleteReplacedFiles(deliveredJobNames);
     writtenFiles.compactLog(OutputManifest.parseManifest(manifestText), previous.listEntries());
@@ -267,8 +261,9 @@ final class BatchDirectory implements BatchOutput {
 
   private void deleteReplacedFiles(Set<String> deliveredJobNames) throws IOException {
     for (Path file : inputs.excludeInputs(previous.listEntries())) {
-      if (deliveredJobNames.contains(writtenFiles.findJobName(file))
-          && !inputs.containsMainInput(path.resolve(file.getFileName()).toString())) {
+      String jobName = writtenFiles.findJobName(file);
+      if (deliveredJobNames.contains(jobName)
+          && !inputs.hasOtherReader(path.resolve(file.getFileName()).toString(), jobName)) {
         Files.delete(file);
       }
     }

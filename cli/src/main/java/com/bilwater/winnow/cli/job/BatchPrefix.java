@@ -161,7 +161,7 @@ final class BatchPrefix implements BatchOutput {
 
   private String formatManifest(String requestId, List<JobOutcome> outcomes) {
     return OutputManifest.formatManifest(
-        requestId, outcomes, this::formatRelativeLocation, Map.of(), earlierManifest);
+        requestId, outcomes, this::formatRelativeLocation, Map.of());
   }
 
   /** Deletes the objects that the earlier batch wrote for a succeeded job in another format. */
@@ -174,7 +174,7 @@ final class BatchPrefix implements BatchOutput {
     try {
       earlierManifest.jobs().stream()
           .filter(entry -> entry.name().equals(outcome.spec().name()))
-          .flatMap(entry -> entry.listLastTables().stream())
+          .flatMap(entry -> entry.listTables().stream())
           .filter(table -> ResultFormat.fromLocation(table.file()) != format)
           .filter(table -> fileNames.contains(table.file()) && !isUsed(prefix + table.file()))
           .filter(table -> !otherBatchFiles.contains(table.file()))

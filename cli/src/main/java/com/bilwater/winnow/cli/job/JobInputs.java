@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -40,8 +39,6 @@ final class JobInputs {
       Function<String, InputMatcher> matcherFactory,
       BiPredicate<InputMatcher, Set<String>> selector) {
     this.selector = selector;
-    // The remaining inputs probably share the mount of the first that does not respond.
-    AtomicBoolean stalled = new AtomicBoolean();
     Map<String, InputMatcher> matchersByLocation =
         jobs.stream()
             .flatMap(
@@ -50,14 +47,7 @@ final class JobInputs {
             .gather(
                 Gatherers.mapConcurrent(
                     MAX_CONCURRENT_LISTINGS,
-                    location -> {
-                      InputMatcher matcher =
-                          stalled.get()
-                              ? InputMatcher.createUnresolved(location)
-                              : matcherFactory.apply(location);
-                      stalled.compareAndSet(false, !matcher.isResolved());
-                      return Map.entry(location, matcher);
-                    }))
+                    location -> Map.entry(location, matcherFactory.apply(location))))
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     for (JobSpec job : jobs) {
       readers.add(
@@ -103,8 +93,18 @@ final class JobInputs {
     return !listReaders(location).isEmpty();
   }
 
-  boolean containsMainInput(String location) {
-    return listReaders(location).stream().anyMatch(reader -> !reader.sideInput());
+  /** Returns whether a job reads {@code location}, except as the side input of {@code jobName}. */
+  boolean hasOtherReader(String location, @Nullable String jobName) {
+    return listReaders(location).stream()
+        .anyMatch(reader -> !reader.sideInput() || !reader.job().name().equals(jobName));
+  }
+
+  /** Such a side input may be the job's own earlier result. */
+  boolean hasUnresolvedSideInput(JobSpec job) {
+    return readers.stream()
+        .anyMatch(
+            reader ->
+                reader.sideInput() && !reader.matcher().isResolved() && reader.job().equals(job));
   }
 
   /** Returns {@code files} without the existing ones that a job reads. */

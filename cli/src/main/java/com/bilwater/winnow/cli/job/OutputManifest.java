@@ -24,11 +24,7 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
   static final String FILE_NAME = "_MANIFEST.json";
   static final OutputManifest EMPTY = new OutputManifest(1, "", List.of());
 
-  /**
-   * One job. Releases before 3.0.0 wrote no {@code tables}.
-   *
-   * @param earlierTables for a job without a result, the S3 objects that an earlier batch listed
-   */
+  /** One job. Releases before 3.0.0 wrote no {@code tables}. */
   record Entry(
       @Nullable String id,
       String name,
@@ -37,8 +33,7 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
       @Nullable Reason reason,
       @Nullable String file,
       @Nullable String digest,
-      @Nullable List<Table> tables,
-      @Nullable List<Table> earlierTables) {
+      @Nullable List<Table> tables) {
     Entry {
       Objects.requireNonNull(name);
       Objects.requireNonNull(type);
@@ -52,11 +47,6 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
       return ResultFiles.listLocations(type, file).stream()
           .map(location -> new Table(location, location.equals(file) ? digest : null, null))
           .toList();
-    }
-
-    /** Returns the tables of the last job of this name that had a result. */
-    List<Table> listLastTables() {
-      return Objects.requireNonNullElseGet(earlierTables, this::listTables);
     }
   }
 
@@ -127,16 +117,12 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
    *
    * @param fileNamer names the primary table of each succeeded job
    * @param versionsByFile the versions of the files that the client has written
-   * @param earlier the manifest whose objects stay in place for a job without a result
    */
   static String formatManifest(
       String requestId,
       List<JobOutcome> outcomes,
       Function<JobSpec, String> fileNamer,
-      Map<String, String> versionsByFile,
-      OutputManifest earlier) {
-    Map<String, List<Table>> earlierTablesByName = new HashMap<>();
-    earlier.jobs().forEach(entry -> earlierTablesByName.put(entry.name(), entry.listLastTables()));
+      Map<String, String> versionsByFile) {
     List<Entry> entries = new ArrayList<>();
     for (JobOutcome outcome : outcomes) {
       JobSpec job = outcome.spec();
@@ -158,8 +144,7 @@ record OutputManifest(int version, String requestId, List<Entry> jobs) {
               outcome.getReason(),
               result == null ? null : fileNamer.apply(job),
               result == null ? null : result.digest(),
-              tables,
-              result == null ? earlierTablesByName.get(job.name()) : null));
+              tables));
     }
     return OutputOptions.formatJson(new OutputManifest(1, requestId, entries)) + "\n";
   }

@@ -339,18 +339,25 @@ class LocalOutputTest {
     assertThat(getFile("caches.assignments.csv")).doesNotExist();
   }
 
-  @Test
-  void keepsTheEarlierResultToWhichAnUnresponsiveInputLinks() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheEarlierResultToWhichAnUnresponsiveInputLinks(boolean sideInput) throws Exception {
     assertThat(runBatch("1", FOREST)).isZero();
     Path link = Files.createSymbolicLink(directory.resolve("link"), getFile("forest.csv"));
     JobSpec forest = JobSpec.builder("msf", directory + "/links.csv").name("forest").build();
-    JobSpec reader = JobSpec.builder("msf", link.toString()).name("reader").build();
+    JobSpec reader =
+        (sideInput
+                ? JobSpec.builder("kmeans", directory + "/viewers").sideInput(link.toString())
+                : JobSpec.builder("msf", link.toString()))
+            .name("reader")
+            .build();
     JobStatus status = cluster.createClient().getJob("1");
 
     try (BatchDirectory output = createUnresolvedOutput(forest, reader)) {
       output.startBatch();
       output.downloadResult(cluster.createClient(), forest, status);
-      assertThatThrownBy(() -> output.checkInputs(reader)).hasMessageContaining("is an input");
+      assertThatThrownBy(() -> output.checkInputs(reader))
+          .hasMessageContaining("choose another --output");
       output.finishBatch("1", List.of(new JobOutcome(forest, status, null, false)));
     }
 
@@ -358,23 +365,36 @@ class LocalOutputTest {
   }
 
   @Test
-  void stopsListingInputsAfterOneDidNotRespond() {
-    AtomicInteger listingCount = new AtomicInteger();
+  void hungInputDoesNotHideTheCentersOfAnyJob() throws IOException {
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("link"), Files.createFile(getFile("caches.assignments.csv")));
+    Files.createFile(getFile("caches.csv"));
     List<JobSpec> jobs =
-        IntStream.range(0, 40)
-            .mapToObj(index -> JobSpec.builder("msf", "/mount/" + index).build())
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    JobSpec.builder("kmeans", "/mount/" + index)
+                        .name(index == 0 ? "caches" : "job" + index)
+                        .sideInput(index == 19 ? link.toString() : directory + "/centers.csv")
+                        .build())
             .toList();
 
-    var inputs =
-        new JobInputs(
+    try (var output =
+        new BatchDirectory(
+            outputDirectory,
+            ResultFormat.CSV,
             jobs,
-            location -> {
-              listingCount.incrementAndGet();
-              return InputMatcher.createUnresolved(location);
-            });
+            new ExportedObjects(Map.of()),
+            input ->
+                input.startsWith("/mount/")
+                    ? InputMatcher.createUnresolved(input)
+                    : new InputMatcher(input))) {
+      output.startBatch();
+    }
 
-    assertThat(jobs).noneMatch(inputs::isResolved);
-    assertThat(listingCount).hasValueBetween(1, 8);
+    assertThat(listFiles())
+        .containsExactlyInAnyOrder("caches.assignments.csv", "_previous", "_previous/caches.csv");
   }
 
   @Test

@@ -20,7 +20,6 @@ import com.bilwater.winnow.protocol.message.Message;
 import com.bilwater.winnow.protocol.transport.RpcClient;
 import com.bilwater.winnow.protocol.transport.TransportOptions;
 import com.bilwater.winnow.server.coordinator.leader.Leader;
-import com.bilwater.winnow.server.node.ConfigurationRejectedException;
 import com.bilwater.winnow.server.worker.WorkerNode;
 import com.bilwater.winnow.server.worker.membership.CatalogPositionFile;
 import java.io.IOException;
@@ -110,7 +109,7 @@ class CatalogHistoryTest {
 
       try (CoordinatorNode node = cluster.nodes.remove(2)) {
         assertThatThrownBy(node::awaitTermination)
-            .isNotInstanceOf(ConfigurationRejectedException.class)
+            .isInstanceOf(IOException.class)
             .hasMessageContaining("is unrelated to that of coordinator-0 and coordinator-1");
       }
       assertThat(getJob(cluster, newJobId).state()).isEqualTo(JobState.LOADING);

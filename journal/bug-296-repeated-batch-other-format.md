@@ -1,0 +1,9 @@
+# Bug 296: a repeated batch leaves the S3 result in another format (open)
+
+**Found by** a model tester, in the check of the fix of bug 270.
+
+**Symptom.** The first batch after a change of format exited with 5 and was repeated. The old tables stayed.
+
+**Cause.** A job that ended before its batch started deletes nothing, because it may be the older one.
+
+**Why it is open.** It is [bug 237](bug-237-other-format-after-failure.md) with another failure, and has the same expected failure.
