@@ -68,10 +68,10 @@ One clause is weaker: a result is published with 2 replicas if "no third has roo
 **Known issues.** At this review, each of the README's nine items had a test that was expected to fail. In the README's order, they were in `DiskLossTest`, `ContinuityGuardTest`, `StaleExportTest`, `S3OutputIT`,
 `S3ReplacementIT`, `OfferListerTest`, `UndetectableInputTest`, `UnderflowTest` and `PlannedDriverCapTest`. Those of `DiskLossTest` and of the two ITs were not run in this review.
 
-## From 81cb95a9 to 4047ef94
+## From 81cb95a9 to 5d489f23
 
 A third model that wrote none of the changes reviewed every removed or changed line of a test, mock or checker in this range, and every line added to an existing test.
-The last commit reviewed is 4047ef94. The changes that this review made have had no second review.
+The last commit reviewed is 5d489f23. The changes that this review made have had no second review.
 
 | Test | Verdict | Basis |
 |---|---|---|
@@ -79,7 +79,11 @@ The last commit reviewed is 4047ef94. The changes that this review made have had
 | `StorageShortageTest.publishesThreeReplicasAfterTheThirdDiskWasFullForHalfAMinute` (49c5d4cf) | **Had another fault time; restored.** Admission now waits for the disk, so the fault had moved after the acceptance. That form catches a publication on two machines. The old time is in `publishesThreeReplicasIfTheThirdDiskWasFullAtTheSubmission` | Run, mutation |
 | `StorageShortageTest.publishesTwoReplicasWhileTheThirdDiskIsFull` | Replaced. Stricter for durability: the full worker is no longer exempt from the check. It no longer requires a success while the disk stays full | Mutation |
 | `UnderflowTest` (d73ba0fc) | **Had lost a case; restored.** The input `9999, 1e-200` is now valid, and a new test requires its success. Its replacement, 1e-300, fails without the check of distances | Run, mutation |
-| `CatalogHistoryTest` (253c5f0a) | **Weaker.** It excludes one exception type instead of requiring one, and another `WinnowException` could also give exit status 2 | Reading |
+| `CatalogHistoryTest` (253c5f0a) | **Was weaker; tightened.** It excluded one exception type instead of requiring one, and another `WinnowException` could also give exit status 2 | Reading |
+| `CatalogHistoryTest.aCoordinatorStopsIfItsDirectoryIsReplaced` (9171c4f2) | As strict. The replacement is now atomic, like a mount. It fails without `DirectoryGuard` | Mutation |
+| `DiskLossTest.reportsTheLostCommitsOfTheFifthMemberUntilItsArchiveIsDeleted` (dfcfac81) | **Narrower in timing, and not restored.** The fifth starts only once all four have recorded its omission, because the proof now needs all four. Without that wait, both cases passed in one run, but would race | Run |
+| `S3ReplacementIT.batchDeletesAResultInAnotherFormatThatAFailedBatchLeft` (ba58c30b) | Now expected to fail, because its fix was undone. Its body is unchanged, and the README has the issue | Run |
+| `LocalOutputTest.stopsListingInputsAfterOneDidNotRespond` (ba58c30b) | **Weaker, and not restored.** It went with its mechanism. `InputMatcherTest` requires only a shorter timeout after a stall, so the delay again grows with the number of hung inputs | Reading |
 | `ContinuityGuardTest` (030002c6) | Two expected failures that required the rejection of a foreign worker are gone, and that worker is still accepted. `BlockQuarantineTest` requires that its files survive instead, and `LegacyDirectoryCheckTest` has the remaining known issue | Mutation |
 | `ContinuityGuardTest` (d6277b8d) | Stricter. As an expected failure, the deposed leader's test applied a record that changed no version, so no fix could pass it. It now asserts that change | Reading |
 | `BlockQuarantineTest` | Stricter. Deletion and eviction now need a proof, and three cases fail if any file counts as one | Mutation |
@@ -92,7 +96,7 @@ The last commit reviewed is 4047ef94. The changes that this review made have had
 | `MockS3Server`, `WorkEvaluator`, `SyntheticAlgorithm`, `InvariantChecker`, `JobInput`, `LeaderHarness` | As strict. They follow new messages and components | Reading |
 | `DiskQueueTest`, `RepairCapTest`, `S3OutputTest`, `LocalOutputTest` and all others | Only signatures, fixtures and added cases | Reading |
 
-**Expected failures.** Each was run without its marker, and failed at the assertion or with the error of its known issue. Each item of the README has one.
+**Expected failures.** Each was run, and failed at the assertion or with the error of its known issue. Each item of the README has one.
 To see whether it can pass, the product was then mutated to remove the symptom, at any cost to other behavior.
 
 | Known issue | Test | Passes if |
@@ -102,7 +106,7 @@ To see whether it can pass, the product was then mutated to remove the symptom, 
 | Quarantine and the cap | `BlockQuarantineTest` | The file is deleted. **Tightened:** it looks at the disk instead of a counter that omits some quarantined files |
 | Delayed S3 deletion | `StaleExportTest` | The export sends no deletion †. **Rewritten:** it required that a deletion was sent and had no effect, and no later job wrote the table |
 | No conditional writes | `S3OutputIT` | Not mutated. The job must succeed, so a refusal of such servers would not pass |
-| Ignored `If-Match`; killed batch | `S3ReplacementIT` | Not mutated. The set-up of `repeatedBatchKeepsALaterResultInAnotherFormat` depends on the second issue |
+| Ignored `If-Match`; failed or killed batch | `S3ReplacementIT` | Not mutated. The set-up of `repeatedBatchKeepsALaterResultInAnotherFormat` depends on the second issue |
 | `--wait-for-input` | `OfferListerTest`, `MarkerCheckerTest` | The marker's change time always counts † |
 | Undetectable inputs | `UndetectableInputTest` | Not mutated. Each would pass only if equal valid inputs were refused |
 | Long component label | `NamedVertexAlgorithmTest` | Not mutated. Any larger plan passes |
