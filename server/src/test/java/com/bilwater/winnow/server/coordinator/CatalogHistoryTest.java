@@ -11,6 +11,7 @@ import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.RecoveryOutcome;
+import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.protocol.message.CatalogMessage;
 import com.bilwater.winnow.protocol.message.JobCounters;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose data is of different histories of the catalog stop, and delete nothing. */
 @Timeout(120)
@@ -221,6 +223,26 @@ class CatalogHistoryTest {
       }
 
       cluster.nodes.remove(leaderIndex).close();
+
+      assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
+          .contains("\nwinnow_catalog_loss_detected 1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The evidence of a loss is only in memory",
+      withExceptions = AssertionError.class)
+  void aRestartedCoordinatorReportsALossBeforeTheWorkerRegistersAgain() throws Exception {
+    try (var cluster = new CoordinatorCluster(directory, 1, false)) {
+      var rejected = createRegistration(cluster, submitJob(cluster) + 1);
+      if (!(cluster.callNodePort(0, rejected) instanceof Message.Failure)) {
+        throw new IllegalStateException("The registration showed no loss");
+      }
+
+      cluster.nodes.remove(0).close();
+      cluster.startNode(0, SettingsOverrides.NONE, null);
+      cluster.waitForLeader();
 
       assertThat(cluster.callApi("GET", "/metrics", "", 200).body())
           .contains("\nwinnow_catalog_loss_detected 1");

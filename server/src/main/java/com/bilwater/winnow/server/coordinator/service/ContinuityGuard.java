@@ -132,13 +132,17 @@ final class ContinuityGuard {
   }
 
   /** Returns a registration that has recently shown a loss. It needs no monitor. */
-  Optional<MembershipMessage.RegisterWorker> findRejection() {
-    return filterRecent(localRejection).map(Rejection::registration);
+  Optional<PeerMessage.RejectedWorker> findRejection() {
+    return filterRecent(localRejection)
+        .map(
+            latest ->
+                new PeerMessage.RejectedWorker(
+                    latest.registration(), System.nanoTime() - latest.receivedNanos()));
   }
 
   /** Records the {@link #findRejection} of another coordinator. It needs no monitor. */
-  void recordPeerRejection(MembershipMessage.RegisterWorker registration) {
-    peerRejection = new Rejection(registration, System.nanoTime());
+  void recordPeerRejection(PeerMessage.RejectedWorker worker) {
+    peerRejection = new Rejection(worker.registration(), System.nanoTime() - worker.ageNanos());
   }
 
   /** Lets a new leader detect a loss before the worker that its predecessor rejected asks again. */

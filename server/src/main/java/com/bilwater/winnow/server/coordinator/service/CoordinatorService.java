@@ -253,13 +253,13 @@ public final class CoordinatorService implements AutoCloseable {
   }
 
   /** Returns a registration that has recently shown a loss to this coordinator. */
-  public Optional<MembershipMessage.RegisterWorker> findRejection() {
+  public Optional<PeerMessage.RejectedWorker> findRejection() {
     return continuity.findRejection();
   }
 
   /** Keeps the {@link #findRejection} of a peer, in case this coordinator succeeds it. */
-  public void recordPeerRejection(MembershipMessage.RegisterWorker registration) {
-    continuity.recordPeerRejection(registration);
+  public void recordPeerRejection(PeerMessage.RejectedWorker worker) {
+    continuity.recordPeerRejection(worker);
   }
 
   /** Throws while workers show that the catalog has lost jobs. */

@@ -34,6 +34,9 @@ public sealed interface PeerMessage {
       boolean admitted,
       @Nullable String diskProblem,
       String credentialsId,
-      MembershipMessage.@Nullable RegisterWorker rejection)
+      @Nullable RejectedWorker rejection)
       implements PeerMessage {}
+
+  /** A registration that showed a loss {@code ageNanos} ago. */
+  record RejectedWorker(MembershipMessage.RegisterWorker registration, long ageNanos) {}
 }

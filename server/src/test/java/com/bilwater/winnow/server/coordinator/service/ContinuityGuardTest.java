@@ -15,7 +15,10 @@ import com.bilwater.winnow.server.coordinator.raft.ReplicatedLog;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ContinuityGuardTest {
   private final Catalog catalog = new Catalog();
@@ -82,6 +85,29 @@ class ContinuityGuardTest {
 
     assertThat(catalog.getVersions().lastVersion()).isEqualTo(registration.catalogVersion());
     assertThat(guard.isLossDetected()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "11, false"})
+  void inheritsOnlyARecentRejection(int ageSeconds, boolean expectedLoss) {
+    resumeCatalog(1, 0);
+    ContinuityGuard guard = createGuard(1, 0);
+    var registration =
+        new MembershipMessage.RegisterWorker(
+            CoordinatorFixtures.createRegistration("a", 1, "a:1").worker(),
+            "",
+            0,
+            0,
+            "",
+            9,
+            catalog.getHistory().catalogId(),
+            0);
+
+    guard.recordPeerRejection(
+        new PeerMessage.RejectedWorker(registration, TimeUnit.SECONDS.toNanos(ageSeconds)));
+    guard.checkPeerRejection();
+
+    assertThat(guard.isLossDetected()).isEqualTo(expectedLoss);
   }
 
   @Test
