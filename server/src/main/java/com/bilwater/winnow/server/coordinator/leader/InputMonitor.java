@@ -75,6 +75,17 @@ final class InputMonitor {
       this.sideInputProbe = sideInputProbe;
       this.subject = subject;
     }
+
+    List<WorkerInfo> selectUncheckedWorkers(List<WorkerInfo> workers) {
+      return workers.stream()
+          .filter(worker -> !checkedWorkerIds.contains(worker.id()))
+          .limit(missing ? 1 : MAX_CONCURRENT_PROBES)
+          .toList();
+    }
+
+    boolean hasFoundData() {
+      return markersByWorkerId.values().stream().anyMatch(marker -> hasData(marker.content()));
+    }
   }
 
   private final Catalog catalog;
@@ -166,11 +177,7 @@ final class InputMonitor {
   }
 
   private void sendProbes(JobEntry job, MarkerState state, boolean expired) {
-    List<WorkerInfo> workers =
-        catalog.getWorkers().getEntries().stream()
-            .filter(worker -> worker.getState() == WorkerInfo.State.UP)
-            .map(WorkerEntry::getInfo)
-            .toList();
+    List<WorkerInfo> workers = listWorkers(WorkerInfo.State.UP);
     state.sideInputProbe.sendProbes(job, workers);
     if (workers.isEmpty() || isUploadForced(job)) {
       state.missing = true;
@@ -183,11 +190,11 @@ final class InputMonitor {
             job, state, workers.get(Math.floorMod(job.id() + state.probeCount++, workers.size())));
       }
     } else {
-      List<WorkerInfo> uncheckedWorkers =
-          workers.stream()
-              .filter(worker -> !state.checkedWorkerIds.contains(worker.id()))
-              .limit(state.missing ? 1 : MAX_CONCURRENT_PROBES)
-              .toList();
+      List<WorkerInfo> uncheckedWorkers = state.selectUncheckedWorkers(workers);
+      if (uncheckedWorkers.isEmpty() && !state.hasFoundData()) {
+        // Draining workers may hold all parts. Otherwise the listing checks their markers.
+        uncheckedWorkers = state.selectUncheckedWorkers(listWorkers(WorkerInfo.State.DRAINING));
+      }
       state.missing = false;
       uncheckedWorkers.forEach(worker -> sendProbe(job, state, worker));
       if (uncheckedWorkers.isEmpty()) {
@@ -196,12 +203,19 @@ final class InputMonitor {
     }
   }
 
+  private List<WorkerInfo> listWorkers(WorkerInfo.State workerState) {
+    return catalog.getWorkers().getEntries().stream()
+        .filter(worker -> worker.getState() == workerState)
+        .map(WorkerEntry::getInfo)
+        .toList();
+  }
+
   private void finishProbes(JobEntry job, MarkerState state) {
     Map<String, WorkerMarker> markers = state.markersByWorkerId;
     Set<Content> contents =
         markers.values().stream().map(WorkerMarker::content).collect(Collectors.toSet());
     boolean singleFile = contents.contains(Content.FILE) || contents.contains(Content.EMPTY_FILE);
-    boolean hasData = contents.stream().anyMatch(InputMonitor::hasData);
+    boolean hasData = state.hasFoundData();
     boolean hasParts = singleFile || hasData || contents.contains(Content.EMPTY_PARTS);
     // If all parts are empty, only the time of the submission can show that all markers are old.
     long newestMillis =
@@ -232,6 +246,10 @@ final class InputMonitor {
       }
     }
     markers.keySet().retainAll(state.checkedWorkerIds);
+    if (state.missing && !hasData) {
+      // A worker that did not answer may hold all parts, so it is probed again.
+      state.checkedWorkerIds.retainAll(markers.keySet());
+    }
     if (!state.missing) {
       catalog.getWorkers().getEntries().stream()
           .filter(worker -> worker.getState() == WorkerInfo.State.DOWN && awaitsDownWorkers(job))

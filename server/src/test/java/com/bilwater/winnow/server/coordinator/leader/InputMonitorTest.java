@@ -279,6 +279,39 @@ class InputMonitorTest {
   }
 
   @Test
+  void findsThePartsOfADrainedWorker() {
+    harness.commitRecord(new CatalogRecord.SetWorkerMode(List.of("c"), WorkerEntry.Mode.DRAINING));
+    long jobId = submitJobWithOnlyHolder("c");
+    createMarker("a", "b");
+    assertThat(harness.getWorkerStates()).containsExactly("UP", "UP", "DRAINED");
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("c lacks it");
+
+    createMarker("c");
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  @Test
+  void probesTheOnlyHolderAgainAfterItDidNotAnswer() {
+    harness.workers.get("c").unreachable = true;
+    long jobId = submitJobWithOnlyHolder("c");
+    createMarker("a", "b", "c");
+    harness.advanceTime(25_000);
+    assertThat(harness.getStatus(jobId).progress().waitingFor()).contains("has no parts");
+
+    harness.workers.get("c").unreachable = false;
+    harness.advanceTime(15_000);
+    assertThat(harness.assignments).hasSize(1);
+  }
+
+  private long submitJobWithOnlyHolder(String holderId) {
+    harness.workers.forEach(
+        (id, worker) ->
+            worker.markerReply =
+                new WorkerMarker(id.equals(holderId) ? Content.PARTS : Content.NO_PARTS, 0));
+    return submitJob("worker:///input", null);
+  }
+
+  @Test
   void waitsWhileNoWorkerHasParts() {
     long jobId = submitJob("worker:///input", null);
     harness
