@@ -15,6 +15,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The {@code worker://} parts of several holders are treated like those of one directory. */
@@ -135,6 +136,30 @@ class MergedListingTest {
     } else {
       assertThat(awaitJob().getReason().message()).contains("600 s", worker.address, "remove it");
     }
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "PT1H")
+  void waitsForTheOnlyHolderDespiteMinRecords(Duration inputWait) {
+    SimulatedWorker holder = cluster.getWorker(cluster.addresses.getFirst());
+    input.setHolders(List.of(holder.address));
+    input.inputWait = inputWait;
+    input.minRecords = input.rows.recordCount();
+    cluster.launchListener =
+        (_, _) -> {
+          cluster.launchListener = (_, _) -> {};
+          loop.scheduleAction(0, holder::killProcess);
+        };
+    cluster.submitJob(SHAPE, input, 1, 0).allowedRefusals.add(ErrorCode.INPUT_NOT_READY);
+
+    assertThat(
+            loop.runUntil(
+                () -> cluster.catalog.getJobs().stream().anyMatch(JobEntry::isFinished), 30_000))
+        .isFalse();
+    assertThat(input.accepted).isFalse();
+    cluster.restartWorker(holder);
+    assertThat(awaitJob().getState()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test

@@ -197,6 +197,7 @@ final class WorkerPartListing {
     boolean likelyRedundant = table.hasCopies() || (worker.isDegraded() && !table.isEmpty());
     return purpose == ListingPurpose.LOAD
         && context.assignment.spec().minRecords() > 0
+        && table.hasData()
         && (worker.isDown() || (late && likelyRedundant));
   }
 

@@ -32,6 +32,7 @@ final class WorkerPartTable {
   private @Nullable String cachedSha256;
   private long listingBytes;
   private boolean hasCopies;
+  private boolean hasData;
 
   /** Creates a table for lists of at most {@code maxListingBytes} each. */
   WorkerPartTable(String location, boolean distinct, long maxListingBytes) {
@@ -52,6 +53,7 @@ final class WorkerPartTable {
       return;
     }
     for (InputFile file : files) {
+      hasData |= file.sizeBytes() > 0;
       partsByKey.compute(
           SourceSet.getPartKey(file, distinct ? worker : null),
           (_, known) -> shareHolders(addCopy(known, worker, file)));
@@ -115,6 +117,11 @@ final class WorkerPartTable {
     return !partsByKey.isEmpty()
         && partsByKey.values().stream()
             .allMatch(part -> Path.of(part.file().location()).equals(path));
+  }
+
+  /** Returns whether a listed part has more than 0 bytes. */
+  boolean hasData() {
+    return hasData;
   }
 
   boolean isEmpty() {
